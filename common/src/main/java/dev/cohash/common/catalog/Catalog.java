@@ -1,0 +1,34 @@
+package dev.cohash.common.catalog;
+
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+
+/**
+ * The schema of a cluster. {@code tables} is in creation order, so a parent precedes its children.
+ */
+public record Catalog(int partitionCount, List<Table> tables, List<View> views) {
+  public Table getTable(int tableId) {
+    for (Table table : tables) {
+      if (table.id() == tableId) {
+        return table;
+      }
+    }
+    throw new NoSuchElementException("no table has id " + tableId);
+  }
+
+  public Optional<Table> findTable(String name) {
+    return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+  }
+
+  public Optional<View> findView(String name) {
+    return views.stream().filter(view -> view.name().equals(name)).findFirst();
+  }
+
+  /** Returns the top of the hierarchy that contains {@code table}. */
+  public Table getRootTable(Table table) {
+    return table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
+        ? getRootTable(getTable(parentKey.referencedTableId()))
+        : table;
+  }
+}

@@ -1,0 +1,22 @@
+package dev.cohash.common.catalog;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** A bound DDL statement. The metadata state machine checks it again against the latest catalog. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface CatalogChange {
+  /** The id of {@code table} is ignored; the state machine assigns one. */
+  record CreateTable(Table table, boolean ifNotExists) implements CatalogChange {}
+
+  record DropTables(List<String> names, boolean ifExists, boolean cascade)
+      implements CatalogChange {}
+
+  /** Existing rows read {@code column} as NULL. */
+  record AddColumn(int tableId, Column column, boolean ifNotExists) implements CatalogChange {}
+
+  record CreateView(View view, boolean orReplace) implements CatalogChange {}
+
+  record DropViews(List<String> names, boolean ifExists, boolean cascade)
+      implements CatalogChange {}
+}

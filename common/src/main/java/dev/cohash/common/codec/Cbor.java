@@ -1,0 +1,38 @@
+package dev.cohash.common.codec;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.InputStream;
+import java.io.OutputStream;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/**
+ * Serializes records, by component name, for messages and metadata files. A sealed interface needs
+ * {@code @JsonTypeInfo(use = SIMPLE_NAME)}; only its permitted subtypes are ever instantiated.
+ */
+public final class Cbor {
+  private static final CBORMapper MAPPER =
+      CBORMapper.builder()
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .changeDefaultPropertyInclusion(
+              inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+          .build();
+
+  private Cbor() {}
+
+  public static byte[] encodeValue(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  public static void writeValue(OutputStream output, Object value) {
+    MAPPER.writeValue(output, value);
+  }
+
+  public static <T> T decodeValue(byte[] bytes, Class<T> type) {
+    return MAPPER.readValue(bytes, type);
+  }
+
+  public static <T> T readValue(InputStream input, Class<T> type) {
+    return MAPPER.readValue(input, type);
+  }
+}

@@ -1,0 +1,26 @@
+package dev.cohash.common.expression;
+
+/**
+ * The aggregate functions of the engine, with PostgreSQL's semantics. AVG, variance, regression and
+ * the boolean aggregates are expressions over these, so that their partial results merge.
+ */
+public enum AggregateFunction {
+  /** Counts rows without an argument, and non-NULL values with one; the result is bigint. */
+  COUNT,
+  /** Exact for integers and numerics. The result has the type of the call's output. */
+  SUM,
+  MIN,
+  MAX,
+  /** The value of any row, for a column that the group keys determine. */
+  ANY_VALUE,
+  /** The value of the group's only row; SQLSTATE 21000 if it has several. */
+  SINGLE_VALUE,
+  /**
+   * (value, constant fraction[, bigint weight]), in ascending order of value. A row counts as
+   * {@code weight} rows.
+   */
+  PERCENTILE_CONT,
+  PERCENTILE_DISC,
+  /** (value), in the order of the call's {@code orderBy}; includes NULL values. */
+  ARRAY_AGG,
+}

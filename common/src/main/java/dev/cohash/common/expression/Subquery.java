@@ -1,0 +1,40 @@
+package dev.cohash.common.expression;
+
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.DataType;
+import java.util.List;
+
+/**
+ * A subquery, whose plan may refer to variables of enclosing queries. The planner replaces every
+ * subquery by joins, so the engine never sees one.
+ */
+public sealed interface Subquery extends Expression {
+  PlanNode plan();
+
+  /** The only output of {@code plan}: NULL for no row, and SQLSTATE 21000 for several. */
+  record Scalar(PlanNode plan) implements Subquery {
+    @Override
+    public DataType type() {
+      return plan.getOutputs().getFirst().type();
+    }
+  }
+
+  record Exists(PlanNode plan) implements Subquery {
+    @Override
+    public DataType type() {
+      return DataType.BOOLEAN;
+    }
+  }
+
+  /**
+   * {@code operands comparison ANY (plan)}, three-valued. IN uses EQUAL, the only comparison that
+   * allows several operands; ALL is the negation of ANY with the opposite comparison.
+   */
+  record Any(List<Expression> operands, ScalarFunction comparison, PlanNode plan)
+      implements Subquery {
+    @Override
+    public DataType type() {
+      return DataType.BOOLEAN;
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.cohash.common.plan;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Defines {@code output} as {@code function([DISTINCT] arguments [ORDER BY]) [FILTER]}. */
+public record AggregateCall(
+    Variable output,
+    AggregateFunction function,
+    List<Expression> arguments,
+    boolean distinct,
+    @Nullable Expression filter,
+    List<SortKey> orderBy) {
+
+  public static AggregateCall createCall(
+      Variable output, AggregateFunction function, Expression... arguments) {
+    return new AggregateCall(output, function, List.of(arguments), false, null, List.of());
+  }
+}

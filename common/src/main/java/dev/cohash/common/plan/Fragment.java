@@ -1,0 +1,19 @@
+package dev.cohash.common.plan;
+
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.vector.Batch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of one round on the data nodes.
+ *
+ * @param plan computes a partial result for any set of partitions; if it has no {@link
+ *     PlanNode.ForEachPartition}, it reads only replicated tables and runs once, on any node
+ * @param mergePlan combines the concatenated partial results of disjoint sets of partitions, its
+ *     input 0, into a partial result with the same columns; null if concatenation suffices
+ * @param tables the definitions of the tables that {@code plan} scans
+ * @param inputs the batches that the {@link PlanNode.Input} nodes of {@code plan} read
+ */
+public record Fragment(
+    PlanNode plan, @Nullable PlanNode mergePlan, List<Table> tables, List<Batch> inputs) {}

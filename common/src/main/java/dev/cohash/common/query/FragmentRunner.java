@@ -1,0 +1,14 @@
+package dev.cohash.common.query;
+
+import dev.cohash.common.plan.Fragment;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the fragments of one query, all at one load version and on one planned sample. */
+public interface FragmentRunner {
+  /**
+   * Runs {@code fragment}, and completes when nothing more can arrive or at {@code deadlineNanos},
+   * a {@link System#nanoTime} value. Missing partitions are not a failure; an error in the query,
+   * such as a division by zero, completes the future with a {@code SqlException}.
+   */
+  CompletableFuture<FragmentResult> runFragment(Fragment fragment, long deadlineNanos);
+}

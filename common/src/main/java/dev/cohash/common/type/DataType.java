@@ -1,0 +1,72 @@
+package dev.cohash.common.type;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SQL type with its modifiers.
+ *
+ * @param precision the declared digit count of a numeric or character count of a string, or {@link
+ *     #UNSPECIFIED}; computed numerics have none
+ * @param scale the fractional digit count of every value of a numeric, or {@link #UNSPECIFIED} if
+ *     it varies by value, as after a division; 0 for other kinds
+ * @param elementType the element type of an array, otherwise null
+ */
+public record DataType(TypeKind kind, int precision, int scale, @Nullable DataType elementType) {
+  public static final int UNSPECIFIED = -1;
+
+  public static final DataType BOOLEAN = createPlain(TypeKind.BOOLEAN);
+  public static final DataType SMALLINT = createPlain(TypeKind.SMALLINT);
+  public static final DataType INTEGER = createPlain(TypeKind.INTEGER);
+  public static final DataType BIGINT = createPlain(TypeKind.BIGINT);
+  public static final DataType NUMERIC = createNumeric(UNSPECIFIED, UNSPECIFIED);
+  public static final DataType REAL = createPlain(TypeKind.REAL);
+  public static final DataType DOUBLE = createPlain(TypeKind.DOUBLE);
+  public static final DataType TEXT = createPlain(TypeKind.TEXT);
+  public static final DataType DATE = createPlain(TypeKind.DATE);
+  public static final DataType TIMESTAMP = createPlain(TypeKind.TIMESTAMP);
+  public static final DataType TIMESTAMPTZ = createPlain(TypeKind.TIMESTAMPTZ);
+  public static final DataType INTERVAL = createPlain(TypeKind.INTERVAL);
+
+  private static DataType createPlain(TypeKind kind) {
+    return new DataType(kind, UNSPECIFIED, 0, null);
+  }
+
+  public static DataType createNumeric(int precision, int scale) {
+    return new DataType(TypeKind.NUMERIC, precision, scale, null);
+  }
+
+  public static DataType createVarchar(int maxLength) {
+    return new DataType(TypeKind.VARCHAR, maxLength, 0, null);
+  }
+
+  public static DataType createChar(int length) {
+    return new DataType(TypeKind.CHAR, length, 0, null);
+  }
+
+  public static DataType createArray(DataType elementType) {
+    return new DataType(TypeKind.ARRAY, UNSPECIFIED, 0, elementType);
+  }
+
+  /** Returns whether values are encoded as longs, provided that a numeric fits in 64 bits. */
+  public boolean hasLongEncoding() {
+    return switch (kind) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+      case NUMERIC -> scale != UNSPECIFIED;
+      case REAL, DOUBLE, TEXT, VARCHAR, CHAR, INTERVAL, ARRAY -> false;
+    };
+  }
+
+  /** Returns the name that PostgreSQL's {@code format_type} gives this type. */
+  @Override
+  public String toString() {
+    if (elementType != null) {
+      return elementType + "[]";
+    }
+    if (precision == UNSPECIFIED) {
+      return kind.getSqlName();
+    }
+    return kind == TypeKind.NUMERIC
+        ? "numeric(%d,%d)".formatted(precision, scale)
+        : "%s(%d)".formatted(kind.getSqlName(), precision);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.cohash.common.vector;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.cohash.common.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable table of any row count, in which modules and processes exchange rows. */
+public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
+  @JsonCreator(mode = JsonCreator.Mode.DISABLED)
+  public Batch {
+    checkArgument(
+        types.size() == columns.size(), "%s types for %s columns", types.size(), columns.size());
+  }
+
+  /** Returns a batch of the boxed values in {@code rows}. */
+  public static Batch fromRows(List<DataType> types, List<? extends List<?>> rows) {
+    BatchBuilder builder = new BatchBuilder(types);
+    rows.forEach(builder::appendValues);
+    return builder.build();
+  }
+
+  /** Returns the rows of all {@code batches}, in order. */
+  public static Batch concatenateBatches(List<DataType> types, List<Batch> batches) {
+    if (batches.size() == 1) {
+      return batches.getFirst();
+    }
+    BatchBuilder builder = new BatchBuilder(types);
+    batches.forEach(batch -> builder.appendRows(batch, 0, batch.rowCount));
+    return builder.build();
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public static Batch fromBytes(byte[] bytes) {
+    return BatchCodec.decodeBatch(bytes);
+  }
+
+  @JsonValue
+  public byte[] toBytes() {
+    return BatchCodec.encodeBatch(this);
+  }
+
+  public @Nullable Object getValue(int rowIndex, int columnIndex) {
+    return columns.get(columnIndex).getValue(types.get(columnIndex), rowIndex);
+  }
+
+  /** Returns the boxed values of one row. */
+  public List<@Nullable Object> getRow(int rowIndex) {
+    List<@Nullable Object> row = new ArrayList<>(columns.size());
+    for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+      row.add(getValue(rowIndex, columnIndex));
+    }
+    return row;
+  }
+
+  public List<List<@Nullable Object>> toRows() {
+    return IntStream.range(0, rowCount).mapToObj(this::getRow).toList();
+  }
+}

@@ -1,0 +1,249 @@
+package dev.cohash.common.vector;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.Interval;
+import dev.cohash.common.type.TypeKind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The little-endian encoding of a {@link Batch} between processes.
+ *
+ * <pre>
+ * batch   = rowCount:i32 columnCount:i32 (type vector)*
+ * type    = kind:u8 precision:i32 scale:i32 [elementType]
+ * vector  = hasNulls:u8 [null:u8 per row] encoding:u8 payload
+ * LONG    = min:i64 max:i64 value:i64 per row
+ * DOUBLE  = value:f64 per row
+ * TEXT    = offset:i32 per row and one more, then the UTF-8 bytes
+ * OBJECT  = per non-NULL row: scale:i32 length:i32 unscaled bytes (numeric),
+ *           months:i32 days:i32 micros:i64 (interval), or length:i32 vector (array)
+ * </pre>
+ */
+final class BatchCodec {
+  private static final byte LONG = 0;
+  private static final byte DOUBLE = 1;
+  private static final byte TEXT = 2;
+  private static final byte OBJECT = 3;
+  private static final List<TypeKind> KINDS = List.of(TypeKind.values());
+
+  private ByteBuffer buffer;
+
+  private BatchCodec(ByteBuffer buffer) {
+    this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  static byte[] encodeBatch(Batch batch) {
+    int columnCount = batch.columns().size();
+    BatchCodec codec =
+        new BatchCodec(ByteBuffer.allocate(8 + columnCount * (32 + batch.rowCount() * 8)));
+    codec.buffer.putInt(batch.rowCount()).putInt(columnCount);
+    for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+      DataType type = batch.types().get(columnIndex);
+      codec.writeType(type);
+      codec.writeVector(type, batch.columns().get(columnIndex), batch.rowCount());
+    }
+    byte[] bytes = new byte[codec.buffer.position()];
+    codec.buffer.get(0, bytes);
+    return bytes;
+  }
+
+  static Batch decodeBatch(byte[] bytes) {
+    BatchCodec codec = new BatchCodec(ByteBuffer.wrap(bytes));
+    int rowCount = codec.buffer.getInt();
+    int columnCount = codec.buffer.getInt();
+    List<DataType> types = new ArrayList<>();
+    List<Vector> columns = new ArrayList<>();
+    for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+      types.add(codec.readType());
+      columns.add(codec.readVector(types.getLast(), rowCount));
+    }
+    return new Batch(types, columns, rowCount);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Processes of one cluster run the same release.
+  private void writeType(DataType type) {
+    reserveBytes(9).put((byte) type.kind().ordinal()).putInt(type.precision()).putInt(type.scale());
+    if (type.elementType() != null) {
+      writeType(type.elementType());
+    }
+  }
+
+  private DataType readType() {
+    TypeKind kind = KINDS.get(buffer.get());
+    return new DataType(
+        kind, buffer.getInt(), buffer.getInt(), kind == TypeKind.ARRAY ? readType() : null);
+  }
+
+  private void writeVector(DataType type, Vector vector, int rowCount) {
+    boolean[] nulls = vector.nulls();
+    reserveBytes(24 + rowCount * 9L).put((byte) (nulls == null ? 0 : 1));
+    for (int rowIndex = 0; nulls != null && rowIndex < rowCount; rowIndex++) {
+      buffer.put((byte) (nulls[rowIndex] ? 1 : 0));
+    }
+    switch (vector) {
+      case LongVector longs -> {
+        buffer.put(LONG).putLong(longs.min()).putLong(longs.max());
+        buffer.asLongBuffer().put(longs.values(), 0, rowCount);
+        skipBytes(rowCount * Long.BYTES);
+      }
+      case DoubleVector doubles -> {
+        buffer.put(DOUBLE).asDoubleBuffer().put(doubles.values(), 0, rowCount);
+        skipBytes(rowCount * Double.BYTES);
+      }
+      case TextVector text -> writeText(text, rowCount);
+      case ObjectVector objects -> {
+        buffer.put(OBJECT);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+          if (!objects.isNull(rowIndex)) {
+            writeObject(type, requireNonNull(objects.values()[rowIndex]));
+          }
+        }
+      }
+    }
+  }
+
+  private Vector readVector(DataType type, int rowCount) {
+    checkRemaining(rowCount);
+    boolean[] nulls = buffer.get() == 0 ? null : new boolean[rowCount];
+    for (int rowIndex = 0; nulls != null && rowIndex < rowCount; rowIndex++) {
+      nulls[rowIndex] = buffer.get() != 0;
+    }
+    byte encoding = buffer.get();
+    switch (encoding) {
+      case LONG -> {
+        LongVector vector =
+            new LongVector(new long[rowCount], nulls, buffer.getLong(), buffer.getLong());
+        buffer.asLongBuffer().get(vector.values());
+        skipBytes(rowCount * Long.BYTES);
+        return vector;
+      }
+      case DOUBLE -> {
+        double[] values = new double[rowCount];
+        buffer.asDoubleBuffer().get(values);
+        skipBytes(rowCount * Double.BYTES);
+        return new DoubleVector(values, nulls);
+      }
+      case TEXT -> {
+        return readText(nulls, rowCount);
+      }
+      case OBJECT -> {
+        @Nullable Object[] values = new Object[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+          values[rowIndex] = nulls != null && nulls[rowIndex] ? null : readObject(type);
+        }
+        return new ObjectVector(values, nulls);
+      }
+      default -> throw new IllegalArgumentException("unknown vector encoding " + encoding);
+    }
+  }
+
+  private void writeText(TextVector text, int rowCount) {
+    TextDictionary dictionary = text.dictionary();
+    int offset = 0;
+    buffer.put(TEXT).putInt(offset);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      if (!text.isNull(rowIndex)) {
+        int code = text.codes()[rowIndex];
+        offset = Math.addExact(offset, dictionary.getEnd(code) - dictionary.getStart(code));
+      }
+      buffer.putInt(offset);
+    }
+    reserveBytes(offset);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      if (!text.isNull(rowIndex)) {
+        int start = dictionary.getStart(text.codes()[rowIndex]);
+        buffer.put(dictionary.getBytes(), start, dictionary.getEnd(text.codes()[rowIndex]) - start);
+      }
+    }
+  }
+
+  private TextVector readText(boolean @Nullable [] nulls, int rowCount) {
+    int[] offsets = new int[rowCount + 1];
+    buffer.asIntBuffer().get(offsets);
+    skipBytes(offsets.length * Integer.BYTES);
+    int[] codes = new int[rowCount];
+    Arrays.setAll(codes, rowIndex -> rowIndex);
+    return new TextVector(
+        codes, nulls, new TextDictionary(readBytes(offsets[rowCount]), offsets, rowCount));
+  }
+
+  private void writeObject(DataType type, Object value) {
+    switch (value) {
+      case BigDecimal decimal -> {
+        byte[] unscaled = decimal.unscaledValue().toByteArray();
+        reserveBytes(8L + unscaled.length)
+            .putInt(decimal.scale())
+            .putInt(unscaled.length)
+            .put(unscaled);
+      }
+      case Interval interval ->
+          reserveBytes(16)
+              .putInt(interval.months())
+              .putInt(interval.days())
+              .putLong(interval.micros());
+      case List<?> elements -> {
+        DataType elementType = requireNonNull(type.elementType());
+        VectorBuilder builder = new VectorBuilder(elementType);
+        elements.forEach(builder::appendValue);
+        reserveBytes(4).putInt(elements.size());
+        writeVector(elementType, builder.build(), elements.size());
+      }
+      default ->
+          throw new IllegalArgumentException(value.getClass() + " is not a value of " + type);
+    }
+  }
+
+  private Object readObject(DataType type) {
+    if (type.kind() == TypeKind.NUMERIC) {
+      int scale = buffer.getInt();
+      return new BigDecimal(new BigInteger(readBytes(buffer.getInt())), scale);
+    }
+    if (type.kind() == TypeKind.INTERVAL) {
+      return new Interval(buffer.getInt(), buffer.getInt(), buffer.getLong());
+    }
+    DataType elementType = requireNonNull(type.elementType());
+    int elementCount = buffer.getInt();
+    Vector vector = readVector(elementType, elementCount);
+    List<@Nullable Object> elements = new ArrayList<>(elementCount);
+    for (int elementIndex = 0; elementIndex < elementCount; elementIndex++) {
+      elements.add(vector.getValue(elementType, elementIndex));
+    }
+    return elements;
+  }
+
+  private byte[] readBytes(int length) {
+    checkRemaining(length);
+    byte[] bytes = new byte[length];
+    buffer.get(bytes);
+    return bytes;
+  }
+
+  /** Rejects a count that the input cannot hold, before an array of that size is allocated. */
+  private void checkRemaining(int count) {
+    if (count < 0 || count > buffer.remaining()) {
+      throw new IllegalArgumentException(
+          "count %d exceeds the %d remaining bytes".formatted(count, buffer.remaining()));
+    }
+  }
+
+  private void skipBytes(int byteCount) {
+    buffer.position(buffer.position() + byteCount);
+  }
+
+  private ByteBuffer reserveBytes(long byteCount) {
+    if (buffer.remaining() < byteCount) {
+      int capacity = Math.toIntExact(buffer.position() + byteCount + buffer.capacity() / 2);
+      buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
+    }
+    return buffer;
+  }
+}

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.cohash</groupId>
+    <artifactId>cohash</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>cohash-engine</artifactId>
+  <description>Vectorized expressions and operators.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

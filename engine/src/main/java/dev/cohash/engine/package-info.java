@@ -1,0 +1,5 @@
+/** Vectorized expressions and operators. */
+@NullMarked
+package dev.cohash.engine;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.cohash</groupId>
+    <artifactId>cohash</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>cohash-estimation</artifactId>
+  <description>Runs a distributed plan in rounds and bounds its result when partitions are missing.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-statistics-distribution</artifactId>
+    </dependency>
+  </dependencies>
+</project>

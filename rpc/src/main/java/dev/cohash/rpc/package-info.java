@@ -1,0 +1,5 @@
+/** Messages, transport and the query dispatch protocol. */
+@NullMarked
+package dev.cohash.rpc;
+
+import org.jspecify.annotations.NullMarked;

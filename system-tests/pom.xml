@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.cohash</groupId>
+    <artifactId>cohash</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>cohash-system-tests</artifactId>
+  <description>Tests that span modules, most of them against real processes.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
