@@ -1,0 +1,12 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.vector.Vector;
+
+/** Evaluates expressions over successive batches, reusing its buffers. Not thread-safe. */
+public interface Projection {
+  /** Starts a batch, and invalidates the vectors that were returned for the previous one. */
+  void bindRows(ColumnSource source, int rowCount);
+
+  /** Returns the values of one expression, computing them at most once per batch. */
+  Vector evaluateColumn(int expressionIndex);
+}
