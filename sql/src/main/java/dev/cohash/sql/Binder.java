@@ -1,0 +1,39 @@
+package dev.cohash.sql;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.type.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves names and types by PostgreSQL's rules, and builds logical plans. Thread-safe. */
+public final class Binder {
+  private Binder() {}
+
+  /** Binds a statement that has no parameters. */
+  public static Statement bindStatement(ParsedStatement statement, BindContext context) {
+    return bindStatement(statement, context, List.of());
+  }
+
+  /**
+   * Binds a statement for execution.
+   *
+   * @param parameters the values of {@code $1}, {@code $2} and so on, in the types that {@link
+   *     #describeStatement} returned
+   */
+  public static Statement bindStatement(
+      ParsedStatement statement, BindContext context, List<Literal> parameters) {
+    throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot bind " + statement.sql());
+  }
+
+  /**
+   * Infers the types of a statement's parameters, and binds it without their values.
+   *
+   * @param declaredTypes the types that the client gave; null or absent where it gave none
+   */
+  public static StatementDescription describeStatement(
+      ParsedStatement statement, BindContext context, List<@Nullable DataType> declaredTypes) {
+    throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot describe " + statement.sql());
+  }
+}

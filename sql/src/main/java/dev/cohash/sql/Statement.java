@@ -1,0 +1,65 @@
+package dev.cohash.sql;
+
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.plan.QueryPlan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement whose names and types are resolved. Setting names are in lower case. */
+public sealed interface Statement {
+  record Query(QueryPlan plan) implements Statement {}
+
+  record Explain(QueryPlan plan, boolean analyze) implements Statement {}
+
+  /** DDL. {@code notices} are messages for the client, such as the choice of a default. */
+  record ChangeCatalog(CatalogChange change, List<String> notices) implements Statement {}
+
+  /**
+   * Adds the rows of {@code source}, which outputs every column of {@code table} in its declared
+   * type. The source must be answered exactly.
+   */
+  record Insert(Table table, QueryPlan source, ConflictAction onConflict) implements Statement {}
+
+  /**
+   * Deletes the rows whose primary keys {@code keys} outputs, in the order of {@code
+   * table.primaryKey()}. The query must be answered exactly.
+   */
+  record Delete(Table table, QueryPlan keys) implements Statement {}
+
+  /** COPY FROM STDIN. Field {@code i} of a line holds column {@code columnIndexes[i]}. */
+  record CopyFrom(
+      Table table, List<Integer> columnIndexes, CopyOptions options, ConflictAction onConflict)
+      implements Statement {}
+
+  /** COPY TO STDOUT. */
+  record CopyTo(QueryPlan plan, CopyOptions options) implements Statement {}
+
+  /** SET. A null {@code value} means DEFAULT; a list of values is joined with ", ". */
+  record Set(String name, @Nullable String value, boolean local) implements Statement {}
+
+  /**
+   * SET TRANSACTION, or SET SESSION CHARACTERISTICS if {@code sessionDefault}. {@code readOnly} is
+   * null if the statement does not mention it.
+   */
+  record SetTransaction(@Nullable Boolean readOnly, boolean sessionDefault) implements Statement {}
+
+  /** A null {@code name} means ALL, as in {@link Reset} and {@link Deallocate}. */
+  record Show(@Nullable String name) implements Statement {}
+
+  record Reset(@Nullable String name) implements Statement {}
+
+  /** {@code readOnly} is null if the statement does not mention it. */
+  record Begin(@Nullable Boolean readOnly) implements Statement {}
+
+  record Commit() implements Statement {}
+
+  record Rollback() implements Statement {}
+
+  record Deallocate(@Nullable String name) implements Statement {}
+
+  /** DISCARD ALL. */
+  record Discard() implements Statement {}
+}
