@@ -1,0 +1,4 @@
+package dev.cohash.rpc;
+
+/** The response to a {@link Request} that returns no data. */
+public record Acknowledgement() {}

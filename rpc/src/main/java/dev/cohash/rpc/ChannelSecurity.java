@@ -1,0 +1,11 @@
+package dev.cohash.rpc;
+
+import io.netty.channel.Channel;
+
+/** Installs the handlers, such as TLS, that precede framing on each connection. */
+public interface ChannelSecurity {
+  /** No encryption and no authentication: for loopback and trusted networks only. */
+  ChannelSecurity PLAINTEXT = (_, _) -> {};
+
+  void secureChannel(Channel channel, boolean isClient);
+}

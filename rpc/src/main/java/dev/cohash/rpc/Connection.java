@@ -1,0 +1,165 @@
+package dev.cohash.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TCP connection with a bounded write queue. It closes when the peer has sent nothing for
+ * {@link #MAX_SILENT_CHECK_COUNT} checks after a write. That releases the queue of a paused peer,
+ * and avoids TCP's retransmission backoff after a network partition heals.
+ */
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(3);
+  private static final int MAX_SILENT_CHECK_COUNT = 5;
+
+  private final Channel channel;
+  private final BiConsumer<Connection, Frame> receiver;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private volatile @Nullable Address peer;
+
+  // Confined to the channel's thread.
+  private final List<Runnable> writesBeforeConnect = new ArrayList<>();
+  private boolean isConnected;
+  private boolean isCheckScheduled;
+  private boolean owesKeepalive;
+  private boolean awaitsBytes;
+  private int silentCheckCount;
+
+  Connection(Channel channel, BiConsumer<Connection, Frame> receiver) {
+    this.channel = channel;
+    this.receiver = receiver;
+    int maxFrameBytes = Integer.BYTES + Frame.HEADER_BYTES + Transport.MAX_MESSAGE_BYTES;
+    channel
+        .pipeline()
+        .addLast(
+            new ReadObserver(), new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, 4, 0, 4), this);
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  /** Returns the peer's listening address, or null before its {@code HELLO}. */
+  @Nullable Address getPeer() {
+    return peer;
+  }
+
+  void setPeer(Address peer) {
+    this.peer = peer;
+  }
+
+  /** Queues {@code frame} from any thread; returns false if the write queue is full. */
+  boolean writeFrame(Frame frame) {
+    if (queuedBytes.get() > Transport.MAX_MESSAGE_BYTES) {
+      return false;
+    }
+    queuedBytes.addAndGet(getQueueCost(frame));
+    if (channel.eventLoop().inEventLoop()) {
+      writeWhenConnected(frame);
+    } else {
+      channel.eventLoop().execute(() -> writeWhenConnected(frame));
+    }
+    return true;
+  }
+
+  /** Counts Netty's bookkeeping, so that the queue's limit also holds for tiny frames. */
+  private static long getQueueCost(Frame frame) {
+    return frame.payload().length + 256L;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+  private void writeWhenConnected(Frame frame) {
+    if (!isConnected) {
+      writesBeforeConnect.add(() -> writeWhenConnected(frame));
+      return;
+    }
+    owesKeepalive = false;
+    if (frame.kind() != Frame.Kind.KEEPALIVE) {
+      awaitsBytes = true;
+      scheduleCheck();
+    }
+    long queueCost = getQueueCost(frame);
+    channel.writeAndFlush(frame.toBuffer()).addListener(_ -> queuedBytes.addAndGet(-queueCost));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void scheduleCheck() {
+    if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      channel
+          .eventLoop()
+          .schedule(this::checkLiveness, CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Counts checks instead of elapsed time, so that a pause of this process closes nothing. */
+  private void checkLiveness() {
+    isCheckScheduled = false;
+    if (owesKeepalive) {
+      writeFrame(Frame.KEEPALIVE);
+    }
+    if (awaitsBytes && ++silentCheckCount >= MAX_SILENT_CHECK_COUNT) {
+      closeConnection();
+    } else if (awaitsBytes) {
+      scheduleCheck();
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void closeConnection() {
+    channel.close();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    isConnected = true;
+    writesBeforeConnect.forEach(Runnable::run);
+    writesBeforeConnect.clear();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
+    Frame frame = Frame.readFrame(buffer);
+    if (frame.kind() != Frame.Kind.KEEPALIVE) {
+      receiver.accept(this, frame);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOGGER.warn("Closing the connection with {}: {}", channel.remoteAddress(), cause.toString());
+    }
+    closeConnection();
+  }
+
+  /** Observes bytes before framing, so that a large frame on a slow link counts as activity. */
+  private final class ReadObserver extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      awaitsBytes = false;
+      silentCheckCount = 0;
+      // Only a KEEPALIVE has no payload, and it needs no reply.
+      if (((ByteBuf) bytes).readableBytes() != Integer.BYTES + Frame.HEADER_BYTES) {
+        owesKeepalive = true;
+        scheduleCheck();
+      }
+      context.fireChannelRead(bytes);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.cohash.rpc;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+
+/** Runs state machines on the thread that performs their I/O, which saves a context switch. */
+record NettyEventLoop(EventExecutor executor) implements EventLoop {
+  @Override
+  public long getTimeNanos() {
+    return System.nanoTime();
+  }
+
+  /** Discards {@code task} if the transport is closed. */
+  @Override
+  public void execute(Runnable task) {
+    if (!executor.isShuttingDown()) {
+      executor.execute(task);
+    }
+  }
+
+  @Override
+  public Timer scheduleTask(Duration delay, Runnable task) {
+    if (executor.isShuttingDown()) {
+      return () -> {};
+    }
+    Future<?> future =
+        executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException exception) {
+      LoggerFactory.getLogger(NettyEventLoop.class).error("Scheduled task failed", exception);
+    }
+  }
+}

@@ -1,0 +1,350 @@
+package dev.cohash.rpc;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.Frame.Hello;
+import dev.cohash.rpc.Frame.Kind;
+import dev.cohash.rpc.HandlerRegistry.Handler;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The TCP transport. Two peers share one connection, in both directions, for control traffic, and
+ * open another for {@link Bulk} traffic. One thread serves each kind.
+ */
+public final class NettyTransport implements Transport {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+  private record Route(Address destination, boolean isBulk) {}
+
+  private record PendingRequest<R>(
+      Connection connection, Class<R> responseType, CompletableFuture<R> future) {}
+
+  private final EventLoopGroup controlGroup = createGroup("rpc-control");
+  private final EventLoopGroup bulkGroup = createGroup("rpc-bulk");
+  private final EventLoop eventLoop = new NettyEventLoop(controlGroup.next());
+  private final HandlerRegistry handlers = new HandlerRegistry();
+  private final Map<Route, Connection> connections = new ConcurrentHashMap<>();
+  private final Map<Long, PendingRequest<?>> pendingRequests = new ConcurrentHashMap<>();
+  private final List<Consumer<Address>> disconnectListeners = new CopyOnWriteArrayList<>();
+  private final AtomicLong lastRequestId = new AtomicLong();
+  private final ChannelSecurity security;
+  private final Address localAddress;
+
+  /** Listens in plaintext on {@code address}, which peers must be able to reach. */
+  public static NettyTransport start(Address address) {
+    return new NettyTransport(address, ChannelSecurity.PLAINTEXT);
+  }
+
+  public NettyTransport(Address address, ChannelSecurity security) {
+    this.security = security;
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(controlGroup)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    createConnection(channel, false);
+                  }
+                })
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      String message = "cannot listen on %s: %s".formatted(address, binding.cause());
+      throw new SqlException(SqlState.IO_ERROR, message, null, binding.cause());
+    }
+    int port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    localAddress = new Address(address.host(), port);
+  }
+
+  private static EventLoopGroup createGroup(String threadName) {
+    return new MultiThreadIoEventLoopGroup(
+        1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+  }
+
+  @Override
+  public Address getLocalAddress() {
+    return localAddress;
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public void sendMessage(Address destination, Message message) {
+    if (controlGroup.isShuttingDown()) {
+      return;
+    }
+    if (destination.equals(localAddress)) {
+      Handler handler = handlers.findHandler(HandlerRegistry.getTypeId(message.getClass()));
+      if (handler != null) {
+        eventLoop.execute(() -> handleMessage(handler, localAddress, message));
+      }
+      return;
+    }
+    Frame frame = Frame.encodeFrame(Kind.MESSAGE, 0, message);
+    getConnection(new Route(destination, message instanceof Bulk)).writeFrame(frame);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public <R> CompletableFuture<R> sendRequest(
+      Address destination, Request<R> request, Duration timeout) {
+    if (controlGroup.isShuttingDown()) {
+      return CompletableFuture.failedFuture(
+          new TransportException(destination, "the local transport is closed"));
+    }
+    long requestId = lastRequestId.incrementAndGet();
+    Frame frame;
+    try {
+      frame = Frame.encodeFrame(Kind.REQUEST, requestId, request);
+    } catch (SqlException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+    Connection connection = getConnection(new Route(destination, request instanceof Bulk));
+    CompletableFuture<R> future = new CompletableFuture<>();
+    pendingRequests.put(
+        requestId,
+        new PendingRequest<>(connection, HandlerRegistry.getResponseType(request), future));
+    Consumer<String> failRequest =
+        reason -> future.completeExceptionally(new TransportException(destination, reason));
+    String requestName = request.getClass().getSimpleName();
+    EventLoop.Timer timer =
+        eventLoop.scheduleTask(
+            timeout,
+            () ->
+                failRequest.accept(
+                    "%s timed out after %d ms".formatted(requestName, timeout.toMillis())));
+    future.whenComplete(
+        (_, _) -> {
+          timer.cancelTimer();
+          pendingRequests.remove(requestId);
+        });
+    if (!connection.getChannel().isOpen()) {
+      eventLoop.execute(() -> failRequest.accept("the connection failed"));
+    } else if (!connection.writeFrame(frame)) {
+      eventLoop.execute(() -> failRequest.accept("the write queue is full"));
+    }
+    return future;
+  }
+
+  @Override
+  public <M extends Message> void registerMessageHandler(
+      Class<M> type, BiConsumer<Address, M> handler) {
+    handlers.addMessageHandler(type, handler);
+  }
+
+  @Override
+  public <R, Q extends Request<R>> void registerRequestHandler(
+      Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+    handlers.addRequestHandler(type, handler);
+  }
+
+  @Override
+  public <R, Q extends Request<R>> void registerBlockingHandler(
+      Class<Q> type, Function<Q, R> handler) {
+    handlers.addRequestHandler(
+        type,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> handler.apply(request), Thread::startVirtualThread));
+  }
+
+  @Override
+  public void addDisconnectListener(Consumer<Address> listener) {
+    disconnectListeners.add(listener);
+  }
+
+  @Override
+  public void close() {
+    for (EventLoopGroup group : List.of(controlGroup, bulkGroup)) {
+      group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+    pendingRequests.values().forEach(pending -> failRequest(pending, "the transport closed"));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
+  private Connection getConnection(Route route) {
+    Connection existing = connections.get(route);
+    if (existing != null && existing.getChannel().isOpen()) {
+      return existing;
+    }
+    synchronized (connections) {
+      existing = connections.get(route);
+      if (existing != null && existing.getChannel().isOpen()) {
+        return existing;
+      }
+      Channel channel = new NioSocketChannel();
+      channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+      (route.isBulk() ? bulkGroup : controlGroup).register(channel);
+      Connection connection = createConnection(channel, true);
+      connection.setPeer(route.destination());
+      Hello hello = new Hello(Frame.PROTOCOL_VERSION, localAddress, route.isBulk());
+      connection.writeFrame(Frame.encodeFrame(Kind.HELLO, 0, hello));
+      connections.put(route, connection);
+      // Resolving a host name blocks, so it stays off the event loop.
+      Thread.startVirtualThread(
+          () ->
+              channel
+                  .connect(
+                      new InetSocketAddress(route.destination().host(), route.destination().port()))
+                  .addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+      return connection;
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private Connection createConnection(Channel channel, boolean isClient) {
+    security.secureChannel(channel, isClient);
+    Connection connection = new Connection(channel, this::receiveFrame);
+    channel.closeFuture().addListener(_ -> eventLoop.execute(() -> handleClose(connection)));
+    return connection;
+  }
+
+  private void handleClose(Connection connection) {
+    Address peer = connection.getPeer();
+    if (peer == null) {
+      return;
+    }
+    connections.remove(new Route(peer, true), connection);
+    if (connections.remove(new Route(peer, false), connection)) {
+      disconnectListeners.forEach(listener -> listener.accept(peer));
+    }
+    for (PendingRequest<?> pending : pendingRequests.values()) {
+      if (pending.connection() == connection) {
+        failRequest(pending, "the connection failed");
+      }
+    }
+  }
+
+  private static void failRequest(PendingRequest<?> pending, String reason) {
+    Address peer = pending.connection().getPeer();
+    if (peer != null) {
+      pending.future().completeExceptionally(new TransportException(peer, reason));
+    }
+  }
+
+  /** Decodes {@code frame} on its connection's thread, and handles it on the event loop. */
+  private void receiveFrame(Connection connection, Frame frame) {
+    Address peer = connection.getPeer();
+    if (peer == null) {
+      acceptHello(connection, frame);
+    } else if (frame.kind() == Kind.MESSAGE || frame.kind() == Kind.REQUEST) {
+      receiveCall(connection, peer, frame);
+    } else {
+      PendingRequest<?> pending = pendingRequests.get(frame.requestId());
+      if (pending != null && pending.connection() == connection) {
+        receiveResponse(pending, frame);
+      }
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void acceptHello(Connection connection, Frame frame) {
+    checkState(frame.kind() == Kind.HELLO, "the first frame is %s, not HELLO", frame.kind());
+    Hello hello = Cbor.decodeValue(frame.payload(), Hello.class);
+    checkState(
+        hello.protocolVersion() == Frame.PROTOCOL_VERSION,
+        "the peer's protocol version is %s, not %s",
+        hello.protocolVersion(),
+        Frame.PROTOCOL_VERSION);
+    connection.setPeer(hello.address());
+    Channel channel = connection.getChannel();
+    if (hello.isBulk()) {
+      // Only now is it known that this accepted channel belongs on the bulk thread.
+      channel.deregister().addListener(_ -> bulkGroup.register(channel));
+    } else {
+      // The newest connection wins, because an older one may lead to a previous incarnation.
+      connections.put(new Route(hello.address(), false), connection);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void receiveCall(Connection connection, Address peer, Frame frame) {
+    Handler handler = handlers.findHandler(frame.typeId());
+    if (handler == null) {
+      if (frame.kind() == Kind.REQUEST) {
+        String message =
+            "%s has no handler for request type %016x".formatted(localAddress, frame.typeId());
+        RemoteError error = new RemoteError(SqlState.CANNOT_CONNECT_NOW, message, null);
+        connection.writeFrame(Frame.encodeFrame(Kind.ERROR, frame.requestId(), error));
+      }
+      return;
+    }
+    Object value = Cbor.decodeValue(frame.payload(), handler.type());
+    long requestId = frame.requestId();
+    if (frame.kind() == Kind.MESSAGE) {
+      runOnEventLoop(() -> handleMessage(handler, peer, value));
+      return;
+    }
+    runOnEventLoop(
+        () ->
+            handler
+                .invokeHandler(peer, value)
+                .thenApply(response -> Frame.encodeFrame(Kind.RESPONSE, requestId, response))
+                .exceptionally(
+                    failure ->
+                        Frame.encodeFrame(
+                            Kind.ERROR, requestId, RemoteError.fromThrowable(failure)))
+                .thenAccept(connection::writeFrame));
+  }
+
+  private static void handleMessage(Handler handler, Address sender, Object message) {
+    CompletableFuture<?> outcome = handler.invokeHandler(sender, message);
+    if (outcome.isCompletedExceptionally()) {
+      LOGGER.error("The handler of {} failed", handler.type().getName(), outcome.exceptionNow());
+    }
+  }
+
+  private <R> void receiveResponse(PendingRequest<R> pending, Frame frame) {
+    if (frame.kind() == Kind.ERROR) {
+      RemoteError error = Cbor.decodeValue(frame.payload(), RemoteError.class);
+      runOnEventLoop(() -> pending.future().completeExceptionally(error.toException()));
+    } else {
+      R response = Cbor.decodeValue(frame.payload(), pending.responseType());
+      runOnEventLoop(() -> pending.future().complete(response));
+    }
+  }
+
+  private void runOnEventLoop(Runnable task) {
+    if (controlGroup.next().inEventLoop()) {
+      task.run();
+    } else {
+      eventLoop.execute(task);
+    }
+  }
+}
