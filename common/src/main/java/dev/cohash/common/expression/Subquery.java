@@ -11,6 +11,14 @@ import java.util.List;
 public sealed interface Subquery extends Expression {
   PlanNode plan();
 
+  default Subquery replacePlan(PlanNode plan) {
+    return switch (this) {
+      case Scalar _ -> new Scalar(plan);
+      case Exists _ -> new Exists(plan);
+      case Any any -> new Any(any.operands(), any.comparison(), plan);
+    };
+  }
+
   /** The only output of {@code plan}: NULL for no row, and SQLSTATE 21000 for several. */
   record Scalar(PlanNode plan) implements Subquery {
     @Override

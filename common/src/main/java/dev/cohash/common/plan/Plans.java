@@ -1,0 +1,188 @@
+package dev.cohash.common.plan;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Builds, inspects and rewrites plan trees. */
+public final class Plans {
+  private Plans() {}
+
+  /** Returns {@code input} filtered, or itself if {@code predicate} is TRUE. */
+  public static PlanNode createFilter(PlanNode input, Expression predicate) {
+    return predicate.equals(Literal.TRUE) ? input : new PlanNode.Filter(input, predicate);
+  }
+
+  /** Returns a plan that outputs exactly {@code outputs}, which {@code input} provides. */
+  public static PlanNode selectOutputs(PlanNode input, List<Variable> outputs) {
+    return input.getOutputs().equals(outputs)
+        ? input
+        : new PlanNode.Project(input, createIdentityAssignments(outputs));
+  }
+
+  /** Returns a plan with the outputs of {@code input}, followed by {@code assignments}. */
+  public static PlanNode appendAssignments(PlanNode input, List<Assignment> assignments) {
+    if (assignments.isEmpty()) {
+      return input;
+    }
+    return new PlanNode.Project(
+        input,
+        Stream.concat(createIdentityAssignments(input.getOutputs()).stream(), assignments.stream())
+            .toList());
+  }
+
+  public static List<Assignment> createIdentityAssignments(Collection<Variable> variables) {
+    return variables.stream().map(variable -> new Assignment(variable, variable)).toList();
+  }
+
+  /** Applies {@code rewrite} to the direct inputs of {@code node}. */
+  public static PlanNode mapInputs(PlanNode node, UnaryOperator<PlanNode> rewrite) {
+    List<PlanNode> inputs = new ArrayList<>(node.getInputs());
+    inputs.replaceAll(rewrite);
+    return node.replaceInputs(inputs);
+  }
+
+  /** Applies {@code rewrite} to every node, inputs first. */
+  public static PlanNode transformBottomUp(PlanNode node, UnaryOperator<PlanNode> rewrite) {
+    return rewrite.apply(mapInputs(node, input -> transformBottomUp(input, rewrite)));
+  }
+
+  /** Returns whether {@code matcher} accepts {@code node} or a node below it. */
+  public static boolean containsMatch(PlanNode node, Predicate<PlanNode> matcher) {
+    return matcher.test(node)
+        || node.getInputs().stream().anyMatch(input -> containsMatch(input, matcher));
+  }
+
+  /**
+   * Applies {@code rewrite} to the expressions of {@code node} itself; keys are not expressions.
+   */
+  public static PlanNode mapExpressions(PlanNode node, UnaryOperator<Expression> rewrite) {
+    return switch (node) {
+      case PlanNode.Filter filter ->
+          new PlanNode.Filter(filter.input(), rewrite.apply(filter.predicate()));
+      case PlanNode.Project project ->
+          new PlanNode.Project(
+              project.input(),
+              project.assignments().stream()
+                  .map(item -> new Assignment(item.output(), rewrite.apply(item.expression())))
+                  .toList());
+      case PlanNode.Join join ->
+          new PlanNode.Join(
+              join.type(), join.left(), join.right(), join.keys(), rewrite.apply(join.condition()));
+      case PlanNode.Aggregate aggregate ->
+          new PlanNode.Aggregate(
+              aggregate.input(),
+              aggregate.keys(),
+              aggregate.calls().stream().map(call -> mapExpressions(call, rewrite)).toList());
+      case PlanNode.Expand expand ->
+          new PlanNode.Expand(
+              expand.input(),
+              expand.outputs(),
+              expand.projections().stream()
+                  .map(projection -> projection.stream().map(rewrite).toList())
+                  .toList());
+      case PlanNode.Window window ->
+          new PlanNode.Window(
+              window.input(),
+              window.partitionBy(),
+              window.orderBy(),
+              window.calls().stream().map(call -> mapExpressions(call, rewrite)).toList());
+      default -> node;
+    };
+  }
+
+  /** Applies {@code rewrite} to the arguments and the filter of {@code call}. */
+  public static AggregateCall mapExpressions(
+      AggregateCall call, UnaryOperator<Expression> rewrite) {
+    return new AggregateCall(
+        call.output(),
+        call.function(),
+        call.arguments().stream().map(rewrite).toList(),
+        call.distinct(),
+        call.filter() == null ? null : rewrite.apply(call.filter()),
+        call.orderBy());
+  }
+
+  private static WindowCall mapExpressions(WindowCall call, UnaryOperator<Expression> rewrite) {
+    WindowCall.Frame frame = call.frame();
+    return new WindowCall(
+        call.output(),
+        call.function(),
+        call.arguments().stream().map(rewrite).toList(),
+        new WindowCall.Frame(
+            frame.unit(), mapOffset(frame.start(), rewrite), mapOffset(frame.end(), rewrite)));
+  }
+
+  private static WindowCall.Bound mapOffset(
+      WindowCall.Bound bound, UnaryOperator<Expression> rewrite) {
+    return bound.offset() == null
+        ? bound
+        : new WindowCall.Bound(bound.kind(), rewrite.apply(bound.offset()));
+  }
+
+  /** Returns the expressions that {@link #mapExpressions} visits. */
+  public static List<Expression> getExpressions(PlanNode node) {
+    List<Expression> expressions = new ArrayList<>();
+    PlanNode _ =
+        mapExpressions(
+            node,
+            expression -> {
+              expressions.add(expression);
+              return expression;
+            });
+    return expressions;
+  }
+
+  /** Returns the variables that {@code node} itself reads, in its expressions and as keys. */
+  public static Set<Variable> getReferencedVariables(PlanNode node) {
+    Set<Variable> variables = new LinkedHashSet<>();
+    switch (node) {
+      case PlanNode.Join join ->
+          join.keys().forEach(key -> variables.addAll(List.of(key.left(), key.right())));
+      case PlanNode.Aggregate aggregate -> {
+        variables.addAll(aggregate.keys());
+        aggregate.calls().forEach(call -> variables.addAll(getSortVariables(call.orderBy())));
+      }
+      case PlanNode.Window window -> {
+        variables.addAll(window.partitionBy());
+        variables.addAll(getSortVariables(window.orderBy()));
+      }
+      case PlanNode.Sort sort -> variables.addAll(getSortVariables(sort.keys()));
+      default -> {}
+    }
+    getExpressions(node).forEach(expression -> Expressions.collectVariables(expression, variables));
+    return variables;
+  }
+
+  /** Returns the variables of enclosing queries that {@code plan} reads. */
+  public static Set<Variable> getFreeVariables(PlanNode plan) {
+    Set<Variable> variables = getReferencedVariables(plan);
+    plan.getInputs().forEach(input -> input.getOutputs().forEach(variables::remove));
+    plan.getInputs().forEach(input -> variables.addAll(getFreeVariables(input)));
+    return variables;
+  }
+
+  /** Replaces variables in the expressions of every node of {@code plan}. */
+  public static PlanNode substituteVariables(
+      PlanNode plan, Map<Variable, ? extends Expression> replacements) {
+    return transformBottomUp(
+        plan,
+        node ->
+            mapExpressions(
+                node, expression -> Expressions.substituteVariables(expression, replacements)));
+  }
+
+  public static List<Variable> getSortVariables(List<SortKey> keys) {
+    return keys.stream().map(SortKey::variable).toList();
+  }
+}
