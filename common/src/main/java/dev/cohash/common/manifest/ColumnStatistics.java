@@ -9,4 +9,15 @@ package dev.cohash.common.manifest;
  * @param maxFamilyAbsoluteSum an upper bound of the sum of absolute values under one root key
  */
 public record ColumnStatistics(
-    long nullCount, double min, double max, double sum, double maxFamilyAbsoluteSum) {}
+    long nullCount, double min, double max, double sum, double maxFamilyAbsoluteSum) {
+
+  /** See {@link PartitionStatistics#merge}. */
+  public ColumnStatistics merge(ColumnStatistics change) {
+    return new ColumnStatistics(
+        nullCount + change.nullCount,
+        Math.min(min, change.min),
+        Math.max(max, change.max),
+        sum + change.sum,
+        maxFamilyAbsoluteSum + change.maxFamilyAbsoluteSum);
+  }
+}

@@ -1,6 +1,8 @@
 package dev.cohash.common.manifest;
 
+import com.google.common.collect.ImmutableMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Describes one partition at one load version. {@code tables} is keyed by table id. */
 public record PartitionStatistics(Map<Integer, TableStatistics> tables) {
@@ -8,5 +10,15 @@ public record PartitionStatistics(Map<Integer, TableStatistics> tables) {
 
   public TableStatistics getTable(int tableId) {
     return tables.getOrDefault(tableId, TableStatistics.EMPTY);
+  }
+
+  /**
+   * Returns the statistics after {@code change}: the statistics of added rows, or, with negative
+   * counts and sums, of removed rows. Counts and sums stay exact, and bounds stay valid.
+   */
+  public PartitionStatistics merge(PartitionStatistics change) {
+    Map<Integer, TableStatistics> merged = new TreeMap<>(tables);
+    change.tables.forEach((tableId, table) -> merged.merge(tableId, table, TableStatistics::merge));
+    return new PartitionStatistics(ImmutableMap.copyOf(merged));
   }
 }

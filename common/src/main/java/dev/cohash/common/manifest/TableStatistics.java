@@ -1,6 +1,7 @@
 package dev.cohash.common.manifest;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Describes one table in one partition.
@@ -16,5 +17,15 @@ public record TableStatistics(
     return columnIndex < columns.size()
         ? columns.get(columnIndex)
         : new ColumnStatistics(rowCount, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0, 0);
+  }
+
+  /** See {@link PartitionStatistics#merge}. One family may be the largest on both sides. */
+  public TableStatistics merge(TableStatistics change) {
+    return new TableStatistics(
+        rowCount + change.rowCount,
+        maxFamilyRowCount + change.maxFamilyRowCount,
+        IntStream.range(0, Math.max(columns.size(), change.columns.size()))
+            .mapToObj(index -> getColumn(index).merge(change.getColumn(index)))
+            .toList());
   }
 }
