@@ -15,9 +15,5 @@
       <artifactId>cohash-common</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,183 @@
+package dev.cohash.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.Interval;
+import dev.cohash.common.type.LongEncoding;
+import dev.cohash.common.type.PgType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** PostgreSQL's big-endian binary format of each type. Dates and timestamps count from 2000. */
+final class BinaryFormat {
+  private static final int EPOCH_DAYS = 10_957;
+  private static final long EPOCH_MICROS = EPOCH_DAYS * Interval.MICROS_PER_DAY;
+  private static final BigInteger NUMERIC_BASE = BigInteger.valueOf(10_000);
+  private static final int NUMERIC_BASE_DIGITS = 4;
+  private static final int NUMERIC_NEGATIVE = 0x4000;
+
+  private BinaryFormat() {}
+
+  static byte[] encodeValue(DataType type, Object value) {
+    ByteArrayDataOutput output = ByteStreams.newDataOutput(16);
+    switch (type.kind()) {
+      case BOOLEAN -> output.writeBoolean((Boolean) value);
+      case SMALLINT -> output.writeShort(((Long) value).intValue());
+      case INTEGER -> output.writeInt(((Long) value).intValue());
+      case BIGINT -> output.writeLong((Long) value);
+      case NUMERIC -> writeNumeric((BigDecimal) value, output);
+      case REAL -> output.writeFloat(((Double) value).floatValue());
+      case DOUBLE -> output.writeDouble((Double) value);
+      case TEXT, VARCHAR, CHAR ->
+          output.write(TextFormat.formatValue(type, value, ZoneOffset.UTC).getBytes(UTF_8));
+      case DATE -> output.writeInt((int) (LongEncoding.encodeValue(type, value) - EPOCH_DAYS));
+      case TIMESTAMP, TIMESTAMPTZ ->
+          output.writeLong(LongEncoding.encodeValue(type, value) - EPOCH_MICROS);
+      case INTERVAL -> {
+        Interval interval = (Interval) value;
+        output.writeLong(interval.micros());
+        output.writeInt(interval.days());
+        output.writeInt(interval.months());
+      }
+      case ARRAY -> writeArray(requireNonNull(type.elementType()), (List<?>) value, output);
+    }
+    return output.toByteArray();
+  }
+
+  static Object decodeValue(DataType type, ByteBuffer input) {
+    String message =
+        "incorrect binary data of %d bytes for type %s".formatted(input.remaining(), type);
+    try {
+      Object value = readValue(type, input);
+      if (input.hasRemaining()) {
+        throw new SqlException(SqlState.INVALID_BINARY_REPRESENTATION, message);
+      }
+      return value;
+    } catch (BufferUnderflowException
+        | IndexOutOfBoundsException
+        | ArithmeticException
+        | DateTimeException e) {
+      throw new SqlException(SqlState.INVALID_BINARY_REPRESENTATION, message, null, e);
+    }
+  }
+
+  private static Object readValue(DataType type, ByteBuffer input) {
+    return switch (type.kind()) {
+      case BOOLEAN -> input.get() != 0;
+      case SMALLINT -> (long) input.getShort();
+      case INTEGER -> (long) input.getInt();
+      // An oid is a bigint of four unsigned bytes.
+      case BIGINT ->
+          input.remaining() == Integer.BYTES
+              ? Integer.toUnsignedLong(input.getInt())
+              : input.getLong();
+      case NUMERIC -> readNumeric(input);
+      case REAL -> (double) input.getFloat();
+      case DOUBLE -> input.getDouble();
+      case TEXT, VARCHAR, CHAR ->
+          TextFormat.parseValue(type, FrontendMessage.decodeUtf8(input), ZoneOffset.UTC);
+      case DATE -> LongEncoding.decodeValue(type, Math.addExact(input.getInt(), EPOCH_DAYS));
+      case TIMESTAMP, TIMESTAMPTZ ->
+          LongEncoding.decodeValue(type, Math.addExact(input.getLong(), EPOCH_MICROS));
+      case INTERVAL -> {
+        long micros = input.getLong();
+        int days = input.getInt();
+        yield new Interval(input.getInt(), days, micros);
+      }
+      case ARRAY -> readArray(requireNonNull(type.elementType()), input);
+    };
+  }
+
+  /**
+   * Writes digit count, weight of the first digit, sign, display scale, then base-10,000 digits.
+   */
+  private static void writeNumeric(BigDecimal value, ByteArrayDataOutput output) {
+    int displayScale = Math.max(value.scale(), 0);
+    int fractionDigitCount = Math.ceilDiv(displayScale, NUMERIC_BASE_DIGITS);
+    BigInteger remaining =
+        value.abs().setScale(fractionDigitCount * NUMERIC_BASE_DIGITS).unscaledValue();
+    List<Integer> digits = new ArrayList<>();
+    int weight = -fractionDigitCount - 1;
+    for (; remaining.signum() != 0; weight++) {
+      BigInteger[] quotientAndRemainder = remaining.divideAndRemainder(NUMERIC_BASE);
+      remaining = quotientAndRemainder[0];
+      if (!digits.isEmpty() || quotientAndRemainder[1].signum() != 0) {
+        digits.add(quotientAndRemainder[1].intValue());
+      }
+    }
+    output.writeShort(digits.size());
+    output.writeShort(digits.isEmpty() ? 0 : weight);
+    output.writeShort(value.signum() < 0 ? NUMERIC_NEGATIVE : 0);
+    output.writeShort(displayScale);
+    digits.reversed().forEach(output::writeShort);
+  }
+
+  private static BigDecimal readNumeric(ByteBuffer input) {
+    int digitCount = input.getShort();
+    int weight = input.getShort();
+    int sign = input.getShort();
+    int displayScale = input.getShort();
+    if (sign != 0 && sign != NUMERIC_NEGATIVE) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "numeric NaN and infinity are not supported");
+    }
+    BigInteger unscaled = BigInteger.ZERO;
+    for (int digitIndex = 0; digitIndex < digitCount; digitIndex++) {
+      unscaled = unscaled.multiply(NUMERIC_BASE).add(BigInteger.valueOf(input.getShort()));
+    }
+    return new BigDecimal(
+            sign == 0 ? unscaled : unscaled.negate(),
+            (digitCount - weight - 1) * NUMERIC_BASE_DIGITS)
+        .setScale(displayScale, RoundingMode.DOWN);
+  }
+
+  private static void writeArray(
+      DataType elementType, List<?> elements, ByteArrayDataOutput output) {
+    output.writeInt(elements.isEmpty() ? 0 : 1);
+    output.writeInt(elements.stream().anyMatch(element -> element == null) ? 1 : 0);
+    output.writeInt(PgType.getTypeOid(elementType));
+    if (!elements.isEmpty()) {
+      output.writeInt(elements.size());
+      output.writeInt(1); // The lower bound.
+    }
+    for (Object element : elements) {
+      byte[] bytes = element == null ? new byte[0] : encodeValue(elementType, element);
+      output.writeInt(element == null ? -1 : bytes.length);
+      output.write(bytes);
+    }
+  }
+
+  private static List<@Nullable Object> readArray(DataType elementType, ByteBuffer input) {
+    int dimensionCount = input.getInt();
+    input.getLong(); // The NULL flag and the element type.
+    if (dimensionCount > 1) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "multidimensional arrays are not supported");
+    }
+    int elementCount =
+        dimensionCount == 0 ? 0 : (int) (input.getLong() >> 32); // Drops the lower bound.
+    List<@Nullable Object> elements = new ArrayList<>();
+    while (elements.size() < elementCount) {
+      int length = input.getInt();
+      elements.add(
+          length == -1 ? null : decodeValue(elementType, input.slice(input.position(), length)));
+      input.position(input.position() + Math.max(length, 0));
+    }
+    return elements;
+  }
+}

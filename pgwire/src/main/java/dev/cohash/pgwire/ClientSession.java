@@ -1,0 +1,45 @@
+package dev.cohash.pgwire;
+
+import dev.cohash.common.type.DataType;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's settings and transaction. Failures are {@code SqlException}s. Only {@link
+ * #cancelStatement} may be called from another thread.
+ */
+public interface ClientSession extends AutoCloseable {
+  enum TransactionStatus {
+    IDLE,
+    IN_TRANSACTION,
+    FAILED
+  }
+
+  /**
+   * Parses the statements of {@code sql}.
+   *
+   * @param parameterTypes the types of {@code $1...} that the client declared; null to infer one
+   */
+  List<ClientStatement> parseStatements(String sql, List<@Nullable DataType> parameterTypes);
+
+  /** Commits the work since the last call, unless BEGIN has opened a transaction. */
+  void commitImplicitTransaction();
+
+  /** Discards the transaction's work after an error; an explicit transaction becomes FAILED. */
+  void abortTransaction();
+
+  TransactionStatus getTransactionStatus();
+
+  /** Returns the settings that the protocol reports to the client whenever they change. */
+  Map<String, String> getReportedSettings();
+
+  ZoneId getTimeZone();
+
+  /** Makes the running statement, if any, fail with SQLSTATE 57014. */
+  void cancelStatement();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,188 @@
+package dev.cohash.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.PgType;
+import dev.cohash.common.type.TypeKind;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the server's messages. Nothing is certain to be sent before {@link #flush}. */
+final class MessageWriter {
+  /** The messages that have no body. */
+  enum Signal {
+    PARSE_COMPLETE('1'),
+    BIND_COMPLETE('2'),
+    CLOSE_COMPLETE('3'),
+    COPY_DONE('c'),
+    EMPTY_QUERY('I'),
+    NO_DATA('n'),
+    PORTAL_SUSPENDED('s');
+
+    private final char type;
+
+    Signal(char type) {
+      this.type = type;
+    }
+  }
+
+  private final DataOutputStream output;
+  private final ByteArrayOutputStream bodyBytes = new ByteArrayOutputStream();
+  private final DataOutputStream body = new DataOutputStream(bodyBytes);
+
+  MessageWriter(OutputStream output) {
+    this.output = new DataOutputStream(new BufferedOutputStream(output));
+  }
+
+  void flush() throws IOException {
+    output.flush();
+  }
+
+  void writeSignal(Signal signal) throws IOException {
+    finishMessage(signal.type);
+  }
+
+  void writeAuthentication(int code, String payload) throws IOException {
+    body.writeInt(code);
+    body.write(payload.getBytes(UTF_8));
+    finishMessage('R');
+  }
+
+  void writeProtocolNegotiation(List<String> unknownOptions) throws IOException {
+    body.writeInt(Handshake.PROTOCOL_3_0);
+    body.writeInt(unknownOptions.size());
+    for (String option : unknownOptions) {
+      writeString(option);
+    }
+    finishMessage('v');
+  }
+
+  void writeBackendKey(long cancelKey) throws IOException {
+    body.writeLong(cancelKey);
+    finishMessage('K');
+  }
+
+  void writeParameterStatus(String name, String value) throws IOException {
+    writeString(name);
+    writeString(value);
+    finishMessage('S');
+  }
+
+  void writeReadyForQuery(ClientSession.TransactionStatus status) throws IOException {
+    body.writeByte(
+        switch (status) {
+          case IDLE -> 'I';
+          case IN_TRANSACTION -> 'T';
+          case FAILED -> 'E';
+        });
+    finishMessage('Z');
+  }
+
+  void writeParameterDescription(List<Integer> typeOids) throws IOException {
+    body.writeShort(typeOids.size());
+    for (int typeOid : typeOids) {
+      body.writeInt(typeOid);
+    }
+    finishMessage('t');
+  }
+
+  void writeRowDescription(List<ResultColumn> columns, ValueFormats formats) throws IOException {
+    formats.checkValueCount(columns.size());
+    body.writeShort(columns.size());
+    for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+      DataType type = columns.get(columnIndex).type();
+      writeString(columns.get(columnIndex).name());
+      body.writeInt(0); // No source table.
+      body.writeShort(0); // No source column.
+      body.writeInt(PgType.getTypeOid(type));
+      body.writeShort(
+          type.kind() == TypeKind.ARRAY ? -1 : PgType.fromDataType(type).getByteLength());
+      body.writeInt(PgType.getTypeModifier(type));
+      body.writeShort(formats.isBinary(columnIndex) ? 1 : 0);
+    }
+    finishMessage('T');
+  }
+
+  void writeDataRow(List<byte @Nullable []> values) throws IOException {
+    body.writeShort(values.size());
+    for (byte[] value : values) {
+      body.writeInt(value == null ? -1 : value.length);
+      if (value != null) {
+        body.write(value);
+      }
+    }
+    finishMessage('D');
+  }
+
+  void writeCommandComplete(String tag) throws IOException {
+    writeString(tag);
+    finishMessage('C');
+  }
+
+  void writeCopyInResponse(int columnCount) throws IOException {
+    writeCopyResponse('G', columnCount);
+  }
+
+  void writeCopyOutResponse(int columnCount) throws IOException {
+    writeCopyResponse('H', columnCount);
+  }
+
+  void writeCopyData(String line) throws IOException {
+    body.write(line.getBytes(UTF_8));
+    finishMessage('d');
+  }
+
+  /** {@code severity} is ERROR, or FATAL if the connection then closes. */
+  void writeError(String severity, SqlException error) throws IOException {
+    writeFields(severity, error.getSqlState(), error.getMessage(), error.getHint());
+    finishMessage('E');
+  }
+
+  void writeNotice(Notice notice) throws IOException {
+    writeFields(notice.severity().name(), notice.sqlState(), notice.message(), null);
+    finishMessage('N');
+  }
+
+  private void writeCopyResponse(char type, int columnCount) throws IOException {
+    body.writeByte(0); // Text, overall and for each column.
+    body.writeShort(columnCount);
+    body.write(new byte[columnCount * Short.BYTES]);
+    finishMessage(type);
+  }
+
+  private void writeFields(
+      String severity, SqlState sqlState, String message, @Nullable String hint)
+      throws IOException {
+    bodyBytes.reset();
+    writeString("S" + severity);
+    writeString("V" + severity);
+    writeString("C" + sqlState.getCode());
+    writeString("M" + message);
+    if (hint != null) {
+      writeString("H" + hint);
+    }
+    body.writeByte(0);
+  }
+
+  /** A NUL in {@code value}, which may quote a user's data, would start another field. */
+  private void writeString(String value) throws IOException {
+    body.write(value.replace('\0', '\uFFFD').getBytes(UTF_8));
+    body.writeByte(0);
+  }
+
+  private void finishMessage(char type) throws IOException {
+    output.writeByte(type);
+    output.writeInt(Integer.BYTES + bodyBytes.size());
+    bodyBytes.writeTo(output);
+    bodyBytes.reset();
+  }
+}

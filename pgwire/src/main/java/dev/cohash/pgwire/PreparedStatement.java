@@ -1,0 +1,92 @@
+package dev.cohash.pgwire;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.PgType;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The product of a Parse message.
+ *
+ * @param statement null for an empty query
+ * @param declaredOids the client's parameter types, 0 where it left one to be inferred
+ */
+record PreparedStatement(@Nullable ClientStatement statement, List<Integer> declaredOids) {
+  private static final int UNKNOWN_OID = 705;
+
+  /** Reads the rest of a Parse message, after the statement name. */
+  static PreparedStatement parseStatement(FrontendMessage message, ClientSession session) {
+    String sql = message.readString();
+    List<Integer> oids = new ArrayList<>();
+    List<@Nullable DataType> types = new ArrayList<>();
+    for (int remaining = message.readUnsignedShort(); remaining > 0; remaining--) {
+      int oid = message.readInt();
+      boolean inferred = oid == 0 || oid == UNKNOWN_OID;
+      oids.add(inferred ? 0 : oid);
+      types.add(
+          inferred
+              ? null
+              : PgType.findDataType(oid)
+                  .orElseThrow(
+                      () ->
+                          new SqlException(
+                              SqlState.FEATURE_NOT_SUPPORTED,
+                              "parameter $%d has the unsupported type oid %d"
+                                  .formatted(oids.size(), oid))));
+    }
+    List<ClientStatement> statements = session.parseStatements(sql, types);
+    if (statements.size() > 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+    }
+    return new PreparedStatement(statements.isEmpty() ? null : statements.getFirst(), oids);
+  }
+
+  List<Integer> getParameterOids() {
+    List<DataType> types = getParameterTypes();
+    return IntStream.range(0, types.size())
+        .mapToObj(
+            index ->
+                index < declaredOids.size() && declaredOids.get(index) != 0
+                    ? declaredOids.get(index)
+                    : PgType.getTypeOid(types.get(index)))
+        .toList();
+  }
+
+  /** Reads the parameter formats and values of a Bind message. */
+  List<@Nullable Object> readParameters(FrontendMessage message, ZoneId timeZone) {
+    ValueFormats formats = ValueFormats.readFormats(message);
+    List<DataType> types = getParameterTypes();
+    int valueCount = message.readUnsignedShort();
+    if (valueCount != types.size()) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters, but the statement requires %d"
+              .formatted(valueCount, types.size()));
+    }
+    formats.checkValueCount(valueCount);
+    List<@Nullable Object> values = new ArrayList<>();
+    for (DataType type : types) {
+      ByteBuffer bytes = message.readValue();
+      if (bytes == null) {
+        values.add(null);
+      } else if (formats.isBinary(values.size())) {
+        values.add(BinaryFormat.decodeValue(type, bytes));
+      } else {
+        values.add(TextFormat.parseValue(type, FrontendMessage.decodeUtf8(bytes), timeZone));
+      }
+    }
+    return values;
+  }
+
+  private List<DataType> getParameterTypes() {
+    return statement == null ? List.of() : statement.getParameterTypes();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.cohash.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.DataType;
+import dev.cohash.pgwire.MessageWriter.Signal;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Transfers the rows of a result. Each method returns the command tag that completes it. */
+final class ResultSender {
+  private final MessageReader reader;
+  private final MessageWriter writer;
+
+  ResultSender(MessageReader reader, MessageWriter writer) {
+    this.reader = reader;
+    this.writer = writer;
+  }
+
+  /** Sends rows {@code [start, end)}. */
+  String sendRows(
+      StatementResult.Rows result, int start, int end, ValueFormats formats, ZoneId timeZone)
+      throws IOException {
+    formats.checkValueCount(result.columns().size());
+    List<byte @Nullable []> values = new ArrayList<>();
+    for (int rowIndex = start; rowIndex < end; rowIndex++) {
+      values.clear();
+      for (int columnIndex = 0; columnIndex < result.columns().size(); columnIndex++) {
+        DataType type = result.columns().get(columnIndex).type();
+        Object value = result.rows().getValue(rowIndex, columnIndex);
+        if (value == null) {
+          values.add(null);
+        } else if (formats.isBinary(columnIndex)) {
+          values.add(BinaryFormat.encodeValue(type, value));
+        } else {
+          values.add(TextFormat.formatValue(type, value, timeZone).getBytes(UTF_8));
+        }
+      }
+      writer.writeDataRow(values);
+    }
+    return result.commandName().equals("SELECT") ? "SELECT " + (end - start) : result.commandName();
+  }
+
+  String receiveCopyData(StatementResult.CopyIn copy) throws IOException {
+    writer.writeCopyInResponse(copy.columnCount());
+    writer.flush();
+    CopyInputStream input = new CopyInputStream(reader);
+    try {
+      long rowCount = copy.reader().readRows(input);
+      input.transferTo(OutputStream.nullOutputStream()); // Only CopyDone confirms the data.
+      return "COPY " + rowCount;
+    } catch (RuntimeException e) {
+      input.skipCurrentMessage();
+      throw e;
+    }
+  }
+
+  String sendCopyData(StatementResult.CopyOut copy) throws IOException {
+    writer.writeCopyOutResponse(copy.columnCount());
+    while (copy.lines().hasNext()) {
+      writer.writeCopyData(copy.lines().next());
+    }
+    writer.writeSignal(Signal.COPY_DONE);
+    return "COPY " + copy.rowCount();
+  }
+}

@@ -1,0 +1,34 @@
+package dev.cohash.pgwire;
+
+import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.vector.Batch;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of a statement, or for COPY the exchange that completes it. */
+public sealed interface StatementResult {
+  /** A statement without rows; {@code tag} is PostgreSQL's command tag. */
+  record Command(String tag) implements StatementResult {}
+
+  /** {@code commandName} is SELECT, SHOW or EXPLAIN. */
+  record Rows(String commandName, List<ResultColumn> columns, Batch rows)
+      implements StatementResult {}
+
+  record CopyIn(int columnCount, CopyReader reader) implements StatementResult {}
+
+  /** {@code lines} includes the header, if any; {@code rowCount} does not. */
+  record CopyOut(int columnCount, Iterator<String> lines, long rowCount)
+      implements StatementResult {}
+
+  /** DEALLOCATE or DISCARD; a null {@code statementName} means every prepared statement. */
+  record Deallocate(String tag, @Nullable String statementName) implements StatementResult {}
+
+  /** Consumes the data of COPY FROM STDIN. */
+  interface CopyReader {
+    /** Returns the number of rows in {@code input}. */
+    long readRows(InputStream input) throws IOException;
+  }
+}
