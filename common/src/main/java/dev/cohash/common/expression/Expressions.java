@@ -107,14 +107,11 @@ public final class Expressions {
   public static Expression createComparison(
       ScalarFunction comparison, Expression left, Expression right) {
     DataType type = getOperandType(comparison, left, right);
-    return createCall(DataType.BOOLEAN, comparison, coerceTo(left, type), coerceTo(right, type));
+    return createCall(
+        DataType.BOOLEAN, comparison, coerceOperand(left, type), coerceOperand(right, type));
   }
 
-  /**
-   * Returns ADD, SUBTRACT, MULTIPLY, DIVIDE or MODULO of two numbers. Both arguments get one type,
-   * except that the factors of a numeric product keep their fixed scales, which add up, and the
-   * operands of a numeric division keep theirs, which determine the scale of each quotient.
-   */
+  /** Returns ADD, SUBTRACT, MULTIPLY, DIVIDE or MODULO of two numbers. */
   public static Expression createArithmetic(
       ScalarFunction operator, Expression left, Expression right) {
     DataType type = getOperandType(operator, left, right);
@@ -122,23 +119,17 @@ public final class Expressions {
         || (operator == ScalarFunction.MODULO && type.kind().isFloatingPoint())) {
       throw createUndefinedOperatorError(operator, left, right);
     }
-    if (type.kind() != TypeKind.NUMERIC) {
-      return createCall(type, operator, coerceTo(left, type), coerceTo(right, type));
+    DataType resultType = type;
+    if (type.kind() == TypeKind.NUMERIC) {
+      int scale = type.scale();
+      if (operator == ScalarFunction.DIVIDE) {
+        scale = DataType.UNSPECIFIED;
+      } else if (operator == ScalarFunction.MULTIPLY && scale != DataType.UNSPECIFIED) {
+        scale = left.type().scale() + right.type().scale();
+      }
+      resultType = DataType.createNumeric(DataType.UNSPECIFIED, scale);
     }
-    if (operator == ScalarFunction.DIVIDE) {
-      return createCall(DataType.NUMERIC, operator, coerceToNumeric(left), coerceToNumeric(right));
-    }
-    if (operator == ScalarFunction.MULTIPLY && type.scale() != DataType.UNSPECIFIED) {
-      int scale = left.type().scale() + right.type().scale();
-      return createCall(
-          DataType.createNumeric(DataType.UNSPECIFIED, scale),
-          operator,
-          coerceToNumeric(left),
-          coerceToNumeric(right));
-    }
-    DataType resultType = DataType.createNumeric(DataType.UNSPECIFIED, type.scale());
-    return createCall(
-        resultType, operator, coerceTo(left, resultType), coerceTo(right, resultType));
+    return createCall(resultType, operator, coerceOperand(left, type), coerceOperand(right, type));
   }
 
   /** Returns the common type of {@code operands}; SQLSTATE 42804, naming {@code construct}. */
@@ -272,8 +263,16 @@ public final class Expressions {
         : expression;
   }
 
-  private static Expression coerceToNumeric(Expression operand) {
-    return coerceTo(operand, DataType.createNumeric(DataType.UNSPECIFIED, operand.type().scale()));
+  /** Casts an operand only as far as {@link ScalarFunction} requires, and keeps its own scale. */
+  private static Expression coerceOperand(Expression operand, DataType type) {
+    if (type.kind().isInteger()) {
+      return operand;
+    }
+    return coerceTo(
+        operand,
+        type.kind() == TypeKind.NUMERIC
+            ? DataType.createNumeric(DataType.UNSPECIFIED, operand.type().scale())
+            : type);
   }
 
   private static DataType getOperandType(

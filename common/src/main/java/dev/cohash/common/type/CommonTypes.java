@@ -59,9 +59,7 @@ public final class CommonTypes {
                     : type);
   }
 
-  /**
-   * Returns whether the engine treats both as "one type": they differ at most in a length limit.
-   */
+  /** Returns whether both types differ at most in a precision or length limit. */
   public static boolean isSameRepresentation(DataType left, DataType right) {
     return (left.kind().isText() && right.kind().isText())
         || (left.kind() == right.kind() && left.scale() == right.scale());

@@ -1,0 +1,21 @@
+package dev.cohash.common.plan;
+
+import dev.cohash.common.expression.Variable;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Variables that determine the partition of a row, provided that none of them is NULL. Rows whose
+ * keys have the same table, kind and values are in the same partition.
+ *
+ * @param columns for each key column, the variables that hold its value; any one of them suffices
+ */
+public record PartitionKey(int tableId, Kind kind, List<Set<Variable>> columns) {
+  /** The columns of the table that the key holds. */
+  public enum Kind {
+    /** The primary key of a row that exists. */
+    PRIMARY_KEY,
+    /** The DISTRIBUTED BY columns of a root table, where they are not its primary key. */
+    HASH_KEY
+  }
+}
