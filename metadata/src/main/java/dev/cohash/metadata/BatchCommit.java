@@ -1,0 +1,20 @@
+package dev.cohash.metadata;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to commit a staged batch.
+ *
+ * @param stagingId from {@link MetadataService#beginBatch}
+ * @param identity null if the client gave no batch id
+ * @param checkedVersion the load version at which the batch's keys were checked
+ * @param tableWrites one for each table that the batch changes
+ * @param deltas one for each partition that the batch changes
+ */
+public record BatchCommit(
+    long stagingId,
+    @Nullable BatchIdentity identity,
+    long checkedVersion,
+    List<TableWrite> tableWrites,
+    List<PartitionDelta> deltas) {}

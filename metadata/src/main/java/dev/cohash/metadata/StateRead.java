@@ -1,0 +1,9 @@
+package dev.cohash.metadata;
+
+/**
+ * The result of reading the cluster state.
+ *
+ * @param linearizable whether a quorum confirmed that {@code state} includes every acknowledged
+ *     batch. If false, {@code state} is the last known one and no answer from it is exact.
+ */
+public record StateRead(ClusterState state, boolean linearizable) {}

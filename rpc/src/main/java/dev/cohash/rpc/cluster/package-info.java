@@ -1,0 +1,5 @@
+/** Nodes, cells and the assignment of partitions to them. */
+@NullMarked
+package dev.cohash.rpc.cluster;
+
+import org.jspecify.annotations.NullMarked;
