@@ -1,0 +1,134 @@
+package dev.cohash.common.format;
+
+import static dev.cohash.common.format.TextFormat.NOT_CANONICAL;
+
+import com.google.common.math.LongMath;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The text forms of integers, numerics and floating-point numbers. */
+final class NumberText {
+  private static final Pattern INTEGER = Pattern.compile("[-+]?\\d++");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[-+]?(?<mantissa>\\d++\\.?\\d*+|\\.\\d++)(?:[eE](?<exponent>[-+]?\\d++))?");
+  private static final int MAX_NUMERIC_LENGTH =
+      TypeLimits.MAX_NUMERIC_INTEGER_DIGITS + TypeLimits.MAX_NUMERIC_SCALE;
+  private static final int MIN_POSITIONAL_EXPONENT = -4;
+  private static final int REAL_DIGITS = 6;
+  private static final int DOUBLE_DIGITS = 15;
+
+  private NumberText() {}
+
+  /** Returns the unscaled value of a plain decimal that needs no rounding and fits in a long. */
+  static long parseCanonical(String text, int scale) {
+    int length = text.length();
+    int start = length > 0 && text.charAt(0) == '-' ? 1 : 0;
+    int pointIndex = length;
+    long magnitude = 0;
+    for (int index = start; index < length; index++) {
+      int digit = text.charAt(index) - '0';
+      if (digit >= 0 && digit <= 9) {
+        magnitude = magnitude * 10 + digit;
+      } else if (text.charAt(index) == '.' && pointIndex == length && scale > 0) {
+        pointIndex = index;
+      } else {
+        return NOT_CANONICAL;
+      }
+    }
+    int fractionDigits = Math.max(0, length - pointIndex - 1);
+    int integerDigits = pointIndex - start;
+    if (integerDigits == 0
+        || fractionDigits > scale
+        || integerDigits + scale > TypeLimits.MAX_LONG_DIGITS) {
+      return NOT_CANONICAL;
+    }
+    magnitude *= LongMath.pow(10, scale - fractionDigits);
+    return start == 0 ? magnitude : -magnitude;
+  }
+
+  static long parseInteger(DataType type, String text) {
+    String digits = text.strip();
+    if (!INTEGER.matcher(digits).matches()) {
+      throw TextFormat.createSyntaxError(type, text);
+    }
+    try {
+      return Long.parseLong(digits);
+    } catch (NumberFormatException _) {
+      throw TypeLimits.createRangeError(type, text);
+    }
+  }
+
+  static BigDecimal parseNumeric(String text) {
+    String digits = text.strip();
+    Matcher matcher = DECIMAL.matcher(digits);
+    if (!matcher.matches()) {
+      if (parseNonFinite(digits) == null) {
+        throw TextFormat.createSyntaxError(DataType.NUMERIC, text);
+      }
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "numeric value \"%s\" is not supported".formatted(text),
+          "Use NULL, or the type double precision, which has NaN and Infinity.");
+    }
+    String exponent = matcher.group("exponent");
+    if (digits.length() > MAX_NUMERIC_LENGTH
+        || (exponent != null && Math.abs(Double.parseDouble(exponent)) > MAX_NUMERIC_LENGTH)) {
+      throw TypeLimits.createRangeError(DataType.NUMERIC, text);
+    }
+    return new BigDecimal(digits);
+  }
+
+  static double parseFloatingPoint(DataType type, String text) {
+    String digits = text.strip();
+    Matcher matcher = DECIMAL.matcher(digits);
+    if (!matcher.matches()) {
+      Double nonFinite = parseNonFinite(digits);
+      if (nonFinite == null) {
+        throw TextFormat.createSyntaxError(type, text);
+      }
+      return nonFinite;
+    }
+    double value =
+        type.kind() == TypeKind.REAL ? Float.parseFloat(digits) : Double.parseDouble(digits);
+    boolean isUnderflow =
+        value == 0 && matcher.group("mantissa").chars().anyMatch(digit -> digit > '0');
+    if (Double.isInfinite(value) || isUnderflow) {
+      throw TypeLimits.createRangeError(type, text);
+    }
+    return value;
+  }
+
+  /** Returns the shortest text that reads back as {@code value}. */
+  static String formatFloatingPoint(double value, boolean isReal) {
+    if (!Double.isFinite(value)) {
+      return Double.toString(value);
+    }
+    String sign = Math.copySign(1, value) < 0 ? "-" : "";
+    double magnitude = Math.abs(value);
+    BigDecimal decimal =
+        new BigDecimal(isReal ? Float.toString((float) magnitude) : Double.toString(magnitude))
+            .stripTrailingZeros();
+    int exponent = decimal.precision() - decimal.scale() - 1;
+    if (exponent >= MIN_POSITIONAL_EXPONENT && exponent < (isReal ? REAL_DIGITS : DOUBLE_DIGITS)) {
+      return sign + decimal.toPlainString();
+    }
+    return String.format(
+        Locale.ROOT, "%s%se%+03d", sign, decimal.movePointLeft(exponent).toPlainString(), exponent);
+  }
+
+  private static @Nullable Double parseNonFinite(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "nan" -> Double.NaN;
+      case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      default -> null;
+    };
+  }
+}

@@ -1,0 +1,81 @@
+package dev.cohash.common.format;
+
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import com.google.common.base.Splitter;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** PostgreSQL's time zone names, and its reading of local times near a transition. */
+public final class TimeZones {
+  private static final Pattern OFFSET =
+      Pattern.compile(
+          "(?:utc|gmt|<[^>]*>)?([-+]?)(\\d{1,2})(?::?(\\d\\d)(?::?(\\d\\d))?)?",
+          Pattern.CASE_INSENSITIVE);
+  private static final Map<String, String> OFFSETS_BY_ABBREVIATION =
+      Splitter.on(' ')
+          .withKeyValueSeparator('=')
+          .split(
+              "z=Z est=-5 edt=-4 cst=-6 cdt=-5 mst=-7 mdt=-6 pst=-8 pdt=-7 akst=-9 akdt=-8 hst=-10"
+                  + " wet=Z bst=+1 cet=+1 cest=+2 eet=+2 eest=+3 msk=+3 jst=+9 kst=+9 aest=+10"
+                  + " aedt=+11 nzst=+12 nzdt=+13");
+  private static final Map<String, String> REGIONS_BY_LOWER_CASE_NAME =
+      ZoneId.getAvailableZoneIds().stream()
+          .collect(toUnmodifiableMap(id -> id.toLowerCase(Locale.ROOT), id -> id));
+
+  private TimeZones() {}
+
+  /** Reads a skipped local time with the earlier offset and a repeated one with the later. */
+  public static Instant toInstant(LocalDateTime localTime, ZoneId zone) {
+    return localTime.atZone(zone).withLaterOffsetAtOverlap().toInstant();
+  }
+
+  /** Parses a zone name, in which an offset counts west of Greenwich, as in POSIX. */
+  static ZoneId parseZone(String name) {
+    return parseZone(name, -1);
+  }
+
+  /** Parses the zone at the end of a timestamp, in which a bare offset counts east. */
+  public static ZoneId parseTimestampSuffix(String name) {
+    return parseZone(name, Character.isLetter(name.charAt(0)) ? -1 : 1);
+  }
+
+  private static ZoneId parseZone(String name, int positiveDirection) {
+    String key = name.strip().toLowerCase(Locale.ROOT);
+    String id = OFFSETS_BY_ABBREVIATION.getOrDefault(key, REGIONS_BY_LOWER_CASE_NAME.get(key));
+    if (id != null) {
+      return ZoneId.of(id);
+    }
+    Matcher matcher = OFFSET.matcher(key);
+    if (!matcher.matches()) {
+      throw createUnknownZoneError(name);
+    }
+    int sign = matcher.group(1).equals("-") ? -positiveDirection : positiveDirection;
+    try {
+      return ZoneOffset.ofHoursMinutesSeconds(
+          sign * getNumber(matcher, 2), sign * getNumber(matcher, 3), sign * getNumber(matcher, 4));
+    } catch (DateTimeException _) {
+      throw createUnknownZoneError(name);
+    }
+  }
+
+  private static int getNumber(Matcher matcher, int group) {
+    return matcher.group(group) == null ? 0 : Integer.parseInt(matcher.group(group));
+  }
+
+  private static SqlException createUnknownZoneError(String name) {
+    return new SqlException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "time zone \"%s\" not recognized".formatted(name),
+        "Use a name such as UTC or America/New_York.");
+  }
+}
