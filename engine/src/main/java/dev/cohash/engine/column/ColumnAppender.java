@@ -1,0 +1,136 @@
+package dev.cohash.engine.column;
+
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.LongEncoding;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.TextVector;
+import dev.cohash.common.vector.Vector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Concatenates vectors of one type. Unlike a {@code VectorBuilder} it copies in bulk, stores each
+ * distinct string once, is charged to the memory limit, and keeps its arrays when it is cleared.
+ */
+public final class ColumnAppender {
+  private final DataType type;
+  private final ExecutionLimits limits;
+  private final TextInterner interner;
+  private final TextTranslator translator;
+  private int rowCount;
+  private boolean hasNulls;
+  private boolean isBoxed;
+  private boolean[] nulls = {};
+  private long[] longs = {};
+  private long min;
+  private long max;
+  private double[] doubles = {};
+  private int[] codes = {};
+  private @Nullable Object[] objects = {};
+
+  public ColumnAppender(DataType type, ExecutionLimits limits) {
+    this.type = type;
+    this.limits = limits;
+    interner = new TextInterner(limits);
+    translator = new TextTranslator(interner, true);
+    clearRows();
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Removes all rows, and invalidates the results of {@link #getVector}. */
+  public void clearRows() {
+    rowCount = 0;
+    hasNulls = false;
+    isBoxed = !type.hasLongEncoding() && !type.kind().isFloatingPoint() && !type.kind().isText();
+    min = Long.MAX_VALUE;
+    max = Long.MIN_VALUE;
+    interner.trimEntries();
+  }
+
+  /** Appends the first {@code addedCount} rows of {@code source}. */
+  public void appendRows(Vector source, int addedCount) {
+    long totalCount = (long) rowCount + addedCount;
+    if (source instanceof ObjectVector && !isBoxed) {
+      boxRows(getVector(), 0, rowCount);
+      isBoxed = true;
+    }
+    appendNulls(source.nulls(), addedCount);
+    switch (source) {
+      case LongVector vector when !isBoxed -> {
+        longs = limits.growArray(longs, totalCount);
+        System.arraycopy(vector.values(), 0, longs, rowCount, addedCount);
+        min = Math.min(min, vector.min());
+        max = Math.max(max, vector.max());
+      }
+      case DoubleVector vector -> {
+        doubles = limits.growArray(doubles, totalCount);
+        System.arraycopy(vector.values(), 0, doubles, rowCount, addedCount);
+      }
+      case TextVector vector -> {
+        codes = limits.growArray(codes, totalCount);
+        translator.translateCodes(vector, addedCount, codes, rowCount);
+      }
+      case LongVector _, ObjectVector _ -> boxRows(source, rowCount, addedCount);
+    }
+    rowCount += addedCount;
+  }
+
+  /** Appends one boxed value of a type that is not text. Not for inner loops. */
+  public void appendValue(@Nullable Object value) {
+    boolean[] valueNulls = value == null ? new boolean[] {true} : null;
+    if (type.kind().isFloatingPoint()) {
+      appendRows(
+          new DoubleVector(new double[] {value == null ? 0 : (Double) value}, valueNulls), 1);
+    } else if (!isBoxed && (value == null || LongEncoding.canEncode(type, value))) {
+      long encoded = value == null ? 0 : LongEncoding.encodeValue(type, value);
+      appendRows(new LongVector(new long[] {encoded}, valueNulls, encoded, encoded), 1);
+    } else {
+      appendRows(new ObjectVector(new @Nullable Object[] {value}, valueNulls), 1);
+    }
+  }
+
+  /** Returns the rows appended so far. */
+  public Vector getVector() {
+    boolean[] outputNulls = hasNulls ? nulls : null;
+    if (isBoxed) {
+      return new ObjectVector(objects, outputNulls);
+    }
+    if (type.kind().isText()) {
+      return new TextVector(codes, outputNulls, interner.getDictionary());
+    }
+    if (type.kind().isFloatingPoint()) {
+      return new DoubleVector(doubles, outputNulls);
+    }
+    return min <= max
+        ? new LongVector(longs, outputNulls, min, max)
+        : new LongVector(longs, outputNulls, 0, 0);
+  }
+
+  private void boxRows(Vector source, int offset, int boxedCount) {
+    objects = limits.growArray(objects, (long) offset + boxedCount);
+    for (int row = 0; row < boxedCount; row++) {
+      objects[offset + row] = source.getValue(type, row);
+    }
+  }
+
+  private void appendNulls(boolean @Nullable [] sourceNulls, int addedCount) {
+    if (sourceNulls == null && !hasNulls) {
+      return;
+    }
+    nulls = limits.growArray(nulls, (long) rowCount + addedCount);
+    if (!hasNulls) {
+      Arrays.fill(nulls, 0, rowCount, false);
+      hasNulls = true;
+    }
+    if (sourceNulls == null) {
+      Arrays.fill(nulls, rowCount, rowCount + addedCount, false);
+    } else {
+      System.arraycopy(sourceNulls, 0, nulls, rowCount, addedCount);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.cohash.engine.column;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces cancellation and the memory limit. Operators keep their buffers for reuse, so only
+ * growth is charged and nothing is released. Thread-safe.
+ */
+public final class ExecutionLimits {
+  /** The estimated size of a boxed value and the reference to it. */
+  public static final int BOXED_VALUE_BYTES = 64;
+
+  private static final int MIN_ARRAY_LENGTH = 16;
+  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
+
+  private final BooleanSupplier cancellation;
+  private final long memoryLimitBytes;
+  private final AtomicLong reservedBytes = new AtomicLong();
+
+  public ExecutionLimits(BooleanSupplier cancellation, long memoryLimitBytes) {
+    this.cancellation = cancellation;
+    this.memoryLimitBytes = memoryLimitBytes;
+  }
+
+  public void checkCancellation() {
+    if (cancellation.getAsBoolean()) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement during execution");
+    }
+  }
+
+  public long getAvailableBytes() {
+    return memoryLimitBytes - reservedBytes.get();
+  }
+
+  /** Charges {@code byteCount} bytes before they are allocated. */
+  public void reserveBytes(long byteCount) {
+    long totalBytes = reservedBytes.addAndGet(byteCount);
+    if (totalBytes > memoryLimitBytes) {
+      throw createLimitError(
+          "query needs at least %d bytes of memory in one process; the limit is %d bytes"
+              .formatted(totalBytes, memoryLimitBytes));
+    }
+  }
+
+  /** Returns {@code array}, or a zero-extended copy that has at least {@code length} elements. */
+  public long[] growArray(long[] array, long length) {
+    return length <= array.length
+        ? array
+        : Arrays.copyOf(array, reserveGrowth(array.length, length, Long.BYTES));
+  }
+
+  public double[] growArray(double[] array, long length) {
+    return length <= array.length
+        ? array
+        : Arrays.copyOf(array, reserveGrowth(array.length, length, Double.BYTES));
+  }
+
+  public int[] growArray(int[] array, long length) {
+    return length <= array.length
+        ? array
+        : Arrays.copyOf(array, reserveGrowth(array.length, length, Integer.BYTES));
+  }
+
+  public byte[] growArray(byte[] array, long length) {
+    return length <= array.length
+        ? array
+        : Arrays.copyOf(array, reserveGrowth(array.length, length, 1));
+  }
+
+  public boolean[] growArray(boolean[] array, long length) {
+    return length <= array.length
+        ? array
+        : Arrays.copyOf(array, reserveGrowth(array.length, length, 1));
+  }
+
+  public @Nullable Object[] growArray(@Nullable Object[] array, long length) {
+    return length <= array.length
+        ? array
+        : Arrays.copyOf(array, reserveGrowth(array.length, length, BOXED_VALUE_BYTES));
+  }
+
+  private int reserveGrowth(int length, long requiredLength, int elementBytes) {
+    if (requiredLength > MAX_ARRAY_LENGTH) {
+      throw createLimitError(
+          "query needs an array of %d elements; the limit is %d"
+              .formatted(requiredLength, MAX_ARRAY_LENGTH));
+    }
+    int newLength =
+        Math.clamp(Math.max(requiredLength, 2L * length), MIN_ARRAY_LENGTH, MAX_ARRAY_LENGTH);
+    reserveBytes((long) (newLength - length) * elementBytes);
+    return newLength;
+  }
+
+  private static SqlException createLimitError(String message) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        message,
+        "Add a filter or a LIMIT, or group by fewer distinct values.");
+  }
+}

@@ -1,0 +1,168 @@
+package dev.cohash.engine.column;
+
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.TextVector;
+import dev.cohash.common.vector.Vector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Copies chosen rows of a vector into reused arrays. A result is valid until the next call. */
+public final class GatherBuffer {
+  private long[] longs = {};
+  private double[] doubles = {};
+  private int[] codes = {};
+  private @Nullable Object[] objects = {};
+  private boolean[] nulls = {};
+  private int[] clampedRows = {};
+
+  /** Returns {@code source[rows[i]]} for each {@code i} below {@code rowCount}. */
+  public Vector gatherRows(Vector source, int[] rows, int rowCount) {
+    boolean[] sourceNulls = source.nulls();
+    if (sourceNulls == null) {
+      return gatherValues(source, rows, rowCount, null);
+    }
+    boolean[] output = reserveNulls(rowCount);
+    boolean hasNull = false;
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = sourceNulls[rows[row]];
+      hasNull |= output[row];
+    }
+    return gatherValues(source, rows, rowCount, hasNull ? output : null);
+  }
+
+  /**
+   * Like {@link #gatherRows}, but {@link Chunks#NO_ROW} yields NULL. {@code source} must have at
+   * least one row.
+   */
+  public Vector gatherOptionalRows(Vector source, int[] rows, int rowCount) {
+    if (clampedRows.length < rowCount) {
+      clampedRows = new int[getCapacity(rowCount)];
+    }
+    boolean[] sourceNulls = source.nulls();
+    boolean[] output = reserveNulls(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      clampedRows[row] = Math.max(rows[row], 0);
+      output[row] = rows[row] < 0 | (sourceNulls != null && sourceNulls[clampedRows[row]]);
+    }
+    return gatherValues(source, clampedRows, rowCount, output);
+  }
+
+  /** Returns rows {@code [start, start + rowCount)} of {@code source}. */
+  public Vector copyRange(Vector source, int start, int rowCount) {
+    if (start == 0) {
+      return source;
+    }
+    boolean[] outputNulls = null;
+    if (source.nulls() != null) {
+      outputNulls = reserveNulls(rowCount);
+      System.arraycopy(source.nulls(), start, outputNulls, 0, rowCount);
+    }
+    switch (source) {
+      case LongVector vector -> {
+        System.arraycopy(vector.values(), start, reserveLongs(rowCount), 0, rowCount);
+        return new LongVector(longs, outputNulls, vector.min(), vector.max());
+      }
+      case DoubleVector vector -> {
+        System.arraycopy(vector.values(), start, reserveDoubles(rowCount), 0, rowCount);
+        return new DoubleVector(doubles, outputNulls);
+      }
+      case TextVector vector -> {
+        System.arraycopy(vector.codes(), start, reserveCodes(rowCount), 0, rowCount);
+        return new TextVector(codes, outputNulls, vector.dictionary());
+      }
+      case ObjectVector vector -> {
+        System.arraycopy(vector.values(), start, reserveObjects(rowCount), 0, rowCount);
+        return new ObjectVector(objects, outputNulls);
+      }
+    }
+  }
+
+  /** Returns {@code rowCount} copies of {@code value}. */
+  public Vector repeatLong(long value, int rowCount) {
+    Arrays.fill(reserveLongs(rowCount), 0, rowCount, value);
+    return new LongVector(longs, null, value, value);
+  }
+
+  public Vector repeatDouble(double value, int rowCount) {
+    Arrays.fill(reserveDoubles(rowCount), 0, rowCount, value);
+    return new DoubleVector(doubles, null);
+  }
+
+  private Vector gatherValues(
+      Vector source, int[] rows, int rowCount, boolean @Nullable [] outputNulls) {
+    switch (source) {
+      case LongVector vector -> {
+        gatherLongs(vector.values(), rows, rowCount, reserveLongs(rowCount));
+        return new LongVector(longs, outputNulls, vector.min(), vector.max());
+      }
+      case DoubleVector vector -> {
+        gatherDoubles(vector.values(), rows, rowCount, reserveDoubles(rowCount));
+        return new DoubleVector(doubles, outputNulls);
+      }
+      case TextVector vector -> {
+        Chunks.gatherInts(vector.codes(), rows, rowCount, reserveCodes(rowCount));
+        return new TextVector(codes, outputNulls, vector.dictionary());
+      }
+      case ObjectVector vector -> {
+        @Nullable Object[] output = reserveObjects(rowCount);
+        for (int row = 0; row < rowCount; row++) {
+          output[row] = vector.values()[rows[row]];
+        }
+        return new ObjectVector(output, outputNulls);
+      }
+    }
+  }
+
+  private static void gatherLongs(long[] values, int[] rows, int rowCount, long[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = values[rows[row]];
+    }
+  }
+
+  private static void gatherDoubles(double[] values, int[] rows, int rowCount, double[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = values[rows[row]];
+    }
+  }
+
+  private static int getCapacity(int rowCount) {
+    return Math.max(rowCount, Chunks.CHUNK_SIZE);
+  }
+
+  private long[] reserveLongs(int rowCount) {
+    if (longs.length < rowCount) {
+      longs = new long[getCapacity(rowCount)];
+    }
+    return longs;
+  }
+
+  private double[] reserveDoubles(int rowCount) {
+    if (doubles.length < rowCount) {
+      doubles = new double[getCapacity(rowCount)];
+    }
+    return doubles;
+  }
+
+  private int[] reserveCodes(int rowCount) {
+    if (codes.length < rowCount) {
+      codes = new int[getCapacity(rowCount)];
+    }
+    return codes;
+  }
+
+  private @Nullable Object[] reserveObjects(int rowCount) {
+    if (objects.length < rowCount) {
+      objects = new Object[getCapacity(rowCount)];
+    }
+    return objects;
+  }
+
+  private boolean[] reserveNulls(int rowCount) {
+    if (nulls.length < rowCount) {
+      nulls = new boolean[getCapacity(rowCount)];
+    }
+    return nulls;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.cohash.engine.column;
+
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.expression.ColumnSource;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chosen rows of another {@link ColumnSource}. A column is copied when it is first requested. */
+public final class GatheredColumns implements ColumnSource {
+  private enum Mode {
+    RANGE,
+    ROWS,
+    OPTIONAL_ROWS,
+    NULLS
+  }
+
+  private final List<DataType> types;
+  private final GatherBuffer[] buffers;
+  private final @Nullable Vector[] columns;
+  private final @Nullable Vector[] nullColumns;
+  private ColumnSource source = this;
+  private Mode mode = Mode.NULLS;
+  private int[] rows = {};
+  private int start;
+  private int rowCount;
+
+  public GatheredColumns(List<DataType> types) {
+    this.types = types;
+    buffers = new GatherBuffer[types.size()];
+    Arrays.setAll(buffers, _ -> new GatherBuffer());
+    columns = new Vector[types.size()];
+    nullColumns = new Vector[types.size()];
+  }
+
+  /** Exposes rows {@code [start, start + rowCount)} of {@code source}. */
+  public void bindRange(ColumnSource source, int start, int rowCount) {
+    bindSource(Mode.RANGE, source, rowCount);
+    this.start = start;
+  }
+
+  /** Exposes the given rows of {@code source}. The caller keeps {@code rows} unchanged. */
+  public void bindRows(ColumnSource source, int[] rows, int rowCount) {
+    bindSource(Mode.ROWS, source, rowCount);
+    this.rows = rows;
+  }
+
+  /** Like {@link #bindRows}, but {@link Chunks#NO_ROW} yields NULL. */
+  public void bindOptionalRows(ColumnSource source, int[] rows, int rowCount) {
+    int unmatchedCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      unmatchedCount += rows[row] >>> 31;
+    }
+    Mode partialMode = unmatchedCount == 0 ? Mode.ROWS : Mode.OPTIONAL_ROWS;
+    bindSource(unmatchedCount == rowCount ? Mode.NULLS : partialMode, source, rowCount);
+    this.rows = rows;
+  }
+
+  @Override
+  public Vector getColumn(int columnIndex) {
+    Vector column = columns[columnIndex];
+    if (column == null) {
+      GatherBuffer buffer = buffers[columnIndex];
+      column =
+          switch (mode) {
+            case RANGE -> buffer.copyRange(source.getColumn(columnIndex), start, rowCount);
+            case ROWS -> buffer.gatherRows(source.getColumn(columnIndex), rows, rowCount);
+            case OPTIONAL_ROWS ->
+                buffer.gatherOptionalRows(source.getColumn(columnIndex), rows, rowCount);
+            case NULLS -> getNullColumn(columnIndex);
+          };
+      columns[columnIndex] = column;
+    }
+    return column;
+  }
+
+  private void bindSource(Mode mode, ColumnSource source, int rowCount) {
+    this.mode = mode;
+    this.source = source;
+    this.rowCount = rowCount;
+    Arrays.fill(columns, null);
+  }
+
+  private Vector getNullColumn(int columnIndex) {
+    Vector column = nullColumns[columnIndex];
+    if (column == null) {
+      VectorBuilder builder = new VectorBuilder(types.get(columnIndex));
+      for (int row = 0; row < Chunks.CHUNK_SIZE; row++) {
+        builder.appendNull();
+      }
+      column = builder.build();
+      nullColumns[columnIndex] = column;
+    }
+    return column;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.cohash.engine.column;
+
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+
+/** Kernels over long-encoded values. */
+public final class LongValues {
+  private LongValues() {}
+
+  /** Returns {@code vector} with tight bounds; {@code min > max} if every row is NULL. */
+  public static LongVector tightenBounds(LongVector vector, int rowCount) {
+    long[] values = vector.values();
+    boolean[] nulls = vector.nulls();
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    if (nulls == null) {
+      for (int row = 0; row < rowCount; row++) {
+        min = Math.min(min, values[row]);
+        max = Math.max(max, values[row]);
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        if (!nulls[row]) {
+          min = Math.min(min, values[row]);
+          max = Math.max(max, values[row]);
+        }
+      }
+    }
+    return new LongVector(values, nulls, min, max);
+  }
+
+  /** Returns an upper bound of the absolute values in {@code vector}. */
+  public static double getMaxMagnitude(LongVector vector) {
+    return Math.max(Math.abs((double) vector.min()), Math.abs((double) vector.max()));
+  }
+
+  /** Encodes doubles as longs with PostgreSQL's order: -0 equals 0, and NaN is the greatest. */
+  public static LongVector encodeDoubles(DoubleVector vector, int rowCount, long[] output) {
+    double[] values = vector.values();
+    for (int row = 0; row < rowCount; row++) {
+      long bits = Double.doubleToLongBits(values[row] + 0.0);
+      output[row] = bits ^ (bits >> 63 >>> 1);
+    }
+    return new LongVector(output, vector.nulls());
+  }
+
+  /** Inverts {@link #encodeDoubles}. */
+  public static DoubleVector decodeDoubles(LongVector vector, int rowCount, double[] output) {
+    long[] values = vector.values();
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = Double.longBitsToDouble(values[row] ^ (values[row] >> 63 >>> 1));
+    }
+    return new DoubleVector(output, vector.nulls());
+  }
+}

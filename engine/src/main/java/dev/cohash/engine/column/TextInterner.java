@@ -1,0 +1,123 @@
+package dev.cohash.engine.column;
+
+import dev.cohash.common.vector.TextDictionary;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns consecutive ids to distinct strings. Concurrent lookups are safe between inserts. */
+public final class TextInterner {
+  /** Up to this many strings survive {@link #trimEntries}, so that ids stay valid and cached. */
+  private static final int MAX_RETAINED_ENTRY_COUNT = 4096;
+
+  private static final int MIN_SLOT_COUNT = 16;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final ExecutionLimits limits;
+  private byte[] bytes = {};
+  private int[] offsets = {0};
+  private int entryCount;
+  private int generation;
+  private @Nullable TextDictionary dictionary;
+
+  /** Open addressing; a slot holds the hash in its high half and the id plus one in its low. */
+  private long[] slots = new long[MIN_SLOT_COUNT];
+
+  private int slotMask = MIN_SLOT_COUNT - 1;
+
+  public TextInterner(ExecutionLimits limits) {
+    this.limits = limits;
+  }
+
+  public int getEntryCount() {
+    return entryCount;
+  }
+
+  /** Returns a number that changes whenever earlier ids become invalid. */
+  int getGeneration() {
+    return generation;
+  }
+
+  /** Returns the strings by id. The identity changes only when the entries do. */
+  public TextDictionary getDictionary() {
+    if (dictionary == null) {
+      dictionary = new TextDictionary(bytes, offsets, entryCount);
+    }
+    return dictionary;
+  }
+
+  /** Declares that no id is in use, and drops the entries if there are many. */
+  public void trimEntries() {
+    if (entryCount > MAX_RETAINED_ENTRY_COUNT) {
+      Arrays.fill(slots, 0, slotMask + 1, 0);
+      slotMask = MIN_SLOT_COUNT - 1;
+      entryCount = 0;
+      dictionary = null;
+      generation++;
+    }
+  }
+
+  /** Returns the id of an entry of {@code source}. If absent, it is added or -1 is returned. */
+  int resolveId(TextDictionary source, int code, boolean insertsAbsent) {
+    byte[] sourceBytes = source.getBytes();
+    int start = source.getStart(code);
+    int end = source.getEnd(code);
+    int hash = hashBytes(sourceBytes, start, end);
+    int slot = hash & slotMask;
+    for (; slots[slot] != 0; slot = (slot + 1) & slotMask) {
+      int id = (int) slots[slot] - 1;
+      if ((int) (slots[slot] >>> 32) == hash
+          && Arrays.equals(bytes, offsets[id], offsets[id + 1], sourceBytes, start, end)) {
+        return id;
+      }
+    }
+    if (!insertsAbsent) {
+      return -1;
+    }
+    int offset = offsets[entryCount];
+    bytes = limits.growArray(bytes, (long) offset + end - start);
+    offsets = limits.growArray(offsets, entryCount + 2L);
+    System.arraycopy(sourceBytes, start, bytes, offset, end - start);
+    offsets[++entryCount] = offset + end - start;
+    slots[slot] = (long) hash << 32 | entryCount;
+    dictionary = null;
+    if (entryCount > slotMask / 2) {
+      doubleSlots();
+    }
+    return entryCount - 1;
+  }
+
+  private void doubleSlots() {
+    long[] entries = Arrays.copyOf(slots, slotMask + 1);
+    slots = limits.growArray(slots, 2L * entries.length);
+    Arrays.fill(slots, 0, entries.length, 0);
+    slotMask = 2 * entries.length - 1;
+    for (long entry : entries) {
+      if (entry != 0) {
+        int slot = (int) (entry >>> 32) & slotMask;
+        while (slots[slot] != 0) {
+          slot = (slot + 1) & slotMask;
+        }
+        slots[slot] = entry;
+      }
+    }
+  }
+
+  private static int hashBytes(byte[] bytes, int start, int end) {
+    long hash = end - start;
+    int offset = start;
+    for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
+      hash = Long.rotateLeft((hash ^ (long) LONGS.get(bytes, offset)) * HASH_MULTIPLIER, 29);
+    }
+    long tail = 0;
+    for (; offset < end; offset++) {
+      tail = tail << 8 | (bytes[offset] & 0xFF);
+    }
+    hash = (hash ^ tail) * HASH_MULTIPLIER;
+    return (int) ((hash ^ hash >>> 32) * HASH_MULTIPLIER >>> 32);
+  }
+}

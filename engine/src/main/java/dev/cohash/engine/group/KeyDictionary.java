@@ -1,0 +1,151 @@
+package dev.cohash.engine.group;
+
+import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
+
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.LongEncoding;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.TextVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.LongValues;
+import dev.cohash.engine.column.TextInterner;
+import dev.cohash.engine.column.TextTranslator;
+import dev.cohash.engine.expression.ValueOrder;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the values of one key column as longs that are equal exactly if the values are. A string
+ * becomes its interned id, and a boxed value {@code Long.MIN_VALUE} plus its id. The numerics whose
+ * long encoding falls in that reserved range are treated as boxed.
+ */
+final class KeyDictionary {
+  private static final long ABSENT_OBJECT_CODE = Long.MIN_VALUE + Integer.MAX_VALUE;
+
+  private final DataType type;
+  private final ExecutionLimits limits;
+  private final TextInterner interner;
+  private final Map<Object, Integer> objectIds = new TreeMap<>(ValueOrder::compareValues);
+  private @Nullable Object[] objectsById = {};
+  private int[] decodedCodes = {};
+  private double[] decodedDoubles = {};
+  private @Nullable Object[] decodedObjects = {};
+
+  KeyDictionary(DataType type, ExecutionLimits limits) {
+    this.type = type;
+    this.limits = limits;
+    interner = new TextInterner(limits);
+  }
+
+  /** Declares that no code is in use. */
+  void releaseCodes() {
+    interner.trimEntries();
+    objectIds.clear();
+  }
+
+  /** Returns the values of {@code codes}, valid until the next call. */
+  Vector decodeKeys(LongVector codes, int rowCount) {
+    if (type.kind().isText()) {
+      decodedCodes = limits.growArray(decodedCodes, rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        decodedCodes[row] = (int) codes.values()[row];
+      }
+      return new TextVector(decodedCodes, codes.nulls(), interner.getDictionary());
+    }
+    if (type.kind().isFloatingPoint()) {
+      decodedDoubles = limits.growArray(decodedDoubles, rowCount);
+      return LongValues.decodeDoubles(codes, rowCount, decodedDoubles);
+    }
+    if (type.hasLongEncoding() && objectIds.isEmpty()) {
+      return codes;
+    }
+    decodedObjects = limits.growArray(decodedObjects, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      decodedObjects[row] = codes.isNull(row) ? null : decodeObject(codes.values()[row]);
+    }
+    return new ObjectVector(decodedObjects, codes.nulls());
+  }
+
+  private @Nullable Object decodeObject(long code) {
+    return code < ABSENT_OBJECT_CODE
+        ? objectsById[(int) (code - Long.MIN_VALUE)]
+        : LongEncoding.decodeValue(type, code);
+  }
+
+  /**
+   * The buffers of one thread. Unless it inserts, an absent value gets a code of no other value.
+   */
+  final class Encoder {
+    private final boolean insertsAbsent;
+    private final TextTranslator translator;
+    private long[] codes = {};
+    private int[] textIds = {};
+
+    Encoder(boolean insertsAbsent) {
+      this.insertsAbsent = insertsAbsent;
+      translator = new TextTranslator(interner, insertsAbsent);
+    }
+
+    /** Returns the codes of one chunk, valid until the next call. */
+    LongVector encodeKeys(Vector keys, int rowCount) {
+      if (keys instanceof LongVector longs && !usesReservedRange(longs, rowCount)) {
+        return longs;
+      }
+      if (codes.length == 0) {
+        codes = new long[CHUNK_SIZE];
+        textIds = new int[type.kind().isText() ? CHUNK_SIZE : 0];
+      }
+      return switch (keys) {
+        case DoubleVector doubles -> LongValues.encodeDoubles(doubles, rowCount, codes);
+        case TextVector text -> encodeText(text, rowCount);
+        case LongVector _, ObjectVector _ -> {
+          for (int row = 0; row < rowCount; row++) {
+            Object value = keys.getValue(type, row);
+            codes[row] = value == null ? 0 : encodeObject(value);
+          }
+          yield new LongVector(codes, keys.nulls());
+        }
+      };
+    }
+
+    private boolean usesReservedRange(LongVector keys, int rowCount) {
+      return type.kind() == TypeKind.NUMERIC
+          && keys.min() <= ABSENT_OBJECT_CODE
+          && LongValues.tightenBounds(keys, rowCount).min() <= ABSENT_OBJECT_CODE;
+    }
+
+    private LongVector encodeText(TextVector text, int rowCount) {
+      translator.translateCodes(text, rowCount, textIds, 0);
+      for (int row = 0; row < rowCount; row++) {
+        codes[row] = textIds[row];
+      }
+      long maxId = Math.max(0, interner.getEntryCount() - 1);
+      return new LongVector(codes, text.nulls(), insertsAbsent ? 0 : -1, maxId);
+    }
+
+    private long encodeObject(Object value) {
+      if (LongEncoding.canEncode(type, value)) {
+        long code = LongEncoding.encodeValue(type, value);
+        if (code > ABSENT_OBJECT_CODE) {
+          return code;
+        }
+      }
+      Integer id = objectIds.get(value);
+      if (id == null) {
+        if (!insertsAbsent) {
+          return ABSENT_OBJECT_CODE;
+        }
+        id = objectIds.size();
+        objectsById = limits.growArray(objectsById, id + 1L);
+        objectsById[id] = value;
+        objectIds.put(value, id);
+      }
+      return Long.MIN_VALUE + id;
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.cohash.engine.group;
+
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.column.LongValues;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs the codes of a composite key into as few longs ("words") as their ranges allow. Each key
+ * column has a bit field for {@code code - min} and, once a NULL has been seen, a bit for NULL.
+ * Immutable.
+ */
+final class KeyLayout {
+  /** Declared bounds up to this wide are adopted, rather than computing the actual ones. */
+  private static final long MAX_ADOPTED_SPAN = 1 << 8;
+
+  /** The codes that a column can hold; {@code min > max} if it holds none. */
+  private record Range(long min, long max, boolean isNullable) {
+    static final Range EMPTY = new Range(Long.MAX_VALUE, Long.MIN_VALUE, false);
+
+    int getBitCount() {
+      return min > max ? 0 : Long.SIZE - Long.numberOfLeadingZeros(max - min);
+    }
+
+    boolean containsBounds(LongVector codes) {
+      return codes.min() >= min && codes.max() <= max;
+    }
+  }
+
+  private record Field(int wordIndex, int shift) {}
+
+  private final Range[] ranges;
+  private final Field[] valueFields;
+  private final Field[] nullFields;
+  private int wordCount = 1;
+  private int lastWordBitCount;
+
+  static KeyLayout createEmpty(int keyCount) {
+    Range[] ranges = new Range[keyCount];
+    Arrays.fill(ranges, Range.EMPTY);
+    return new KeyLayout(ranges);
+  }
+
+  private KeyLayout(Range[] ranges) {
+    this.ranges = ranges;
+    valueFields = new Field[ranges.length];
+    nullFields = new Field[ranges.length];
+    for (int keyIndex = 0; keyIndex < ranges.length; keyIndex++) {
+      valueFields[keyIndex] = allocateField(ranges[keyIndex].getBitCount());
+    }
+    for (int keyIndex = 0; keyIndex < ranges.length; keyIndex++) {
+      nullFields[keyIndex] = allocateField(ranges[keyIndex].isNullable() ? 1 : 0);
+    }
+  }
+
+  int getWordCount() {
+    return wordCount;
+  }
+
+  /** Returns the number of bits that packed keys span. */
+  int getBitCount() {
+    return (wordCount - 1) * Long.SIZE + lastWordBitCount;
+  }
+
+  /** Returns this layout if it can pack {@code keys}, and otherwise a wider one. */
+  KeyLayout extendRanges(LongVector[] keys, int rowCount) {
+    Range[] extended = null;
+    for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+      Range range = extendRange(ranges[keyIndex], keys[keyIndex], rowCount);
+      if (range != null) {
+        extended = extended == null ? ranges.clone() : extended;
+        extended[keyIndex] = range;
+      }
+    }
+    return extended == null ? this : new KeyLayout(extended);
+  }
+
+  /** Writes word {@code w} of each row to {@code words[w]}. The layout must hold the keys. */
+  void packKeys(LongVector[] keys, int rowCount, long[][] words) {
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      Arrays.fill(words[wordIndex], 0, rowCount, 0);
+    }
+    for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+      long[] codes = keys[keyIndex].values();
+      boolean[] nulls = keys[keyIndex].nulls();
+      long min = ranges[keyIndex].min();
+      int shift = valueFields[keyIndex].shift();
+      long[] output = words[valueFields[keyIndex].wordIndex()];
+      if (nulls == null) {
+        packValues(codes, min, shift, rowCount, output);
+        continue;
+      }
+      long[] nullOutput = words[nullFields[keyIndex].wordIndex()];
+      int nullShift = nullFields[keyIndex].shift();
+      for (int row = 0; row < rowCount; row++) {
+        long nullBit = nulls[row] ? 1 : 0;
+        output[row] |= ((codes[row] - min) & (nullBit - 1)) << shift;
+        nullOutput[row] |= nullBit << nullShift;
+      }
+    }
+  }
+
+  /** Sets {@code groups[row]} to -1 for each row that this layout cannot hold. */
+  void rejectOutliers(LongVector[] keys, int rowCount, int[] groups) {
+    for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+      Range range = ranges[keyIndex];
+      LongVector codes = keys[keyIndex];
+      if (range.containsBounds(codes) && (range.isNullable() || codes.nulls() == null)) {
+        continue;
+      }
+      for (int row = 0; row < rowCount; row++) {
+        long code = codes.values()[row];
+        boolean isOutlier =
+            codes.isNull(row) ? !range.isNullable() : code < range.min() | code > range.max();
+        groups[row] |= isOutlier ? -1 : 0;
+      }
+    }
+  }
+
+  boolean isNullable(int keyIndex) {
+    return ranges[keyIndex].isNullable();
+  }
+
+  /** Extracts a column from {@code words}; {@code nulls} is written only if it is nullable. */
+  LongVector unpackKey(int keyIndex, long[][] words, int rowCount, long[] codes, boolean[] nulls) {
+    Range range = ranges[keyIndex];
+    long[] input = words[valueFields[keyIndex].wordIndex()];
+    int shift = valueFields[keyIndex].shift();
+    long mask = range.getBitCount() == 0 ? 0 : -1L >>> -range.getBitCount();
+    long min = range.min() > range.max() ? 0 : range.min();
+    for (int row = 0; row < rowCount; row++) {
+      codes[row] = (input[row] >>> shift & mask) + min;
+    }
+    boolean hasNull = false;
+    if (range.isNullable()) {
+      Field field = nullFields[keyIndex];
+      for (int row = 0; row < rowCount; row++) {
+        nulls[row] = (words[field.wordIndex()][row] >>> field.shift() & 1) != 0;
+        hasNull |= nulls[row];
+      }
+    }
+    return new LongVector(codes, hasNull ? nulls : null, min, Math.max(min, range.max()));
+  }
+
+  private static void packValues(long[] codes, long min, int shift, int rowCount, long[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] |= (codes[row] - min) << shift;
+    }
+  }
+
+  private Field allocateField(int bitCount) {
+    if (lastWordBitCount + bitCount > Long.SIZE) {
+      wordCount++;
+      lastWordBitCount = 0;
+    }
+    lastWordBitCount += bitCount;
+    return new Field(wordCount - 1, lastWordBitCount - bitCount);
+  }
+
+  /** Returns a range that holds {@code range} and {@code codes}, or null if {@code range} does. */
+  private static @Nullable Range extendRange(Range range, LongVector codes, int rowCount) {
+    boolean isNullable = range.isNullable() || codes.nulls() != null;
+    LongVector bounded = codes;
+    if (!range.containsBounds(codes)
+        && Long.compareUnsigned(codes.max() - codes.min(), MAX_ADOPTED_SPAN) > 0) {
+      bounded = LongValues.tightenBounds(codes, rowCount);
+    }
+    if (range.containsBounds(bounded)) {
+      return isNullable == range.isNullable() ? null : new Range(range.min(), range.max(), true);
+    }
+    long min = Math.min(range.min(), bounded.min());
+    long max = Math.max(range.max(), bounded.max());
+    // The range fills its bit field, so each extension at least doubles it.
+    long span = min == max ? 0 : -1L >>> Long.numberOfLeadingZeros(max - min);
+    long slack = span - (max - min);
+    long lowSlack = range.min() <= range.max() && min < range.min() ? slack : 0;
+    if (min >= 0 && min <= slack) {
+      lowSlack = min;
+    }
+    lowSlack = minUnsigned(lowSlack, min - Long.MIN_VALUE);
+    long highSlack = minUnsigned(slack - lowSlack, Long.MAX_VALUE - max);
+    return new Range(min - (slack - highSlack), max + highSlack, isNullable);
+  }
+
+  private static long minUnsigned(long left, long right) {
+    return Long.compareUnsigned(left, right) < 0 ? left : right;
+  }
+}
