@@ -21,5 +21,9 @@ public record QueryPlan(
    * @param dependsOnAggregate whether the query text derives it from an aggregate or window
    *     function
    */
-  public record OutputColumn(String name, boolean dependsOnAggregate) {}
+  public record OutputColumn(String name, boolean dependsOnAggregate, ColumnRole role) {
+    public OutputColumn(String name, boolean dependsOnAggregate) {
+      this(name, dependsOnAggregate, ColumnRole.VALUE);
+    }
+  }
 }

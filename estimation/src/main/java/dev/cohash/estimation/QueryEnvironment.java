@@ -1,0 +1,24 @@
+package dev.cohash.estimation;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.engine.ExecutionContext;
+
+/**
+ * Everything that one execution of a query depends on besides its plan.
+ *
+ * @param runner runs fragments at the load version of {@code manifest}; called from several threads
+ * @param deadlineNanos the {@link System#nanoTime} value by which the answer must be ready
+ * @param maxMissingGroups the maximum number of possibly missing rows in the answer
+ * @param versionHasQuorum whether a quorum confirmed the load version; if not, no answer is exact
+ */
+public record QueryEnvironment(
+    Catalog catalog,
+    Manifest manifest,
+    FragmentRunner runner,
+    long deadlineNanos,
+    AnswerMode answerMode,
+    int maxMissingGroups,
+    boolean versionHasQuorum,
+    ExecutionContext executionContext) {}

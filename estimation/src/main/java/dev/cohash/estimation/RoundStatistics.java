@@ -1,0 +1,22 @@
+package dev.cohash.estimation;
+
+import dev.cohash.common.query.MissingReason;
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * What happened to one fragment, for EXPLAIN ANALYZE and metrics.
+ *
+ * @param roundNumber starts at 1; fragments with the same number are independent of each other
+ * @param includedPartitionCount 0 for a fragment that reads only replicated tables
+ * @param executionCount partition executions requested, including hedges and retries
+ * @param rowCount the rows of the merged result
+ */
+public record RoundStatistics(
+    int roundNumber,
+    Duration elapsedTime,
+    int includedPartitionCount,
+    Map<MissingReason, Integer> missingPartitionCounts,
+    int executionCount,
+    int hedgeCount,
+    int rowCount) {}
