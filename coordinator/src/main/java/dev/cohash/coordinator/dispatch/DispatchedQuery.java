@@ -1,0 +1,162 @@
+package dev.cohash.coordinator.dispatch;
+
+import com.google.common.base.Suppliers;
+import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.query.Task;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** The {@link FragmentRunner} of one query. Thread-safe. */
+public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
+  private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4;
+
+  private final EventLoop eventLoop;
+  private final Executor decoder;
+  private final Manifest manifest;
+
+  // Confined to the event loop.
+  private final Supplier<QueryContext> context;
+  private final List<Round> activeRounds = new ArrayList<>();
+  private boolean isCanceled;
+
+  DispatchedQuery(
+      EventLoop eventLoop, Executor decoder, Manifest manifest, Supplier<QueryContext> factory) {
+    this.eventLoop = eventLoop;
+    this.decoder = decoder;
+    this.manifest = manifest;
+    context = Suppliers.memoize(factory::get);
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * <p>A fragment over only replicated tables includes every partition if a node answered, and none
+   * otherwise. {@code missingPartitions} has no empty sets.
+   */
+  @Override
+  public CompletableFuture<FragmentResult> runFragment(Fragment fragment, long deadlineNanos) {
+    byte[] encoded = Cbor.encodeValue(fragment);
+    if (encoded.length > MAX_FRAGMENT_BYTES) {
+      String message =
+          "the plan and subquery results to broadcast have %d bytes; the limit is %d"
+              .formatted(encoded.length, MAX_FRAGMENT_BYTES);
+      return CompletableFuture.failedFuture(
+          new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    boolean isReplicatedOnly = !readsPartitions(fragment.plan());
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    eventLoop.execute(
+        () -> {
+          if (isCanceled) {
+            outcome.completeExceptionally(createCancellation());
+            return;
+          }
+          Task task =
+              new Task(
+                  context.get().requester().getRandom().nextLong(),
+                  encoded,
+                  manifest.loadVersion(),
+                  manifest.replicated().contentId(),
+                  isReplicatedOnly);
+          new Round(task, deadlineNanos, outcome).startRound();
+        });
+    return outcome.thenApplyAsync(DispatchedQuery::decodeOutcome, decoder);
+  }
+
+  /** Stops the work on the nodes; running and later fragments fail with SQLSTATE 57014. */
+  public void cancelQuery() {
+    eventLoop.execute(
+        () -> {
+          isCanceled = true;
+          List.copyOf(activeRounds).forEach(Round::finishRound);
+        });
+  }
+
+  @Override
+  public void close() {
+    cancelQuery();
+  }
+
+  private static SqlException createCancellation() {
+    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+  }
+
+  private static boolean readsPartitions(PlanNode node) {
+    return node instanceof PlanNode.ForEachPartition
+        || node.getInputs().stream().anyMatch(DispatchedQuery::readsPartitions);
+  }
+
+  private static FragmentResult decodeOutcome(Outcome outcome) {
+    Map<MissingReason, BitSet> missing = new EnumMap<>(MissingReason.class);
+    outcome.missing().forEach((reason, partitions) -> missing.put(reason, partitions.toBits()));
+    missing.values().removeIf(BitSet::isEmpty);
+    return new FragmentResult(
+        outcome.results().stream().map(result -> Batch.fromBytes(result.rows())).toList(),
+        outcome.included().toBits(),
+        missing,
+        outcome.usage().executionCount(),
+        outcome.usage().hedgeCount());
+  }
+
+  /** Ends a dispatch when it finishes or fails, or at its deadline. */
+  private final class Round {
+    private final Dispatch dispatch;
+    private final CompletableFuture<Outcome> future;
+    private final EventLoop.Timer deadlineTimer;
+
+    Round(Task task, long deadlineNanos, CompletableFuture<Outcome> future) {
+      this.future = future;
+      dispatch =
+          task.isReplicatedOnly()
+              ? new ReplicatedDispatch(context.get(), task, deadlineNanos, this::checkRound)
+              : new TreeDispatch(context.get(), task, deadlineNanos, this::checkRound);
+      Duration timeout = Duration.ofNanos(deadlineNanos - eventLoop.getTimeNanos());
+      deadlineTimer = eventLoop.scheduleTask(timeout, this::finishRound);
+    }
+
+    void startRound() {
+      activeRounds.add(this);
+      dispatch.startDispatch();
+    }
+
+    private void checkRound() {
+      if (dispatch.getError() != null || dispatch.isFinished()) {
+        finishRound();
+      }
+    }
+
+    void finishRound() {
+      activeRounds.remove(this);
+      deadlineTimer.cancelTimer();
+      Outcome outcome = dispatch.closeDispatch();
+      RemoteError error = dispatch.getError();
+      if (isCanceled) {
+        future.completeExceptionally(createCancellation());
+      } else if (error != null) {
+        future.completeExceptionally(error.toException());
+      } else {
+        future.complete(outcome);
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.cohash.coordinator.dispatch;
+
+import dev.cohash.coordinator.dispatch.Topology.Cell;
+import dev.cohash.metadata.ClusterState;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.membership.CellStatusRequest;
+import dev.cohash.rpc.membership.CellStatusRequest.CellStatus;
+import dev.cohash.rpc.membership.FailureDetector;
+import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
+import dev.cohash.rpc.membership.NodeHealth;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the aggregators of each cell and collects their heartbeat summaries. The aggregators are
+ * the cell's first responsive members, so all coordinators agree without an election, and the
+ * aggregation code stays compiled in a few processes. Confined to the event loop, except for {@link
+ * #isUp} and {@link #startHeartbeats}.
+ */
+public final class HealthMonitor implements NodeHealth {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
+  /** A second aggregator keeps its connections open and its code compiled, for a fast failover. */
+  private static final int AGGREGATOR_COUNT = 2;
+
+  private final Transport transport;
+  private final FailureDetector detector;
+  private final Map<Address, CellStatus> statuses = new HashMap<>();
+  private @Nullable Topology topology;
+  private volatile Set<Integer> downNodeIds = Set.of();
+
+  /** Creates a monitor that reports every node as up until {@link #startHeartbeats}. */
+  public HealthMonitor(Transport transport) {
+    this.transport = transport;
+    detector = new FailureDetector(transport, () -> true);
+  }
+
+  /** Starts monitoring the nodes in the states that {@code stateSupplier} returns at once. */
+  public void startHeartbeats(Supplier<ClusterState> stateSupplier) {
+    transport
+        .getEventLoop()
+        .scheduleRepeatedly(HEARTBEAT_INTERVAL, () -> sendHeartbeats(stateSupplier.get()));
+  }
+
+  @Override
+  public boolean isUp(int nodeId) {
+    return !downNodeIds.contains(nodeId);
+  }
+
+  FailureDetector getDetector() {
+    return detector;
+  }
+
+  Topology getTopology(ClusterState state) {
+    if (topology == null || !topology.isBuiltFrom(state)) {
+      topology = new Topology(state);
+    }
+    return topology;
+  }
+
+  /** Returns the members that may aggregate {@code cell} now; none if all are silent. */
+  List<Address> findAggregators(Cell cell) {
+    List<Address> preferred = new ArrayList<>();
+    List<Address> others = new ArrayList<>();
+    for (Address member : cell.addresses()) {
+      if (detector.getStatus(member) == PeerStatus.RESPONSIVE) {
+        (isPreferred(member, cell) ? preferred : others).add(member);
+      }
+    }
+    return (preferred.isEmpty() ? others : preferred).stream().limit(AGGREGATOR_COUNT).toList();
+  }
+
+  /** A member that sees most of its cell as down may itself be cut off from it. */
+  private boolean isPreferred(Address member, Cell cell) {
+    CellStatus status = statuses.get(member);
+    return status == null || 2 * status.downNodeIds().size() <= cell.members().size();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The detector handles a missing response.
+  private void sendHeartbeats(ClusterState state) {
+    Set<Integer> down = new HashSet<>();
+    Map<Address, CellStatus> retainedStatuses = new HashMap<>();
+    for (Cell cell : getTopology(state).getCells()) {
+      down.addAll(findDownMembers(cell));
+      List<Address> aggregators = findAggregators(cell);
+      boolean hasLostAggregator = false;
+      for (Address member : cell.addresses()) {
+        boolean isResponsive = detector.getStatus(member) == PeerStatus.RESPONSIVE;
+        CellStatus status = statuses.get(member);
+        hasLostAggregator |= !isResponsive && status != null;
+        boolean isMonitored =
+            aggregators.contains(member) || (isResponsive && !isPreferred(member, cell));
+        if (isMonitored && status != null) {
+          retainedStatuses.put(member, status);
+        }
+        if (isMonitored) {
+          transport
+              .sendRequest(member, new CellStatusRequest(cell.members()), HEARTBEAT_INTERVAL)
+              .thenAccept(response -> statuses.put(member, response));
+        }
+        if (isMonitored || !isResponsive) {
+          detector.probePeer(member);
+        }
+      }
+      if (hasLostAggregator || aggregators.stream().noneMatch(statuses::containsKey)) {
+        cell.addresses().forEach(detector::probePeer);
+      }
+    }
+    statuses.clear();
+    statuses.putAll(retainedStatuses);
+    downNodeIds = Set.copyOf(down);
+  }
+
+  /** Returns the members that are silent to this process, or to every responsive aggregator. */
+  private List<Integer> findDownMembers(Cell cell) {
+    List<CellStatus> reports =
+        findAggregators(cell).stream().map(statuses::get).filter(Objects::nonNull).toList();
+    return cell.members().stream()
+        .filter(
+            member ->
+                detector.isDown(member.getAddress(), FailureDetector.DOWN_TIMEOUT)
+                    || (!reports.isEmpty()
+                        && reports.stream()
+                            .allMatch(report -> report.downNodeIds().contains(member.id()))))
+        .map(member -> member.id())
+        .toList();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.cohash.coordinator.dispatch;
+
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.query.Assignment;
+import dev.cohash.rpc.query.CellAggregation;
+import dev.cohash.rpc.query.CellLayout;
+import dev.cohash.rpc.query.PartialResult;
+import dev.cohash.rpc.query.PartitionSet;
+import dev.cohash.rpc.query.Progress;
+import dev.cohash.rpc.query.Task;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a fragment over only replicated tables, as one partition that every node replicates. */
+final class ReplicatedDispatch implements Dispatch {
+  private static final PartitionSet ONLY_PARTITION = PartitionSet.fromIndexes(0);
+
+  private final CellAggregation aggregation;
+  private final PartitionSet allPartitions;
+
+  ReplicatedDispatch(QueryContext query, Task task, long deadlineNanos, Runnable listener) {
+    allPartitions = PartitionSet.createRange(query.getPartitionCount());
+    List<NodeInfo> nodes = new ArrayList<>();
+    query.topology().getCells().forEach(cell -> nodes.addAll(cell.members()));
+    // Queries rotate over the first node of each cell, to which a connection is open.
+    List<Topology.Cell> cells = query.topology().getCells();
+    int cellIndex = query.requester().getRandom().nextInt(cells.size());
+    int firstIndex = nodes.indexOf(cells.get(cellIndex).members().getFirst());
+    int[] replicaIndexes =
+        IntStream.range(0, nodes.size())
+            .map(index -> (firstIndex + index) % nodes.size())
+            .toArray();
+    Assignment assignment =
+        new Assignment(
+            task,
+            deadlineNanos - query.getTimeNanos(),
+            new long[] {task.replicatedContentId()},
+            new CellLayout(nodes, new int[][] {replicaIndexes}, new int[0]));
+    aggregation = new CellAggregation(query.requester(), ONLY_PARTITION, assignment, listener);
+  }
+
+  @Override
+  public void startDispatch() {
+    aggregation.setRequired(ONLY_PARTITION);
+  }
+
+  @Override
+  public boolean isFinished() {
+    return aggregation.isFinished();
+  }
+
+  @Override
+  public @Nullable RemoteError getError() {
+    return aggregation.getError();
+  }
+
+  /** Reports all partitions as included if a node answered, and otherwise none. */
+  @Override
+  public Outcome closeDispatch() {
+    List<PartialResult> results = aggregation.getResults();
+    Progress progress = aggregation.getProgress();
+    MissingReason reason = aggregation.isFinished() ? MissingReason.DOWN : MissingReason.LATE;
+    aggregation.closeSource();
+    return results.isEmpty()
+        ? new Outcome(results, PartitionSet.EMPTY, Map.of(reason, allPartitions), progress.usage())
+        : new Outcome(results, allPartitions, Map.of(), progress.usage());
+  }
+}

@@ -1,0 +1,195 @@
+package dev.cohash.coordinator.dispatch;
+
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.coordinator.dispatch.Topology.Cell;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.membership.FailureDetector;
+import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
+import dev.cohash.rpc.query.Attempt;
+import dev.cohash.rpc.query.AttemptGroup;
+import dev.cohash.rpc.query.CellLayout;
+import dev.cohash.rpc.query.PartitionSet;
+import dev.cohash.rpc.query.Task;
+import dev.cohash.rpc.query.UnavailablePartitions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests the planned sample from one aggregator per cell, replaces aggregators that fall silent,
+ * and extends the sample past unavailable partitions. See journal/query-tree.md.
+ */
+final class TreeDispatch implements Dispatch {
+  private final QueryContext query;
+  private final FailureDetector detector;
+  private final AttemptGroup group;
+  private final UnavailablePartitions unavailable = new UnavailablePartitions();
+  private final Set<Integer> downNodeIds = new HashSet<>();
+  private final Set<Address> probedCells = new HashSet<>();
+
+  /** From this time on, the sample replaces stalled partitions as well as unavailable ones. */
+  private final long stallDeadlineNanos;
+
+  private PartitionSet requested = PartitionSet.EMPTY;
+
+  TreeDispatch(QueryContext query, Task task, long deadlineNanos, Runnable listener) {
+    this.query = query;
+    detector = query.requester().getDetector();
+    stallDeadlineNanos = query.getTimeNanos() + (deadlineNanos - query.getTimeNanos()) / 4;
+    group =
+        new AttemptGroup(
+            query.requester(),
+            task,
+            deadlineNanos,
+            partitionIndex -> query.state().manifest().getEntry(partitionIndex).contentId(),
+            () -> {
+              startAttempts();
+              listener.run();
+            });
+  }
+
+  @Override
+  public void startDispatch() {
+    startAttempts();
+  }
+
+  @Override
+  public boolean isFinished() {
+    return group.getIncluded().getCount() >= query.sample().getTargetCount()
+        || unavailable.getPartitions().containsAll(group.getPending());
+  }
+
+  @Override
+  public @Nullable RemoteError getError() {
+    return group.getError();
+  }
+
+  @Override
+  public Outcome closeDispatch() {
+    PartitionSet skipped = PartitionSet.createRange(query.getPartitionCount()).minus(requested);
+    PartitionSet down =
+        group
+            .getPending()
+            .intersectWith(unavailable.getPartitions())
+            .plus(skipped.intersectWith(query.sample().getReplaced()));
+    PartitionSet cutOff = group.getRunning().minus(down);
+    Map<MissingReason, PartitionSet> missing =
+        Map.of(
+            MissingReason.SAMPLED,
+            skipped.minus(down),
+            MissingReason.DOWN,
+            down,
+            MissingReason.CUT_OFF,
+            cutOff,
+            MissingReason.LATE,
+            group.getPending().minus(down).minus(cutOff));
+    group.closeGroup();
+    return new Outcome(group.getResults(), group.getIncluded(), missing, group.getUsage());
+  }
+
+  private void startAttempts() {
+    updateSample();
+    List<Attempt> responsiveAttempts = new ArrayList<>(group.getActiveAttempts());
+    responsiveAttempts.removeIf(
+        attempt -> detector.getStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE);
+    PartitionSet unassigned =
+        group
+            .getPending()
+            .minus(unavailable.getPartitions())
+            .minus(PartitionSet.collectUnion(responsiveAttempts, Attempt::getPartitions));
+    PartitionSet unreachable = PartitionSet.EMPTY;
+    for (Cell cell : query.topology().getCells()) {
+      PartitionSet partitions = unassigned.intersectWith(cell.partitions());
+      if (!partitions.isEmpty() && !assignPartitions(cell, partitions)) {
+        unreachable = unreachable.plus(partitions);
+      }
+    }
+    unavailable.recordUnreachable(unreachable, query.getTimeNanos());
+    if (requestSample()) {
+      startAttempts();
+    }
+  }
+
+  private void updateSample() {
+    for (Attempt attempt : group.getAllAttempts()) {
+      unavailable.addPartitions(attempt.getProgress().unavailable());
+      downNodeIds.addAll(attempt.getProgress().downNodeIds());
+    }
+    requestSample();
+  }
+
+  /** Replaces missing partitions in the sample; returns whether it has new ones to request. */
+  private boolean requestSample() {
+    PartitionSet missing = unavailable.getPartitions();
+    if (query.getTimeNanos() - stallDeadlineNanos > 0) {
+      missing =
+          missing.plus(
+              PartitionSet.collectUnion(
+                  group.getActiveAttempts(), attempt -> attempt.getProgress().stalled()));
+    }
+    query.sample().replacePartitions(missing.minus(group.getIncluded()), this::isReachable);
+    if (requested.containsAll(query.sample().getPartitions())) {
+      return false;
+    }
+    requested = requested.plus(query.sample().getPartitions());
+    group.setRequired(requested);
+    return true;
+  }
+
+  private boolean isReachable(int partitionIndex) {
+    return query.state().placement().getReplicaNodeIds(partitionIndex).stream()
+        .anyMatch(
+            nodeId ->
+                !downNodeIds.contains(nodeId)
+                    && query.health().isUp(nodeId)
+                    && detector.getStatus(query.state().getNode(nodeId).getAddress())
+                        != PeerStatus.SUSPECTED);
+  }
+
+  /** Asks an aggregator if one is responsive; returns false if all of {@code cell} is down. */
+  private boolean assignPartitions(Cell cell, PartitionSet partitions) {
+    List<Attempt> silentAttempts =
+        group.getActiveAttempts().stream()
+            .filter(attempt -> attempt.getPartitions().intersects(partitions))
+            .toList();
+    if (!silentAttempts.isEmpty() && probedCells.add(cell.addresses().getFirst())) {
+      // Most of the cell may have stopped, so find a live member in one round trip.
+      cell.addresses().forEach(detector::probePeer);
+    }
+    // The nodes keep their results, so a second aggregator is cheap, but a third needs evidence.
+    long lateCount =
+        silentAttempts.stream()
+            .filter(attempt -> detector.getStatus(attempt.getPeer()) == PeerStatus.LATE)
+            .count();
+    List<Address> aggregators = query.health().findAggregators(cell);
+    if (aggregators.isEmpty()) {
+      cell.addresses().forEach(detector::probePeer);
+      return !cell.addresses().stream()
+          .allMatch(member -> detector.isDown(member, group.getDownTimeout()));
+    }
+    if (lateCount < 2) {
+      Address aggregator =
+          aggregators.get(query.requester().getRandom().nextInt(aggregators.size()));
+      group.startAttempt(aggregator, partitions, polled -> createLayout(cell, polled));
+    }
+    return true;
+  }
+
+  private CellLayout createLayout(Cell cell, PartitionSet partitions) {
+    return new CellLayout(
+        cell.members(),
+        Arrays.stream(partitions.toIndexes())
+            .mapToObj(query.topology()::getReplicaIndexes)
+            .toArray(int[][]::new),
+        IntStream.range(0, cell.members().size())
+            .filter(
+                index -> detector.getStatus(cell.addresses().get(index)) != PeerStatus.RESPONSIVE)
+            .toArray());
+  }
+}

@@ -1,0 +1,183 @@
+package dev.cohash.rpc.membership;
+
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Message;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.membership.CellStatusRequest.CellStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Classifies peers by how long a ping has been unanswered. A peer answers on its event loop, so one
+ * that is busy with a large partition stays responsive. The timeouts grow with the delays of all
+ * peers and of this process, so saturation is not mistaken for failure. Confined to the event loop.
+ */
+public final class FailureDetector {
+  /** The states of a peer, in increasing order of silence. Any message resets the state. */
+  public enum PeerStatus {
+    RESPONSIVE,
+    /** Its work may be hedged, within the budget. */
+    LATE,
+    /** It receives no new work, and its work fails over. */
+    SUSPECTED,
+  }
+
+  record Ping(long sentNanos) implements Message {}
+
+  record Pong(long sentNanos, boolean isWarm) implements Message {}
+
+  /** The silence after which heartbeats report a peer as down. */
+  public static final Duration DOWN_TIMEOUT = Duration.ofMillis(900);
+
+  private static final long MIN_LATE_NANOS = Duration.ofMillis(30).toNanos();
+  private static final long MIN_SUSPICION_NANOS = Duration.ofMillis(140).toNanos();
+  private static final long MIN_PING_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long MAX_PING_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final class Peer {
+    boolean isSilent;
+    boolean isDisconnected;
+    boolean isWarm = true;
+    long silenceStartNanos;
+    long pingTimeNanos;
+  }
+
+  private final Transport transport;
+  private final EventLoop eventLoop;
+  private final DelayEstimator delays;
+  private final Map<Address, Peer> peers = new HashMap<>();
+  private long localDelayEndNanos;
+
+  /**
+   * Registers the handlers of pings and heartbeats.
+   *
+   * @param isWarm whether this process has compiled its query path, and so may be preferred
+   */
+  public FailureDetector(Transport transport, BooleanSupplier isWarm) {
+    this.transport = transport;
+    eventLoop = transport.getEventLoop();
+    localDelayEndNanos = eventLoop.getTimeNanos();
+    delays = new DelayEstimator(localDelayEndNanos);
+    transport.registerMessageHandler(
+        Ping.class,
+        (sender, ping) ->
+            transport.sendMessage(sender, new Pong(ping.sentNanos(), isWarm.getAsBoolean())));
+    transport.registerMessageHandler(Pong.class, this::handlePong);
+    transport.registerRequestHandler(
+        CellStatusRequest.class, request -> CompletableFuture.completedFuture(probeCell(request)));
+    transport.addDisconnectListener(this::handleDisconnect);
+  }
+
+  /** Pings {@code address}, unless a recent ping is unanswered. */
+  public void probePeer(Address address) {
+    Peer peer = getPeer(address);
+    long nowNanos = eventLoop.getTimeNanos();
+    if (peer.isSilent) {
+      // A paused peer answers the queued pings when it resumes; a restarted one needs a new ping.
+      long intervalNanos =
+          Math.clamp(
+              peer.isDisconnected ? 0 : (nowNanos - peer.silenceStartNanos) / 2,
+              MIN_PING_INTERVAL_NANOS,
+              MAX_PING_INTERVAL_NANOS);
+      if (nowNanos - peer.pingTimeNanos < intervalNanos) {
+        return;
+      }
+    } else {
+      peer.isSilent = true;
+      peer.silenceStartNanos = nowNanos;
+    }
+    peer.pingTimeNanos = nowNanos;
+    transport.sendMessage(address, new Ping(nowNanos));
+  }
+
+  /** Records that a message arrived from {@code address}. */
+  public void recordMessage(Address address) {
+    Peer peer = getPeer(address);
+    peer.isSilent = false;
+    peer.isDisconnected = false;
+  }
+
+  /** Records that a timer due at {@code dueNanos} runs only now. Peers are not charged for that. */
+  public void recordLocalDelay(long dueNanos) {
+    long nowNanos = eventLoop.getTimeNanos();
+    long delayNanos = Math.min(nowNanos - dueNanos, nowNanos - localDelayEndNanos);
+    if (delayNanos < MIN_LATE_NANOS / 4) {
+      return;
+    }
+    localDelayEndNanos = nowNanos;
+    delays.addSample(nowNanos, delayNanos);
+    for (Peer peer : peers.values()) {
+      peer.silenceStartNanos += Math.min(delayNanos, nowNanos - peer.silenceStartNanos);
+    }
+  }
+
+  public PeerStatus getStatus(Address address) {
+    Peer peer = getPeer(address);
+    if (!peer.isSilent) {
+      return PeerStatus.RESPONSIVE;
+    }
+    long nowNanos = eventLoop.getTimeNanos();
+    long silenceNanos = nowNanos - peer.silenceStartNanos;
+    long delayNanos = delays.getDelayNanos(nowNanos);
+    if (peer.isDisconnected || silenceNanos >= MIN_SUSPICION_NANOS + 8 * delayNanos) {
+      return PeerStatus.SUSPECTED;
+    }
+    return silenceNanos >= MIN_LATE_NANOS + 3 * delayNanos
+        ? PeerStatus.LATE
+        : PeerStatus.RESPONSIVE;
+  }
+
+  /** Returns whether the peer is disconnected, or suspected and silent for {@code timeout}. */
+  public boolean isDown(Address address, Duration timeout) {
+    Peer peer = getPeer(address);
+    return peer.isDisconnected
+        || (getStatus(address) == PeerStatus.SUSPECTED
+            && eventLoop.getTimeNanos() - peer.silenceStartNanos >= timeout.toNanos());
+  }
+
+  /** Returns false if the peer's last pong said that it has not compiled its query path. */
+  public boolean isWarm(Address address) {
+    return getPeer(address).isWarm;
+  }
+
+  private Peer getPeer(Address address) {
+    return peers.computeIfAbsent(address, _ -> new Peer());
+  }
+
+  private void handlePong(Address sender, Pong pong) {
+    Peer peer = getPeer(sender);
+    // A resumed peer answers many pings at once, which must count as one sample.
+    if (peer.isSilent) {
+      long nowNanos = eventLoop.getTimeNanos();
+      delays.addSample(nowNanos, nowNanos - pong.sentNanos());
+    }
+    peer.isWarm = pong.isWarm();
+    recordMessage(sender);
+  }
+
+  private void handleDisconnect(Address address) {
+    Peer peer = getPeer(address);
+    if (!peer.isDisconnected) {
+      // If only the connection failed, this ping opens another and clears the suspicion.
+      peer.isSilent = false;
+      probePeer(address);
+      peer.isDisconnected = true;
+    }
+  }
+
+  private CellStatus probeCell(CellStatusRequest request) {
+    CellStatus status =
+        new CellStatus(
+            request.members().stream()
+                .filter(member -> isDown(member.getAddress(), DOWN_TIMEOUT))
+                .map(NodeInfo::id)
+                .toList());
+    request.members().forEach(member -> probePeer(member.getAddress()));
+    return status;
+  }
+}

@@ -1,0 +1,14 @@
+package dev.cohash.rpc.query;
+
+import dev.cohash.rpc.cluster.NodeInfo;
+import java.util.List;
+
+/**
+ * Tells an aggregator where the replicas are, so that it needs no placement of its own.
+ *
+ * @param replicaIndexes for each partition of the poll in ascending order, the indexes into {@code
+ *     members} of its replicas, in order of preference
+ * @param silentMemberIndexes members that the coordinator found unresponsive, to probe at once
+ */
+public record CellLayout(
+    List<NodeInfo> members, int[][] replicaIndexes, int[] silentMemberIndexes) {}

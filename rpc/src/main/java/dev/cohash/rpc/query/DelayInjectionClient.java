@@ -1,0 +1,27 @@
+package dev.cohash.rpc.query;
+
+import dev.cohash.rpc.Acknowledgement;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.NettyTransport;
+import dev.cohash.rpc.Transport;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes partition replicas slow, for benchmarks and fault tests. Thread-safe. */
+public final class DelayInjectionClient implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Transport transport = NettyTransport.start(Address.createLoopback(0));
+
+  /** Replaces the delays of {@code node}; an empty map removes them. Fails if the node is down. */
+  public CompletableFuture<Acknowledgement> setDelays(
+      Address node, Map<Integer, Integer> delayMillisByPartition) {
+    return transport.sendRequest(node, new DelayInjection(delayMillisByPartition), TIMEOUT);
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+}

@@ -1,0 +1,20 @@
+package dev.cohash.rpc.query;
+
+import dev.cohash.rpc.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests one {@link Report}, when all of {@code partitions} are finished or after {@code
+ * waitMillis}. A poll without partitions cancels the attempt and is not answered.
+ *
+ * @param attemptId random
+ * @param sequenceNumber increases with each poll of the attempt, except a retransmission
+ * @param partitions a subset of the partitions of the preceding poll
+ */
+public record Poll(
+    long attemptId,
+    int sequenceNumber,
+    int waitMillis,
+    PartitionSet partitions,
+    @Nullable Assignment assignment)
+    implements Message {}
