@@ -36,6 +36,8 @@ public enum ScalarFunction {
   /** Ignores NULL arguments, as does LEAST. */
   GREATEST,
   LEAST,
+  /** (text sqlState, text message): fails for any row that evaluates it. */
+  RAISE_ERROR,
   /**
    * (value[, zone]) to the type of the call; the zone defaults to UTC. As an explicit cast does, it
    * truncates a string to the length of the type.

@@ -1,0 +1,82 @@
+package dev.cohash.engine.expression.scalar;
+
+import static dev.cohash.engine.expression.ValueOrder.compareValues;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.DataType;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of one-dimensional arrays. */
+final class ArrayFunctions {
+  private ArrayFunctions() {}
+
+  static @Nullable Object applyFunction(Arguments arguments) {
+    return switch (arguments.getFunction()) {
+      case ARRAY_SUBSCRIPT -> {
+        List<?> array = arguments.getArray(0);
+        int position = arguments.getInt(1);
+        yield position >= 1 && position <= array.size() ? array.get(position - 1) : null;
+      }
+      case ARRAY_LENGTH ->
+          arguments.getLong(1) != 1 || arguments.getArray(0).isEmpty()
+              ? null
+              : (long) arguments.getArray(0).size();
+      case CARDINALITY -> (long) arguments.getArray(0).size();
+      case ARRAY_TO_STRING -> joinElements(arguments);
+      case STRING_TO_ARRAY -> splitText(arguments.getText(0), arguments.getText(1));
+      default -> throw arguments.createSignatureError();
+    };
+  }
+
+  /** Returns the three-valued result of {@code value = ANY (array)}. */
+  static @Nullable Boolean containsValue(List<?> array, @Nullable Object value) {
+    if (value != null && findPosition(array, value) != null) {
+      return true;
+    }
+    return array.stream().anyMatch(element -> element == null || value == null) ? null : false;
+  }
+
+  static @Nullable Long findPosition(List<?> array, @Nullable Object value) {
+    for (int index = 0; index < array.size(); index++) {
+      if (compareValues(array.get(index), value) == 0) {
+        return index + 1L;
+      }
+    }
+    return null;
+  }
+
+  static @Nullable List<?> concatenateArrays(@Nullable List<?> left, @Nullable List<?> right) {
+    if (left == null || right == null) {
+      return left == null ? right : left;
+    }
+    List<@Nullable Object> elements = new ArrayList<>(left);
+    elements.addAll(right);
+    return elements;
+  }
+
+  static List<String> splitText(String text, String delimiter) {
+    if (text.isEmpty()) {
+      return List.of();
+    }
+    return delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
+  }
+
+  private static String joinElements(Arguments arguments) {
+    DataType elementType = requireNonNull(arguments.getType(0).elementType());
+    StringJoiner output = new StringJoiner(arguments.getText(1));
+    for (Object element : arguments.getArray(0)) {
+      if (element != null) {
+        output.add(TextFormat.formatValue(elementType, element, ZoneOffset.UTC));
+      } else if (arguments.getCount() > 2) {
+        output.add(arguments.getText(2));
+      }
+    }
+    return output.toString();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.cohash.engine.expression.scalar;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.format.TimeZones;
+import dev.cohash.common.format.TypeLimits;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Explicit conversions between types. */
+final class Casts {
+  private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+  private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+  private Casts() {}
+
+  /** Returns {@code value} in the boxed class of {@code target}; the caller checks its range. */
+  static Object castValue(Object value, DataType source, DataType target, ZoneId zone) {
+    TypeKind kind = target.kind();
+    if (kind.isText()) {
+      String text =
+          value instanceof String || value instanceof Boolean
+              ? value.toString()
+              : TextFormat.formatValue(source, value, zone);
+      return target.precision() == DataType.UNSPECIFIED
+          ? text
+          : TextFunctions.sliceText(text, 0, target.precision());
+    }
+    return switch (value) {
+      case String text -> TextFormat.parseValue(target, text, zone);
+      case List<?> array when kind == TypeKind.ARRAY -> castArray(array, source, target, zone);
+      case Object _ when kind == source.kind() -> value;
+      case Boolean flag when kind.isInteger() -> flag ? 1L : 0L;
+      case Long integer when kind == TypeKind.BOOLEAN -> integer != 0;
+      case Number number when kind.isNumber() -> castNumber(number, source, target);
+      case Object _ when kind.isTemporal() && source.kind().isTemporal() ->
+          fromLocalTime(toLocalTime(value, zone), kind, zone);
+      default ->
+          throw new SqlException(
+              SqlState.CANNOT_COERCE, "cannot cast type %s to %s".formatted(source, target));
+    };
+  }
+
+  /** Returns the wall-clock time in {@code zone} of a date, timestamp or timestamptz. */
+  static LocalDateTime toLocalTime(Object value, ZoneId zone) {
+    return switch (value) {
+      case LocalDate date -> date.atStartOfDay();
+      case Instant instant -> LocalDateTime.ofInstant(instant, zone);
+      default -> (LocalDateTime) value;
+    };
+  }
+
+  static Object fromLocalTime(LocalDateTime localTime, TypeKind kind, ZoneId zone) {
+    return switch (kind) {
+      case DATE -> localTime.toLocalDate();
+      case TIMESTAMPTZ -> TimeZones.toInstant(localTime, zone);
+      default -> localTime;
+    };
+  }
+
+  private static Object castNumber(Number number, DataType source, DataType target) {
+    if (target.kind().isFloatingPoint()) {
+      double converted =
+          target.kind() == TypeKind.REAL ? number.floatValue() : number.doubleValue();
+      if (Double.isInfinite(converted) && !number.equals(converted)) {
+        throw TypeLimits.createRangeError(target, number);
+      }
+      return converted;
+    }
+    if (number instanceof Double value && !Double.isFinite(value)) {
+      throw TypeLimits.createRangeError(target, value);
+    }
+    if (target.kind().isInteger()) {
+      return switch (number) {
+        case Double value -> new BigDecimal(Math.rint(value)).longValueExact();
+        case BigDecimal value -> value.setScale(0, RoundingMode.HALF_UP).longValueExact();
+        default -> number;
+      };
+    }
+    return number instanceof Double value
+        ? new BigDecimal(value, source.kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS)
+            .stripTrailingZeros()
+        : BigDecimal.valueOf(number.longValue());
+  }
+
+  private static List<@Nullable Object> castArray(
+      List<?> array, DataType source, DataType target, ZoneId zone) {
+    DataType from = requireNonNull(source.elementType());
+    DataType to = requireNonNull(target.elementType());
+    List<@Nullable Object> elements = new ArrayList<>(array.size());
+    for (Object element : array) {
+      elements.add(
+          element == null ? null : TextFormat.fitValue(to, castValue(element, from, to, zone)));
+    }
+    return elements;
+  }
+}

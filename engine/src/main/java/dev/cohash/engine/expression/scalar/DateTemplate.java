@@ -1,0 +1,182 @@
+package dev.cohash.engine.expression.scalar;
+
+import static dev.cohash.engine.expression.scalar.DateTimeFunctions.getDateField;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.DateField;
+import dev.cohash.common.format.DateTimeText;
+import dev.cohash.common.type.Interval;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.JulianFields;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The date and time templates of to_char. */
+public final class DateTemplate {
+  /** A keyword in upper case with its spelling, or an empty keyword with literal text. */
+  record Token(String keyword, String text, boolean isPadded, String ordinalSuffix) {}
+
+  private static final String TIME_KEYWORDS =
+      "HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|AM|PM|A\\.M\\.|P\\.M\\.|TZH|TZM|TZ|OF";
+  private static final String DATE_KEYWORDS =
+      "MONTH|MON|MM|DAY|DY|DDD|DD|D|Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IDDD|ID|IW|I|WW|W|Q|CC|J|RM"
+          + "|BC|AD|B\\.C\\.|A\\.D\\.";
+  private static final Pattern TIME_KEYWORD = Pattern.compile(TIME_KEYWORDS);
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "(?:FX)?(?<fill>FM|TM|fm|tm)?(?<keyword>Month|Mon|Day|Dy|%s|%s)(?<suffix>TH|th)?"
+                  .formatted(
+                      TIME_KEYWORDS + "|" + DATE_KEYWORDS,
+                      Ascii.toLowerCase(TIME_KEYWORDS + "|" + DATE_KEYWORDS))
+              + "|\"(?<quoted>[^\"]*)\"?|\\\\(?<escaped>\")|.",
+          Pattern.DOTALL);
+  private static final List<String> ROMAN_MONTHS =
+      List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
+  private static final DateTimeFormatter ZONE_NAME = DateTimeFormatter.ofPattern("z", Locale.US);
+
+  private DateTemplate() {}
+
+  /** Returns whether {@code template} gives one text throughout a local day. */
+  public static boolean dependsOnlyOnDate(String template) {
+    return parseTokens(template).stream()
+        .noneMatch(token -> TIME_KEYWORD.matcher(token.keyword()).matches());
+  }
+
+  static List<Token> parseTokens(String template) {
+    List<Token> tokens = new ArrayList<>();
+    Matcher matcher = TOKEN.matcher(template);
+    while (matcher.find()) {
+      String keyword = matcher.group("keyword");
+      String quoted = matcher.group("quoted");
+      if (keyword != null) {
+        String suffix = Strings.nullToEmpty(matcher.group("suffix"));
+        tokens.add(
+            new Token(Ascii.toUpperCase(keyword), keyword, matcher.group("fill") == null, suffix));
+      } else {
+        String literal = matcher.group("escaped") == null ? matcher.group() : "\"";
+        tokens.add(new Token("", quoted == null ? literal : quoted, false, ""));
+      }
+    }
+    return tokens;
+  }
+
+  static String formatValue(Object value, String template, ZoneId zone) {
+    if (value instanceof Interval) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "to_char of an interval is not supported",
+          "Use extract, or cast the interval to text.");
+    }
+    ZonedDateTime time =
+        value instanceof Instant instant
+            ? instant.atZone(zone)
+            : Casts.toLocalTime(value, zone).atZone(ZoneOffset.UTC);
+    StringBuilder output = new StringBuilder();
+    for (Token token : parseTokens(template)) {
+      boolean omitsZone = token.keyword().equals("TZ") && !(value instanceof Instant);
+      output.append(omitsZone ? "" : formatToken(token, time));
+    }
+    return output.toString();
+  }
+
+  private static String formatToken(Token token, ZonedDateTime time) {
+    int offsetMinutes = time.getOffset().getTotalSeconds() / 60;
+    return switch (token.keyword()) {
+      case "" -> token.text();
+      case "MONTH" -> formatName(token, time.getMonth().name(), 9);
+      case "MON" -> formatName(token, time.getMonth().name().substring(0, 3), 3);
+      case "DAY" -> formatName(token, time.getDayOfWeek().name(), 9);
+      case "DY" -> formatName(token, time.getDayOfWeek().name().substring(0, 3), 3);
+      case "RM" -> formatName(token, ROMAN_MONTHS.get(time.getMonthValue() - 1), 4);
+      case "AM", "PM" -> formatName(token, time.getHour() < 12 ? "AM" : "PM", 0);
+      case "A.M.", "P.M." -> formatName(token, time.getHour() < 12 ? "A.M." : "P.M.", 0);
+      case "BC", "AD" -> formatName(token, time.getYear() > 0 ? "AD" : "BC", 0);
+      case "B.C.", "A.D." -> formatName(token, time.getYear() > 0 ? "A.D." : "B.C.", 0);
+      case "TZ" -> formatName(token, ZONE_NAME.format(time), 0);
+      case "OF" -> DateTimeText.formatOffset(time.getOffset());
+      case "TZH" -> DateTimeText.formatOffset(time.getOffset()).substring(0, 3);
+      case "TZM" -> formatNumber(token, Math.abs(offsetMinutes) % 60, 2);
+      case "Y,YYY" ->
+          String.format(
+              Locale.US, "%,05d", Math.abs(getDateField(DateField.YEAR, time.toLocalDate())));
+      default ->
+          TIME_KEYWORD.matcher(token.keyword()).matches()
+              ? formatTimeField(token, time.toLocalDateTime())
+              : formatDateField(token, time.toLocalDate());
+    };
+  }
+
+  private static String formatTimeField(Token token, LocalDateTime time) {
+    String fraction = Strings.padStart(Integer.toString(time.getNano() / 1000), 6, '0');
+    return switch (token.keyword()) {
+      case "HH24" -> formatNumber(token, time.getHour(), 2);
+      case "HH", "HH12" -> formatNumber(token, (time.getHour() + 11) % 12 + 1, 2);
+      case "MI" -> formatNumber(token, time.getMinute(), 2);
+      case "SS" -> formatNumber(token, time.getSecond(), 2);
+      case "SSSS", "SSSSS" -> formatNumber(token, time.toLocalTime().toSecondOfDay(), 1);
+      case "MS" -> fraction.substring(0, 3);
+      case "US" -> fraction;
+      default -> fraction.substring(0, token.keyword().charAt(2) - '0');
+    };
+  }
+
+  private static String formatDateField(Token token, LocalDate date) {
+    String keyword = token.keyword();
+    return switch (keyword) {
+      case "MM" -> formatNumber(token, date.getMonthValue(), 2);
+      case "DD" -> formatNumber(token, date.getDayOfMonth(), 2);
+      case "DDD" -> formatNumber(token, date.getDayOfYear(), 3);
+      case "D" -> formatNumber(token, getDateField(DateField.DOW, date) + 1, 1);
+      case "ID" -> formatNumber(token, getDateField(DateField.ISODOW, date), 1);
+      case "IW" -> formatNumber(token, getDateField(DateField.WEEK, date), 2);
+      case "IDDD" -> {
+        long elapsedWeeks = getDateField(DateField.WEEK, date) - 1;
+        yield formatNumber(token, elapsedWeeks * 7 + getDateField(DateField.ISODOW, date), 3);
+      }
+      case "WW" -> formatNumber(token, Math.ceilDiv(date.getDayOfYear(), 7), 2);
+      case "W" -> formatNumber(token, Math.ceilDiv(date.getDayOfMonth(), 7), 1);
+      case "Q" -> formatNumber(token, getDateField(DateField.QUARTER, date), 1);
+      case "CC" -> formatNumber(token, getDateField(DateField.CENTURY, date), 2);
+      case "J" -> formatNumber(token, date.getLong(JulianFields.JULIAN_DAY), 1);
+      default -> {
+        DateField field = keyword.startsWith("I") ? DateField.ISOYEAR : DateField.YEAR;
+        long year = Math.abs(getDateField(field, date));
+        int width = keyword.length();
+        yield formatNumber(token, width == 4 ? year : year % Math.powExact(10, width), width);
+      }
+    };
+  }
+
+  /** Gives the upper-case {@code name} the letter case of the token's spelling. */
+  private static String formatName(Token token, String name, int width) {
+    String text = name;
+    if (!token.text().equals(token.keyword())) {
+      int capitalCount = Ascii.isUpperCase(token.text().charAt(0)) ? 1 : 0;
+      text = name.substring(0, capitalCount) + Ascii.toLowerCase(name.substring(capitalCount));
+    }
+    return token.isPadded() ? Strings.padEnd(text, width, ' ') : text;
+  }
+
+  private static String formatNumber(Token token, long value, int width) {
+    String digits = Strings.padStart(Long.toString(value), token.isPadded() ? width : 0, '0');
+    if (token.ordinalSuffix().isEmpty()) {
+      return digits;
+    }
+    int lastDigit = value / 10 % 10 == 1 ? 0 : (int) (value % 10);
+    String suffix =
+        lastDigit >= 1 && lastDigit <= 3 ? List.of("st", "nd", "rd").get(lastDigit - 1) : "th";
+    return digits + (token.ordinalSuffix().equals("TH") ? Ascii.toUpperCase(suffix) : suffix);
+  }
+}
