@@ -45,6 +45,29 @@ public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
     return BatchCodec.encodeBatch(this);
   }
 
+  /** Returns a copy of the rows at {@code rowIndexes[start, end)}, in that order. */
+  public Batch selectRows(int[] rowIndexes, int start, int end) {
+    List<Vector> selected = new ArrayList<>(columns.size());
+    for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+      VectorBuilder builder = new VectorBuilder(types.get(columnIndex));
+      builder.appendSelectedRows(columns.get(columnIndex), rowIndexes, start, end);
+      selected.add(builder.build());
+    }
+    return new Batch(types, selected, end - start);
+  }
+
+  public Batch selectRows(int[] rowIndexes) {
+    return selectRows(rowIndexes, 0, rowIndexes.length);
+  }
+
+  /** Returns a view of the columns at {@code columnIndexes}. */
+  public Batch selectColumns(List<Integer> columnIndexes) {
+    return new Batch(
+        columnIndexes.stream().map(types::get).toList(),
+        columnIndexes.stream().map(columns::get).toList(),
+        rowCount);
+  }
+
   public @Nullable Object getValue(int rowIndex, int columnIndex) {
     return columns.get(columnIndex).getValue(types.get(columnIndex), rowIndex);
   }

@@ -130,6 +130,14 @@ public final class VectorBuilder {
     }
   }
 
+  /** Appends the rows of {@code source} at {@code rowIndexes[start, end)}. */
+  public void appendSelectedRows(Vector source, int[] rowIndexes, int start, int end) {
+    reserveRows(end - start);
+    for (int position = start; position < end; position++) {
+      appendRow(source, rowIndexes[position]);
+    }
+  }
+
   /** Returns the rows appended so far. Later appends do not change them. */
   public Vector build() {
     return switch (encoding) {
