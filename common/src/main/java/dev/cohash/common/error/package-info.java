@@ -1,0 +1,5 @@
+/** Failures that carry a SQLSTATE. */
+@NullMarked
+package dev.cohash.common.error;
+
+import org.jspecify.annotations.NullMarked;

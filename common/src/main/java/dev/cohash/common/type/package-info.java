@@ -1,0 +1,5 @@
+/** SQL types and their encodings. */
+@NullMarked
+package dev.cohash.common.type;
+
+import org.jspecify.annotations.NullMarked;

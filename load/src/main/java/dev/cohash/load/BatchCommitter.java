@@ -1,0 +1,174 @@
+package dev.cohash.load;
+
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.BatchCommit;
+import dev.cohash.metadata.BatchIdentity;
+import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.CommitResult;
+import dev.cohash.metadata.CommittedBatch;
+import dev.cohash.metadata.PartitionDelta;
+import dev.cohash.metadata.StateRead;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes spooled rows through routing, staging and the Raft commit. If a concurrent batch may have
+ * written the same keys, it checks them again at the new version, and stages again only if a row's
+ * partition changed.
+ */
+final class BatchCommitter {
+  private static final Logger LOG = LoggerFactory.getLogger(BatchCommitter.class);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+  private static final int MAX_ATTEMPT_COUNT = 50;
+
+  private record StagedBatch(
+      long stagingId, BatchRouter.Routing routing, List<PartitionDelta> deltas) {}
+
+  private final LoadContext context;
+  private final SpoolFile rowSpool;
+  private final List<RowChunk.Spooled> chunks;
+  private final @Nullable BatchIdentity identity;
+  private @Nullable Long openStagingId;
+
+  BatchCommitter(
+      LoadContext context,
+      SpoolFile rowSpool,
+      List<RowChunk.Spooled> chunks,
+      @Nullable BatchIdentity identity) {
+    this.context = context;
+    this.rowSpool = rowSpool;
+    this.chunks = chunks;
+    this.identity = identity;
+  }
+
+  LoadResult commitBatch() {
+    try {
+      StagedBatch staged = null;
+      for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
+        // The state is read first: a batch with this id that it contains is then found below.
+        ClusterState state = readState();
+        Optional<CommittedBatch> committed =
+            identity == null ? Optional.empty() : context.metadata().findBatch(identity.batchId());
+        if (identity != null && committed.isPresent()) {
+          return reportRepeat(
+              committed.get().loadVersion(),
+              committed.get().contentDigest().equals(identity.contentDigest()));
+        }
+        if (staged == null
+            || routeRows(state, (_, _) -> {}).routeDigest() != staged.routing().routeDigest()) {
+          staged = stageRows(state);
+        }
+        context.checkCancellation();
+        switch (context
+            .metadata()
+            .commitBatch(
+                new BatchCommit(
+                    staged.stagingId(),
+                    identity,
+                    state.getLoadVersion(),
+                    staged.routing().tableWrites(),
+                    staged.deltas()))) {
+          case CommitResult.Committed(long loadVersion) -> {
+            openStagingId = null;
+            return new LoadResult(loadVersion, false);
+          }
+          case CommitResult.Duplicate(long loadVersion) -> {
+            return reportRepeat(loadVersion, true);
+          }
+          case CommitResult.DigestMismatch(long loadVersion) -> {
+            return reportRepeat(loadVersion, false);
+          }
+          case CommitResult.Conflict _ -> {}
+        }
+      }
+      throw LoadContext.createRetryableError(
+          "the batch conflicted with concurrent batches %d times".formatted(MAX_ATTEMPT_COUNT));
+    } finally {
+      abortStaging();
+    }
+  }
+
+  private ClusterState readState() {
+    StateRead read = context.metadata().readState(READ_TIMEOUT);
+    if (!read.linearizable()) {
+      throw LoadContext.createRetryableError(
+          "no quorum of coordinators responded within %d s".formatted(READ_TIMEOUT.toSeconds()));
+    }
+    chunks.stream()
+        .map(RowChunk.Spooled::table)
+        .distinct()
+        .forEach(table -> checkTableUnchanged(table, read.state()));
+    return read.state();
+  }
+
+  private static void checkTableUnchanged(Table table, ClusterState state) {
+    if (!state.catalog().tables().contains(table)) {
+      throw LoadContext.createRetryableError(
+          "table \"%s\" was altered or dropped during the load".formatted(table.name()));
+    }
+  }
+
+  private StagedBatch stageRows(ClusterState state) {
+    abortStaging();
+    long startNanos = System.nanoTime();
+    try (SpoolFile deltaSpool = new SpoolFile(context.spoolDirectory())) {
+      BatchRouter.Routing routing;
+      SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
+      long routedNanos;
+      try (DeltaBuilder builder = new DeltaBuilder(context, state.catalog(), rowSpool.getSize())) {
+        routing = routeRows(state, builder::addRows);
+        routedNanos = System.nanoTime();
+        deltas = builder.encodeDeltas(deltaSpool);
+      }
+      long encodedNanos = System.nanoTime();
+      long stagingId = context.metadata().beginBatch();
+      openStagingId = stagingId;
+      List<PartitionDelta> staged =
+          new DeltaStager(
+                  context, context.metadata().getLastKnownState(), stagingId, deltas, deltaSpool)
+              .stageDeltas();
+      LOG.info(
+          "Staged {} rows as {} bytes for {} partitions: routing {} ms, encoding {} ms, staging {} ms",
+          chunks.stream().mapToLong(RowChunk.Spooled::rowCount).sum(),
+          deltaSpool.getSize(),
+          staged.size(),
+          (routedNanos - startNanos) / 1_000_000,
+          (encodedNanos - routedNanos) / 1_000_000,
+          (System.nanoTime() - encodedNanos) / 1_000_000);
+      return new StagedBatch(stagingId, routing, staged);
+    }
+  }
+
+  private BatchRouter.Routing routeRows(ClusterState state, BiConsumer<RowChunk, int[]> sink) {
+    try (BatchRouter router = new BatchRouter(context, state, rowSpool)) {
+      return router.routeChunks(chunks, sink);
+    }
+  }
+
+  private LoadResult reportRepeat(long loadVersion, boolean hasSameRows) {
+    if (!hasSameRows) {
+      throw new SqlException(
+          SqlState.UNIQUE_VIOLATION,
+          "batch id \"%s\" was committed at load version %d with different rows"
+              .formatted(Objects.requireNonNull(identity).batchId(), loadVersion),
+          "Give each batch its own cohash.batch_id.");
+    }
+    return new LoadResult(loadVersion, true);
+  }
+
+  private void abortStaging() {
+    if (openStagingId != null) {
+      context.metadata().abortBatch(openStagingId);
+      openStagingId = null;
+    }
+  }
+}

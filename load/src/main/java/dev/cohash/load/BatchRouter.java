@@ -1,0 +1,320 @@
+package dev.cohash.load;
+
+import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+import static dev.cohash.load.KeyIndex.ABSENT;
+
+import com.google.common.hash.Hashing;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.KeyRanges;
+import dev.cohash.metadata.TableWrite;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Assigns each row of a batch to a partition and enforces its keys, against the batch itself and
+ * one load version. Tables are processed parents first, each in two passes: the first routes rows
+ * and indexes their primary keys, the second checks the other foreign keys, which may reference the
+ * table itself.
+ */
+final class BatchRouter implements AutoCloseable {
+  /**
+   * The outcome of routing.
+   *
+   * @param routeDigest equal in two runs only if every row has the same partition in both
+   */
+  record Routing(List<TableWrite> tableWrites, long routeDigest) {}
+
+  /** {@code partitions} is ABSENT for a row that ON CONFLICT DO NOTHING omits. */
+  private record RoutedChunk(
+      RowChunk chunk, int[] partitions, KeyFingerprints keys, KeyRanges keyRanges) {}
+
+  private final LoadContext context;
+  private final ClusterState state;
+  private final SpoolFile rowSpool;
+  private final KeyLocator locator;
+  private final SpoolFile scratchSpool;
+  private final Arena arena = Arena.ofShared();
+
+  /** The partition of each primary key that the batch writes, by table id. */
+  private final Map<Integer, KeyIndex> batchKeys = new HashMap<>();
+
+  /** Tables in which a key of the batch may also be a stored one. */
+  private final Set<Integer> upsertedTableIds = new HashSet<>();
+
+  private long routeDigest;
+  private KeyRanges tableKeyRanges = KeyRanges.EMPTY;
+
+  BatchRouter(LoadContext context, ClusterState state, SpoolFile rowSpool) {
+    this.context = context;
+    this.state = state;
+    this.rowSpool = rowSpool;
+    this.locator = new KeyLocator(context, state);
+    this.scratchSpool = new SpoolFile(context.spoolDirectory());
+  }
+
+  /** Passes each checked chunk and the partitions of its rows to {@code sink}, concurrently. */
+  Routing routeChunks(List<RowChunk.Spooled> chunks, BiConsumer<RowChunk, int[]> sink) {
+    List<TableWrite> tableWrites = new ArrayList<>();
+    for (Table table : state.catalog().tables()) {
+      List<RowChunk.Spooled> tableChunks =
+          chunks.stream().filter(chunk -> chunk.table().id() == table.id()).toList();
+      if (!tableChunks.isEmpty()) {
+        tableKeyRanges = KeyRanges.EMPTY;
+        emitChunks(tableChunks, indexChunks(table, tableChunks), sink);
+        tableWrites.add(new TableWrite(table.id(), tableKeyRanges, false));
+      }
+    }
+    return new Routing(tableWrites, routeDigest);
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+    scratchSpool.close();
+  }
+
+  /** The first pass. Returns the spooled partitions of each chunk. */
+  private List<SpoolFile.Extent> indexChunks(Table table, List<RowChunk.Spooled> chunks) {
+    long keyCount =
+        table.primaryKey().isEmpty()
+            ? 0
+            : chunks.stream().mapToLong(RowChunk.Spooled::rowCount).sum();
+    KeyIndex index = new KeyIndex(keyCount, byteCount -> scratchSpool.mapZeroes(byteCount, arena));
+    List<SpoolFile.Extent> routes = new ArrayList<>();
+    try (TaskWindow<RoutedChunk> tasks =
+        new TaskWindow<>(
+            Thread::startVirtualThread,
+            context.parallelism(),
+            routed -> routes.add(indexChunk(routed, index)))) {
+      chunks.forEach(chunk -> tasks.submitTask(() -> routeChunk(chunk.readChunk(rowSpool))));
+      tasks.finishTasks();
+    }
+    batchKeys.put(table.id(), index);
+    if (chunks.stream().anyMatch(chunk -> chunk.onConflict() == ConflictAction.REPLACE)) {
+      upsertedTableIds.add(table.id());
+    }
+    return routes;
+  }
+
+  /** The second pass. */
+  private void emitChunks(
+      List<RowChunk.Spooled> chunks,
+      List<SpoolFile.Extent> routes,
+      BiConsumer<RowChunk, int[]> sink) {
+    try (TaskWindow<Integer> tasks =
+        new TaskWindow<>(
+            Thread::startVirtualThread, context.parallelism(), _ -> context.checkCancellation())) {
+      IntStream.range(0, chunks.size())
+          .forEach(
+              chunkIndex ->
+                  tasks.submitTask(
+                      () -> {
+                        RowChunk chunk = chunks.get(chunkIndex).readChunk(rowSpool);
+                        int[] partitions = new int[chunk.rows().rowCount()];
+                        ByteBuffer.wrap(scratchSpool.readBytes(routes.get(chunkIndex)))
+                            .asIntBuffer()
+                            .get(partitions);
+                        for (ForeignKey foreignKey : chunk.table().foreignKeys()) {
+                          if (!chunk
+                              .table()
+                              .distribution()
+                              .equals(new Distribution.Colocated(foreignKey))) {
+                            resolveReferences(chunk, foreignKey, new boolean[partitions.length]);
+                          }
+                        }
+                        sink.accept(chunk, partitions);
+                        return chunkIndex;
+                      }));
+      tasks.finishTasks();
+    }
+  }
+
+  private RoutedChunk routeChunk(RowChunk chunk) {
+    Table table = chunk.table();
+    int rowCount = chunk.rows().rowCount();
+    boolean[] hasNewParent = new boolean[rowCount];
+    int[] partitions =
+        switch (table.distribution()) {
+          case Distribution.Replicated _ ->
+              IntStream.generate(() -> REPLICATED_PARTITION_INDEX).limit(rowCount).toArray();
+          case Distribution.Hashed(List<Integer> columnIndexes) ->
+              hashColumns(chunk.rows().selectColumns(columnIndexes));
+          case Distribution.Colocated(ForeignKey parentKey) ->
+              followParents(chunk, parentKey, hasNewParent);
+        };
+    Batch keys = chunk.rows().selectColumns(table.primaryKey());
+    KeyFingerprints fingerprints = KeyFingerprints.hashKeys(keys);
+    if (table.primaryKey().isEmpty()) {
+      return new RoutedChunk(chunk, partitions, fingerprints, KeyRanges.EMPTY);
+    }
+    int[] storedPartitions = locateStoredRows(table, keys, partitions, hasNewParent);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      if (storedPartitions[rowIndex] != ABSENT) {
+        resolveConflict(chunk, partitions, rowIndex, "it already exists");
+      }
+    }
+    long[] rangeValues =
+        keys.columns().getFirst() instanceof LongVector column
+                && keys.types().getFirst().kind().isInteger()
+            ? Arrays.copyOf(column.values(), rowCount)
+            : PartitionHash.hashRows(keys, 0);
+    return new RoutedChunk(chunk, partitions, fingerprints, KeyRanges.coverValues(rangeValues));
+  }
+
+  private SpoolFile.Extent indexChunk(RoutedChunk routed, KeyIndex index) {
+    context.checkCancellation();
+    int[] partitions = routed.partitions();
+    for (int rowIndex = 0;
+        !routed.chunk().table().primaryKey().isEmpty() && rowIndex < partitions.length;
+        rowIndex++) {
+      if (partitions[rowIndex] != ABSENT
+          && index.putIfAbsent(routed.keys(), rowIndex, partitions[rowIndex]) != ABSENT) {
+        resolveConflict(routed.chunk(), partitions, rowIndex, "it occurs earlier in this batch");
+      }
+    }
+    tableKeyRanges = tableKeyRanges.computeUnion(routed.keyRanges());
+    ByteBuffer bytes = ByteBuffer.allocate(partitions.length * Integer.BYTES);
+    bytes.asIntBuffer().put(partitions);
+    routeDigest =
+        Hashing.murmur3_128()
+            .newHasher()
+            .putLong(routeDigest)
+            .putBytes(bytes.array())
+            .hash()
+            .asLong();
+    return scratchSpool.appendBytes(bytes.array());
+  }
+
+  private static void resolveConflict(
+      RowChunk chunk, int[] partitions, int rowIndex, String reason) {
+    if (chunk.onConflict() != ConflictAction.IGNORE) {
+      throw chunk.createViolation(
+          SqlState.UNIQUE_VIOLATION,
+          rowIndex,
+          chunk.table().primaryKey(),
+          "duplicate key value violates unique constraint \"%s_pkey\": %s"
+              .formatted(chunk.table().name(), reason));
+    }
+    partitions[rowIndex] = ABSENT;
+  }
+
+  /** A key that contains its parent's can exist only beside that parent, and not if it is new. */
+  private int[] locateStoredRows(
+      Table table, Batch keys, int[] partitions, boolean[] hasNewParent) {
+    if (table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
+        && table.primaryKey().containsAll(parentKey.columnIndexes())) {
+      int[] candidates =
+          IntStream.range(0, partitions.length)
+              .map(rowIndex -> hasNewParent[rowIndex] ? ABSENT : partitions[rowIndex])
+              .toArray();
+      return locator.locateKeysInPartitions(table, keys, candidates);
+    }
+    return locator.locateKeys(table, keys);
+  }
+
+  private int[] followParents(RowChunk chunk, ForeignKey parentKey, boolean[] hasNewParent) {
+    int[] partitions = resolveReferences(chunk, parentKey, hasNewParent);
+    int[] orphanIndexes =
+        IntStream.range(0, partitions.length)
+            .filter(rowIndex -> partitions[rowIndex] == ABSENT)
+            .toArray();
+    List<Integer> primaryKey = chunk.table().primaryKey();
+    int[] orphanPartitions =
+        hashColumns(
+            (primaryKey.isEmpty() ? chunk.rows() : chunk.rows().selectColumns(primaryKey))
+                .selectRows(orphanIndexes));
+    for (int position = 0; position < orphanIndexes.length; position++) {
+      partitions[orphanIndexes[position]] = orphanPartitions[position];
+    }
+    return partitions;
+  }
+
+  /**
+   * Returns the partition of the row that each row references, or ABSENT for a key with a NULL.
+   * Sets {@code isNewRow} where this batch creates the referenced row.
+   */
+  private int[] resolveReferences(RowChunk chunk, ForeignKey foreignKey, boolean[] isNewRow) {
+    Table referenced = state.catalog().getTable(foreignKey.referencedTableId());
+    Batch keys = chunk.rows().selectColumns(foreignKey.columnIndexes());
+    KeyFingerprints fingerprints = KeyFingerprints.hashKeys(keys);
+    KeyIndex written = batchKeys.get(referenced.id());
+    boolean onlyInserted = !upsertedTableIds.contains(referenced.id());
+    int[] partitions = new int[keys.rowCount()];
+    IntStream.Builder unresolved = IntStream.builder();
+    for (int rowIndex = 0; rowIndex < partitions.length; rowIndex++) {
+      boolean hasNull = hasNullColumn(keys, rowIndex);
+      partitions[rowIndex] =
+          hasNull || written == null ? ABSENT : written.getValue(fingerprints, rowIndex);
+      isNewRow[rowIndex] = onlyInserted && partitions[rowIndex] != ABSENT;
+      if (!hasNull && partitions[rowIndex] == ABSENT) {
+        unresolved.add(rowIndex);
+      }
+    }
+    int[] rowIndexes = unresolved.build().toArray();
+    int[] storedPartitions = locateDistinctKeys(referenced, keys, fingerprints, rowIndexes);
+    for (int position = 0; position < rowIndexes.length; position++) {
+      if (storedPartitions[position] == ABSENT) {
+        throw chunk.createViolation(
+            SqlState.FOREIGN_KEY_VIOLATION,
+            rowIndexes[position],
+            foreignKey.columnIndexes(),
+            "the key violates a foreign key constraint: it is not present in table \"%s\""
+                .formatted(referenced.name()));
+      }
+      partitions[rowIndexes[position]] = storedPartitions[position];
+    }
+    return partitions;
+  }
+
+  /** Locates the keys at {@code rowIndexes}, sending each distinct key to the nodes once. */
+  private int[] locateDistinctKeys(
+      Table table, Batch keys, KeyFingerprints fingerprints, int[] rowIndexes) {
+    KeyIndex distinctIndexes =
+        new KeyIndex(
+            rowIndexes.length,
+            byteCount -> MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]));
+    int[] distinctRows = new int[rowIndexes.length];
+    int distinctCount = 0;
+    for (int rowIndex : rowIndexes) {
+      if (distinctIndexes.putIfAbsent(fingerprints, rowIndex, distinctCount) == ABSENT) {
+        distinctRows[distinctCount++] = rowIndex;
+      }
+    }
+    int[] located = locator.locateKeys(table, keys.selectRows(distinctRows, 0, distinctCount));
+    return Arrays.stream(rowIndexes)
+        .map(rowIndex -> located[distinctIndexes.getValue(fingerprints, rowIndex)])
+        .toArray();
+  }
+
+  private int[] hashColumns(Batch columns) {
+    return PartitionHash.computePartitions(columns, state.catalog().partitionCount());
+  }
+
+  private static boolean hasNullColumn(Batch keys, int rowIndex) {
+    for (Vector column : keys.columns()) {
+      if (column.isNull(rowIndex)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

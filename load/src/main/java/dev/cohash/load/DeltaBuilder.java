@@ -1,0 +1,175 @@
+package dev.cohash.load;
+
+import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.storage.Delta;
+import dev.cohash.storage.DeltaEncoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Turns routed rows into encoded deltas by an external distribution sort. Rows are first spooled by
+ * bucket, a range of partitions; each bucket is then read back and encoded, so that a partition's
+ * parents and children usually share one delta whatever the size of the batch.
+ */
+final class DeltaBuilder implements AutoCloseable {
+  /** The unencoded bytes that one task holds before it emits deltas. */
+  private static final int MAX_PENDING_BYTES = 16 << 20;
+
+  private static final int MAX_BUCKET_COUNT = 512;
+
+  /** The spooled deltas of one partition, and the statistics of them all. */
+  record PartitionDeltas(List<SpoolFile.Extent> extents, PartitionStatistics statistics) {
+    PartitionDeltas merge(PartitionDeltas other) {
+      List<SpoolFile.Extent> merged = new ArrayList<>(extents);
+      merged.addAll(other.extents);
+      return new PartitionDeltas(merged, statistics.merge(other.statistics));
+    }
+  }
+
+  /**
+   * Rows of one table and bucket. Their last column is the offset of their partition in the bucket.
+   */
+  private record Slice(int tableId, SpoolFile.Extent extent) {}
+
+  private final LoadContext context;
+  private final Catalog catalog;
+  private final SpoolFile sliceSpool;
+  private final int partitionsPerBucket;
+  private final List<List<Slice>> buckets = new ArrayList<>();
+
+  DeltaBuilder(LoadContext context, Catalog catalog, long batchBytes) {
+    this.context = context;
+    this.catalog = catalog;
+    int partitionCount = catalog.partitionCount() - REPLICATED_PARTITION_INDEX;
+    int bucketCount =
+        Math.clamp(2 * batchBytes / MAX_PENDING_BYTES, context.parallelism(), MAX_BUCKET_COUNT);
+    partitionsPerBucket = Math.ceilDiv(partitionCount, bucketCount);
+    while (buckets.size() * partitionsPerBucket < partitionCount) {
+      buckets.add(new ArrayList<>());
+    }
+    sliceSpool = new SpoolFile(context.spoolDirectory());
+  }
+
+  /** Adds the rows whose entry in {@code partitions} is not ABSENT. Thread-safe. */
+  void addRows(RowChunk chunk, int[] partitions) {
+    int[] bucketIndexes = new int[partitions.length];
+    long[] offsets = new long[partitions.length];
+    for (int rowIndex = 0; rowIndex < partitions.length; rowIndex++) {
+      int position = partitions[rowIndex] - REPLICATED_PARTITION_INDEX;
+      bucketIndexes[rowIndex] = Math.floorDiv(position, partitionsPerBucket);
+      offsets[rowIndex] = Math.floorMod(position, partitionsPerBucket);
+    }
+    List<DataType> types = new ArrayList<>(chunk.rows().types());
+    List<Vector> columns = new ArrayList<>(chunk.rows().columns());
+    types.add(DataType.INTEGER);
+    columns.add(new LongVector(offsets, null));
+    Batch rows = new Batch(types, columns, partitions.length);
+    RowGroups groups = RowGroups.groupRows(bucketIndexes, buckets.size());
+    for (int bucketIndex = 0; bucketIndex < buckets.size(); bucketIndex++) {
+      if (!groups.isGroupEmpty(bucketIndex)) {
+        Slice slice =
+            new Slice(
+                chunk.table().id(),
+                sliceSpool.appendBytes(rows.selectRows(groups.getGroup(bucketIndex)).toBytes()));
+        synchronized (buckets) {
+          buckets.get(bucketIndex).add(slice);
+        }
+      }
+    }
+  }
+
+  /** Encodes all rows into {@code deltaSpool}, and returns the deltas by partition index. */
+  SortedMap<Integer, PartitionDeltas> encodeDeltas(SpoolFile deltaSpool) {
+    SortedMap<Integer, PartitionDeltas> deltas = new TreeMap<>();
+    try (TaskWindow<Map<Integer, PartitionDeltas>> tasks =
+        new TaskWindow<>(
+            context.cpuExecutor(),
+            context.parallelism(),
+            encoded ->
+                encoded.forEach(
+                    (partitionIndex, added) ->
+                        deltas.merge(partitionIndex, added, PartitionDeltas::merge)))) {
+      for (int bucketIndex = 0; bucketIndex < buckets.size(); bucketIndex++) {
+        int firstPartition = bucketIndex * partitionsPerBucket + REPLICATED_PARTITION_INDEX;
+        for (List<Slice> slices : splitBucket(buckets.get(bucketIndex))) {
+          context.checkCancellation();
+          tasks.submitTask(() -> encodeSlices(firstPartition, slices, deltaSpool));
+        }
+      }
+      tasks.finishTasks();
+    }
+    return deltas;
+  }
+
+  @Override
+  public void close() {
+    sliceSpool.close();
+  }
+
+  private static List<List<Slice>> splitBucket(List<Slice> slices) {
+    List<List<Slice>> runs = new ArrayList<>();
+    long runBytes = MAX_PENDING_BYTES;
+    for (Slice slice : slices) {
+      if (runBytes + slice.extent().length() > MAX_PENDING_BYTES) {
+        runs.add(new ArrayList<>());
+        runBytes = 0;
+      }
+      runs.getLast().add(slice);
+      runBytes += slice.extent().length();
+    }
+    return runs;
+  }
+
+  private Map<Integer, PartitionDeltas> encodeSlices(
+      int firstPartition, List<Slice> slices, SpoolFile deltaSpool) {
+    Map<Integer, List<Batch>> batchesByTable = new HashMap<>();
+    slices.forEach(
+        slice ->
+            batchesByTable
+                .computeIfAbsent(slice.tableId(), _ -> new ArrayList<>())
+                .add(Batch.fromBytes(sliceSpool.readBytes(slice.extent()))));
+    Map<Integer, Map<Integer, Batch>> tablesByPartition = new HashMap<>();
+    batchesByTable.forEach(
+        (tableId, batches) -> {
+          Batch slice = Batch.concatenateBatches(batches.getFirst().types(), batches);
+          long[] offsets = ((LongVector) slice.columns().getLast()).values();
+          RowGroups groups =
+              RowGroups.groupRows(
+                  Arrays.stream(offsets, 0, slice.rowCount()).mapToInt(Math::toIntExact).toArray(),
+                  partitionsPerBucket);
+          Batch rows =
+              slice.selectColumns(IntStream.range(0, slice.columns().size() - 1).boxed().toList());
+          for (int offset = 0; offset < partitionsPerBucket; offset++) {
+            if (!groups.isGroupEmpty(offset)) {
+              tablesByPartition
+                  .computeIfAbsent(firstPartition + offset, _ -> new HashMap<>())
+                  .put(tableId, rows.selectRows(groups.getGroup(offset)));
+            }
+          }
+        });
+    DeltaEncoder encoder = new DeltaEncoder(catalog);
+    Map<Integer, PartitionDeltas> deltas = new HashMap<>();
+    tablesByPartition.forEach(
+        (partitionIndex, rowsByTableId) -> {
+          Delta delta = encoder.encodeDelta(rowsByTableId);
+          deltas.put(
+              partitionIndex,
+              new PartitionDeltas(
+                  List.of(deltaSpool.appendBytes(delta.bytes())), delta.statistics()));
+        });
+    return deltas;
+  }
+}

@@ -1,0 +1,214 @@
+package dev.cohash.load;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.PartitionDelta;
+import dev.cohash.rpc.cluster.Placement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+
+/**
+ * Puts every delta of a batch on the stable storage of at least two nodes. Each replica that is up
+ * receives its deltas; where fewer than two respond in time, substitutes take the missing copies.
+ */
+final class DeltaStager {
+  private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final LoadContext context;
+  private final ClusterState state;
+  private final long stagingId;
+  private final SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
+  private final SpoolFile spool;
+  private final Map<Integer, List<Integer>> holdersByPartition = new HashMap<>();
+  private final List<DeltaTransfer> transfers = new ArrayList<>();
+  private final Map<Integer, Long> retryNanosByNode = new HashMap<>();
+  private final Semaphore completions = new Semaphore(0);
+  private String lastFailure = "too few nodes are up";
+
+  DeltaStager(
+      LoadContext context,
+      ClusterState state,
+      long stagingId,
+      SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas,
+      SpoolFile spool) {
+    this.context = context;
+    this.state = state;
+    this.stagingId = stagingId;
+    this.deltas = deltas;
+    this.spool = spool;
+    deltas
+        .keySet()
+        .forEach(partitionIndex -> holdersByPartition.put(partitionIndex, new ArrayList<>()));
+  }
+
+  /** Returns the statistics and the holders of each partition's deltas. */
+  List<PartitionDelta> stageDeltas() {
+    try {
+      Map<Integer, List<Integer>> replicas = new HashMap<>();
+      deltas
+          .keySet()
+          .forEach(
+              partitionIndex ->
+                  replicas.put(
+                      partitionIndex,
+                      getReplicas(partitionIndex).filter(context.isNodeUp()::test).toList()));
+      startTransfers(replicas);
+      awaitCopies();
+    } finally {
+      transfers.forEach(DeltaTransfer::abandonTransfer);
+    }
+    return deltas.entrySet().stream()
+        .map(
+            entry ->
+                new PartitionDelta(
+                    entry.getKey(), entry.getValue().statistics(), getHolders(entry.getKey())))
+        .toList();
+  }
+
+  private void awaitCopies() {
+    int requiredCount = state.placement().getRequiredCopyCount();
+    long timeoutNanos = context.availabilityTimeout().toNanos();
+    long progressNanos = System.nanoTime();
+    while (true) {
+      transfers.removeIf(this::consumeCompletion);
+      List<DeltaTransfer> timely =
+          transfers.stream().filter(transfer -> !transfer.isSlow()).toList();
+      List<Integer> incomplete =
+          deltas.keySet().stream()
+              .filter(partitionIndex -> getHolders(partitionIndex).size() < requiredCount)
+              .toList();
+      if (incomplete.isEmpty() && timely.isEmpty()) {
+        return;
+      }
+      if (timely.stream()
+          .anyMatch(transfer -> !retryNanosByNode.containsKey(transfer.getNodeId()))) {
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > timeoutNanos) {
+        throw LoadContext.createRetryableError(
+            "%d partitions could not be stored on %d nodes within %d s: %s"
+                .formatted(
+                    incomplete.size(),
+                    requiredCount,
+                    context.availabilityTimeout().toSeconds(),
+                    lastFailure));
+      }
+      startTransfers(chooseSubstitutes(incomplete, timely, requiredCount));
+      context.awaitCompletion(completions);
+    }
+  }
+
+  private Map<Integer, List<Integer>> chooseSubstitutes(
+      List<Integer> incomplete, List<DeltaTransfer> timely, int requiredCount) {
+    Map<Integer, List<Integer>> expectedHolders = new HashMap<>();
+    incomplete.forEach(
+        partitionIndex ->
+            expectedHolders.put(partitionIndex, new ArrayList<>(getHolders(partitionIndex))));
+    Set<Integer> slowNodeIds = new HashSet<>();
+    for (DeltaTransfer transfer : transfers) {
+      if (!timely.contains(transfer)) {
+        slowNodeIds.add(transfer.getNodeId());
+        continue;
+      }
+      for (int partitionIndex : transfer.getPartitionIndexes()) {
+        Optional.ofNullable(expectedHolders.get(partitionIndex))
+            .ifPresent(nodeIds -> nodeIds.add(transfer.getNodeId()));
+      }
+    }
+    Map<Integer, List<Integer>> substitutes = new HashMap<>();
+    expectedHolders.forEach(
+        (partitionIndex, nodeIds) -> {
+          if (nodeIds.size() < requiredCount) {
+            findSubstitute(partitionIndex, nodeIds, slowNodeIds)
+                .ifPresent(nodeId -> substitutes.put(partitionIndex, List.of(nodeId)));
+          }
+        });
+    return substitutes;
+  }
+
+  /** Prefers another host, then a replica, then the partition's cell. */
+  private Optional<Integer> findSubstitute(
+      int partitionIndex, List<Integer> holders, Set<Integer> slowNodeIds) {
+    Placement placement = state.placement();
+    List<Integer> replicas = getReplicas(partitionIndex).toList();
+    List<Integer> cell =
+        new ArrayList<>(placement.cells().get(placement.findCellIndex(replicas.getFirst())));
+    Collections.rotate(cell, Long.hashCode(stagingId) % cell.size());
+    long nowNanos = System.nanoTime();
+    List<String> hosts = holders.stream().map(nodeId -> state.getNode(nodeId).host()).toList();
+    return Stream.of(replicas, cell, placement.getNodeIds())
+        .flatMap(List::stream)
+        .filter(
+            nodeId ->
+                !holders.contains(nodeId)
+                    && !slowNodeIds.contains(nodeId)
+                    && context.isNodeUp().test(nodeId))
+        .filter(nodeId -> nowNanos - retryNanosByNode.getOrDefault(nodeId, nowNanos) >= 0)
+        .min(
+            Comparator.comparing((Integer nodeId) -> retryNanosByNode.containsKey(nodeId))
+                .thenComparing(nodeId -> hosts.contains(state.getNode(nodeId).host())));
+  }
+
+  private void startTransfers(Map<Integer, List<Integer>> nodesByPartition) {
+    Map<Integer, Map<Integer, DeltaBuilder.PartitionDeltas>> deltasByNode = new HashMap<>();
+    nodesByPartition.forEach(
+        (partitionIndex, nodeIds) ->
+            nodeIds.forEach(
+                nodeId ->
+                    deltasByNode
+                        .computeIfAbsent(nodeId, _ -> new TreeMap<>())
+                        .put(partitionIndex, deltas.get(partitionIndex))));
+    deltasByNode.forEach(
+        (nodeId, nodeDeltas) -> {
+          DeltaTransfer transfer = new DeltaTransfer(context, stagingId, nodeId, nodeDeltas, spool);
+          var _ = transfer.getCompletion().whenComplete((_, _) -> completions.release());
+          transfers.add(transfer);
+        });
+  }
+
+  private boolean consumeCompletion(DeltaTransfer transfer) {
+    if (!transfer.getCompletion().isDone()) {
+      return false;
+    }
+    if (transfer.getCompletion().isCompletedExceptionally()) {
+      lastFailure =
+          "node %d: %s"
+              .formatted(
+                  transfer.getNodeId(), transfer.getCompletion().exceptionNow().getMessage());
+      retryNanosByNode.put(transfer.getNodeId(), System.nanoTime() + RETRY_DELAY_NANOS);
+      return true;
+    }
+    for (int partitionIndex : transfer.getPartitionIndexes()) {
+      if (!getHolders(partitionIndex).contains(transfer.getNodeId())) {
+        getHolders(partitionIndex).add(transfer.getNodeId());
+      }
+    }
+    return true;
+  }
+
+  /** Returns the nodes that serve a partition or are about to. */
+  private Stream<Integer> getReplicas(int partitionIndex) {
+    Stream<Integer> targets =
+        partitionIndex < 0
+            ? Stream.empty()
+            : state.placement().partitions().get(partitionIndex).targetNodeIds().stream();
+    return Stream.concat(state.placement().getReplicaNodeIds(partitionIndex).stream(), targets)
+        .distinct();
+  }
+
+  private List<Integer> getHolders(int partitionIndex) {
+    return requireNonNull(holdersByPartition.get(partitionIndex));
+  }
+}

@@ -1,0 +1,131 @@
+package dev.cohash.load;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.load.StageDeltas;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Streams the deltas of some partitions to one node, piece by piece, on a virtual thread. */
+final class DeltaTransfer {
+  private static final int PIECE_BYTES = 2 << 20;
+
+  /**
+   * A transfer is slow if a piece takes this long, plus its time at {@link #MIN_BYTES_PER_SECOND}.
+   */
+  private static final Duration SLOW_PIECE_TIME = Duration.ofMillis(800);
+
+  private static final double MIN_BYTES_PER_SECOND = 10e6;
+
+  private final LoadContext context;
+  private final long stagingId;
+  private final long transferId = ThreadLocalRandom.current().nextLong();
+  private final int nodeId;
+  private final Map<Integer, DeltaBuilder.PartitionDeltas> deltas;
+  private final SpoolFile spool;
+  private final CompletableFuture<Void> completion;
+  private int pieceIndex;
+  private long sentBytes;
+  private volatile long slowAfterNanos;
+  private volatile boolean awaitingResponse;
+  private volatile boolean abandoned;
+
+  DeltaTransfer(
+      LoadContext context,
+      long stagingId,
+      int nodeId,
+      Map<Integer, DeltaBuilder.PartitionDeltas> deltas,
+      SpoolFile spool) {
+    this.context = context;
+    this.stagingId = stagingId;
+    this.nodeId = nodeId;
+    this.deltas = deltas;
+    this.spool = spool;
+    this.completion = CompletableFuture.runAsync(this::sendDeltas, Thread::startVirtualThread);
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  Iterable<Integer> getPartitionIndexes() {
+    return deltas.keySet();
+  }
+
+  /** Completes normally once the node has every delta on stable storage. */
+  CompletableFuture<Void> getCompletion() {
+    return completion;
+  }
+
+  /** Returns whether the batch should no longer count on this transfer, which may yet succeed. */
+  boolean isSlow() {
+    return !context.isNodeUp().test(nodeId)
+        || (awaitingResponse && System.nanoTime() - slowAfterNanos > 0);
+  }
+
+  /** Sends no further piece. */
+  void abandonTransfer() {
+    abandoned = true;
+  }
+
+  private void sendDeltas() {
+    List<Map.Entry<Integer, SpoolFile.Extent>> piece = new ArrayList<>();
+    int pieceBytes = 0;
+    for (Map.Entry<Integer, DeltaBuilder.PartitionDeltas> partition : deltas.entrySet()) {
+      for (SpoolFile.Extent extent : partition.getValue().extents()) {
+        if (pieceBytes > 0 && pieceBytes + extent.length() > PIECE_BYTES) {
+          sendPiece(piece, pieceBytes, false);
+          piece.clear();
+          pieceBytes = 0;
+        }
+        piece.add(Map.entry(partition.getKey(), extent));
+        pieceBytes += extent.length();
+      }
+    }
+    sendPiece(piece, pieceBytes, true);
+  }
+
+  private void sendPiece(
+      List<Map.Entry<Integer, SpoolFile.Extent>> piece, int pieceBytes, boolean last) {
+    int kibibytes = Math.min(Math.ceilDiv(pieceBytes, 1024), LoadService.MAX_TRANSFER_KIBIBYTES);
+    context.transferKibibytes().acquireUninterruptibly(kibibytes);
+    CompletableFuture<?> response;
+    try {
+      if (abandoned) {
+        throw new SqlException(
+            SqlState.QUERY_CANCELED, "the transfer to node %d was abandoned".formatted(nodeId));
+      }
+      List<StageDeltas.PartitionBytes> bytes =
+          piece.stream()
+              .map(
+                  entry ->
+                      new StageDeltas.PartitionBytes(
+                          entry.getKey(), spool.readBytes(entry.getValue())))
+              .toList();
+      sentBytes += pieceBytes;
+      // The last piece also waits for the fsync of all earlier ones.
+      slowAfterNanos =
+          System.nanoTime()
+              + SLOW_PIECE_TIME.toNanos()
+              + (long) (1e9 * (last ? sentBytes : pieceBytes) / MIN_BYTES_PER_SECOND);
+      awaitingResponse = true;
+      response =
+          context.sendRequest(
+              nodeId, new StageDeltas(stagingId, transferId, pieceIndex++, last, bytes));
+      // A stalled node must not keep the budget from its substitutes.
+      response
+          .handle((_, _) -> true)
+          .completeOnTimeout(false, slowAfterNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+          .join();
+    } finally {
+      context.transferKibibytes().release(kibibytes);
+    }
+    response.join();
+    awaitingResponse = false;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.cohash.load;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+import java.util.function.LongFunction;
+
+/**
+ * A fixed-size, linearly probed map from keys to small integers. A slot holds 104 bits of a key's
+ * fingerprint and a 24-bit value; among a billion keys, two collide with probability 2^-45. Reads
+ * may be concurrent while nothing writes.
+ */
+final class KeyIndex {
+  static final int ABSENT = -2;
+
+  private static final int SLOT_BYTES = 16;
+  private static final long VALUE_MASK = (1 << 24) - 1;
+
+  private final MemorySegment slots;
+  private final long slotCount;
+
+  /** {@code allocator} returns a zeroed segment of the given size. */
+  KeyIndex(long maxKeyCount, LongFunction<MemorySegment> allocator) {
+    slotCount = maxKeyCount + maxKeyCount / 2 + 1;
+    slots = allocator.apply(slotCount * SLOT_BYTES);
+  }
+
+  /** Returns the value of a key, which is at least -1, or {@link #ABSENT}. */
+  int getValue(KeyFingerprints keys, int rowIndex) {
+    return decodeValue(slots.get(JAVA_LONG_UNALIGNED, findSlot(keys, rowIndex) + Long.BYTES));
+  }
+
+  /** Returns the previous value of a key; if that is {@link #ABSENT}, stores {@code value}. */
+  int putIfAbsent(KeyFingerprints keys, int rowIndex, int value) {
+    long offset = findSlot(keys, rowIndex);
+    int previous = decodeValue(slots.get(JAVA_LONG_UNALIGNED, offset + Long.BYTES));
+    if (previous == ABSENT) {
+      slots.set(JAVA_LONG_UNALIGNED, offset, keys.first()[rowIndex]);
+      slots.set(
+          JAVA_LONG_UNALIGNED,
+          offset + Long.BYTES,
+          (keys.second()[rowIndex] & ~VALUE_MASK) | (value - ABSENT));
+    }
+    return previous;
+  }
+
+  private long findSlot(KeyFingerprints keys, int rowIndex) {
+    long first = keys.first()[rowIndex];
+    for (long slot = Math.unsignedMultiplyHigh(first, slotCount);
+        ;
+        slot = slot + 1 == slotCount ? 0 : slot + 1) {
+      long tail = slots.get(JAVA_LONG_UNALIGNED, slot * SLOT_BYTES + Long.BYTES);
+      if (tail == 0
+          || (((tail ^ keys.second()[rowIndex]) & ~VALUE_MASK) == 0
+              && slots.get(JAVA_LONG_UNALIGNED, slot * SLOT_BYTES) == first)) {
+        return slot * SLOT_BYTES;
+      }
+    }
+  }
+
+  private static int decodeValue(long tail) {
+    return (int) (tail & VALUE_MASK) + ABSENT;
+  }
+}

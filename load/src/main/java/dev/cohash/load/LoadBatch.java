@@ -1,0 +1,139 @@
+package dev.cohash.load;
+
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.BatchBuilder;
+import dev.cohash.load.copy.CopyParser;
+import dev.cohash.metadata.BatchIdentity;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one transaction, spooled to the coordinator's disk until it commits. Types and NOT
+ * NULL are checked as rows arrive; keys are checked at the commit, so tables may come in any order.
+ * Not thread-safe.
+ */
+public final class LoadBatch implements AutoCloseable {
+  private static final int INSERT_CHUNK_ROWS = 1 << 15;
+
+  private final LoadContext context;
+  private final SpoolFile spool;
+  private final ContentDigest digest = new ContentDigest();
+  private final List<RowChunk.Spooled> chunks = new ArrayList<>();
+
+  /** Rows of consecutive INSERT statements, which would otherwise each be a chunk. */
+  private @Nullable PendingInserts pendingInserts;
+
+  private record PendingInserts(
+      Table table, ConflictAction onConflict, BatchBuilder rows, LongStream.Builder lineNumbers) {}
+
+  LoadBatch(LoadContext context) {
+    this.context = context;
+    this.spool = new SpoolFile(context.spoolDirectory());
+  }
+
+  /** Adds the data of a COPY statement, and returns its row count. */
+  public long copyRows(
+      InputStream input,
+      Table table,
+      List<Integer> columnIndexes,
+      CopyOptions options,
+      ConflictAction onConflict,
+      ZoneId timeZone,
+      DateOrder dateOrder)
+      throws IOException {
+    flushInserts();
+    try (TaskWindow<RowChunk.Spooled> tasks =
+        new TaskWindow<>(context.cpuExecutor(), context.parallelism(), chunks::add)) {
+      long rowCount =
+          CopyParser.parseInput(
+              input,
+              table,
+              columnIndexes,
+              options,
+              fields -> {
+                context.checkCancellation();
+                tasks.submitTask(
+                    () ->
+                        spoolChunk(
+                            new RowChunk(
+                                table,
+                                onConflict,
+                                fields.convertFields(timeZone, dateOrder),
+                                fields.lineNumbers())));
+              });
+      tasks.finishTasks();
+      return rowCount;
+    }
+  }
+
+  /** Adds {@code rows}, which have all columns of {@code table}. Errors call row n line n. */
+  public void insertRows(Table table, Batch rows, ConflictAction onConflict) {
+    new RowChunk(table, onConflict, rows, LongStream.rangeClosed(1, rows.rowCount()).toArray())
+        .checkNotNullConstraints();
+    for (int start = 0; start < rows.rowCount(); start += INSERT_CHUNK_ROWS) {
+      if (pendingInserts == null
+          || !pendingInserts.table().equals(table)
+          || pendingInserts.onConflict() != onConflict
+          || pendingInserts.rows().getRowCount() >= INSERT_CHUNK_ROWS) {
+        flushInserts();
+        pendingInserts =
+            new PendingInserts(
+                table, onConflict, new BatchBuilder(table.getColumnTypes()), LongStream.builder());
+      }
+      int end = Math.min(rows.rowCount(), start + INSERT_CHUNK_ROWS);
+      pendingInserts.rows().appendRows(rows, start, end);
+      LongStream.rangeClosed(start + 1L, end).forEach(pendingInserts.lineNumbers());
+    }
+  }
+
+  /** Returns once the batch is committed and on two nodes. {@code batchId} may be null. */
+  public LoadResult commitBatch(@Nullable String batchId) {
+    flushInserts();
+    BatchIdentity identity =
+        batchId == null ? null : new BatchIdentity(batchId, digest.formatDigest());
+    return new BatchCommitter(context, spool, chunks, identity).commitBatch();
+  }
+
+  public boolean isEmpty() {
+    return chunks.isEmpty() && pendingInserts == null;
+  }
+
+  @Override
+  public void close() {
+    spool.close();
+  }
+
+  private void flushInserts() {
+    if (pendingInserts != null) {
+      chunks.add(
+          spoolChunk(
+              new RowChunk(
+                  pendingInserts.table(),
+                  pendingInserts.onConflict(),
+                  pendingInserts.rows().build(),
+                  pendingInserts.lineNumbers().build().toArray())));
+      pendingInserts = null;
+    }
+  }
+
+  private RowChunk.Spooled spoolChunk(RowChunk chunk) {
+    if (chunk.onConflict() == ConflictAction.REPLACE) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "ON CONFLICT DO UPDATE is not supported");
+    }
+    chunk.checkNotNullConstraints();
+    digest.addRows(chunk);
+    return chunk.writeChunk(spool);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.cohash.load;
+
+import dev.cohash.metadata.MetadataService;
+import dev.cohash.rpc.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+
+/** Opens load batches on one coordinator, and bounds the threads and memory that they share. */
+public final class LoadService implements AutoCloseable {
+  static final int MAX_TRANSFER_KIBIBYTES = 64 << 10;
+
+  /** Longer than a node takes to restart. */
+  private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The heap that one encoding task may need, with a margin for queries and garbage. */
+  private static final long HEAP_BYTES_PER_TASK = 192 << 20;
+
+  private final MetadataService metadata;
+  private final Transport transport;
+  private final IntPredicate isNodeUp;
+  private final Path spoolDirectory;
+  private final int parallelism;
+  private final ExecutorService cpuExecutor;
+  private final Semaphore transferKibibytes = new Semaphore(MAX_TRANSFER_KIBIBYTES, true);
+
+  public LoadService(
+      MetadataService metadata, Transport transport, IntPredicate isNodeUp, Path spoolDirectory)
+      throws IOException {
+    this.metadata = metadata;
+    this.transport = transport;
+    this.isNodeUp = isNodeUp;
+    this.spoolDirectory = Files.createDirectories(spoolDirectory);
+    Runtime runtime = Runtime.getRuntime();
+    this.parallelism =
+        Math.clamp(
+            runtime.maxMemory() / HEAP_BYTES_PER_TASK,
+            1,
+            Math.min(16, runtime.availableProcessors()));
+    this.cpuExecutor =
+        Executors.newFixedThreadPool(
+            parallelism, Thread.ofPlatform().name("load-", 0).daemon().factory());
+  }
+
+  /** Opens a batch, whose methods fail with SQLSTATE 57014 once {@code isCancelled} is true. */
+  public LoadBatch openBatch(BooleanSupplier isCancelled) {
+    return new LoadBatch(
+        new LoadContext(
+            metadata,
+            transport,
+            isNodeUp,
+            spoolDirectory,
+            cpuExecutor,
+            parallelism,
+            transferKibibytes,
+            AVAILABILITY_TIMEOUT,
+            isCancelled));
+  }
+
+  @Override
+  public void close() {
+    cpuExecutor.shutdown();
+  }
+}

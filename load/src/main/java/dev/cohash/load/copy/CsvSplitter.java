@@ -1,0 +1,120 @@
+package dev.cohash.load.copy;
+
+import de.siegmar.fastcsv.reader.CsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.RecordType;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.CopyOptions;
+import java.io.Reader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Splits CSV into fields. As in PostgreSQL, the NULL string is NULL only without quotes. */
+final class CsvSplitter extends CsvCallbackHandler<Boolean> {
+  private final CopyOptions options;
+  private final FileHeader header;
+  private final RecordBuffer records;
+  private final boolean[] forceNull;
+  private final boolean[] forceNotNull;
+  private long lineNumber;
+  private boolean endMarker;
+
+  CsvSplitter(
+      CopyOptions options, FileHeader header, List<String> columnNames, RecordBuffer records) {
+    this.options = options;
+    this.header = header;
+    this.records = records;
+    this.forceNull = new boolean[columnNames.size()];
+    this.forceNotNull = new boolean[columnNames.size()];
+    for (int index = 0; index < columnNames.size(); index++) {
+      forceNull[index] = options.forceNullColumns().contains(columnNames.get(index));
+      forceNotNull[index] = options.forceNotNullColumns().contains(columnNames.get(index));
+    }
+  }
+
+  void splitRecords(Reader reader) {
+    if (options.escape() != options.quote()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY with an ESCAPE other than the QUOTE character is not supported");
+    }
+    CsvReader<Boolean> csv =
+        CsvReader.builder()
+            .fieldSeparator(header.delimiter())
+            .quoteCharacter(options.quote())
+            .skipEmptyLines(false)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .allowUnclosedQuote(false)
+            .maxBufferSize(CopyParser.MAX_FIELD_CHARS)
+            .build(this, reader);
+    try {
+      var _ = csv.iterator().hasNext(); // Runs to the end marker or the end of the input.
+    } catch (CsvParseException e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      if (cause instanceof RuntimeException failure && !(cause instanceof CsvParseException)) {
+        throw failure;
+      }
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "malformed CSV in the record at line %d: %s".formatted(lineNumber, cause.getMessage()),
+          null,
+          e);
+    }
+  }
+
+  @Override
+  protected void beginRecord(long startingLineNumber) {
+    lineNumber = startingLineNumber;
+  }
+
+  @Override
+  protected void addField(char[] buffer, int offset, int length, boolean quoted) {
+    if (lineNumber <= header.lineCount()) {
+      return;
+    }
+    String field = new String(buffer, offset, length);
+    int fieldIndex = records.getFieldCount();
+    endMarker = fieldIndex == 0 && !quoted && field.equals(CopyParser.END_MARKER);
+    boolean nullable =
+        fieldIndex < forceNull.length
+            && (quoted ? forceNull[fieldIndex] : !forceNotNull[fieldIndex]);
+    records.addField(
+        nullable && field.equals(options.nullString()) ? null : field, !quoted && field.isBlank());
+  }
+
+  @Override
+  protected void setEmpty() {
+    addField(new char[0], 0, 0, false);
+  }
+
+  @Override
+  protected void setComment(char[] buffer, int offset, int length) {
+    throw new IllegalStateException("comments are disabled");
+  }
+
+  /** Returns null, which makes the reader continue, for every record but the end marker. */
+  @Override
+  protected @Nullable Boolean buildRecord() {
+    if (endMarker) {
+      return true;
+    }
+    if (lineNumber > header.lineCount()) {
+      records.finishRecord(lineNumber);
+    }
+    return null;
+  }
+
+  @Override
+  protected RecordType getRecordType() {
+    return RecordType.DATA;
+  }
+
+  @Override
+  protected int getFieldCount() {
+    return records.getFieldCount();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.cohash.load.copy;
+
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the fields of successive records, and passes them on in chunks of bounded size. */
+final class RecordBuffer {
+  private static final int MAX_CHUNK_FIELDS = 1 << 18;
+  private static final int MAX_CHUNK_CHARS = 4 << 20;
+
+  private final Table table;
+  private final List<Integer> columnIndexes;
+  private final boolean hasRequiredColumn;
+  private final Consumer<FieldChunk> chunkConsumer;
+  private @Nullable String[] fields;
+  private long[] lineNumbers = new long[1];
+  private int rowCount;
+  private int charCount;
+  private int fieldCount;
+  private int nonEmptyFieldCount;
+  private boolean hasExtraData;
+  private @Nullable String firstField;
+  private long totalRowCount;
+
+  RecordBuffer(Table table, List<Integer> columnIndexes, Consumer<FieldChunk> chunkConsumer) {
+    this.table = table;
+    this.columnIndexes = columnIndexes;
+    this.hasRequiredColumn =
+        columnIndexes.stream().anyMatch(index -> !table.columns().get(index).nullable());
+    this.chunkConsumer = chunkConsumer;
+    this.fields = new String[columnIndexes.size()];
+  }
+
+  int getFieldCount() {
+    return fieldCount;
+  }
+
+  /** Adds a field to the current record. {@code blank} means that the file has no text for it. */
+  void addField(@Nullable String field, boolean blank) {
+    if (fieldCount == 0) {
+      firstField = field;
+    }
+    if (fieldCount < columnIndexes.size()) {
+      fields[rowCount * columnIndexes.size() + fieldCount] = field;
+      charCount += field == null ? 0 : field.length();
+    } else {
+      hasExtraData = true;
+    }
+    nonEmptyFieldCount += blank ? 0 : 1;
+    fieldCount++;
+  }
+
+  /** Ends the current record. One without any text is skipped, unless it is a valid row. */
+  void finishRecord(long lineNumber) {
+    boolean skipped =
+        nonEmptyFieldCount == 0 && (hasRequiredColumn || fieldCount != columnIndexes.size());
+    if (!skipped) {
+      checkFieldCount(lineNumber);
+      lineNumbers[rowCount++] = lineNumber;
+      totalRowCount++;
+    }
+    fieldCount = 0;
+    nonEmptyFieldCount = 0;
+    hasExtraData = false;
+    if (rowCount * columnIndexes.size() >= MAX_CHUNK_FIELDS || charCount >= MAX_CHUNK_CHARS) {
+      flushChunk();
+    } else if (rowCount == lineNumbers.length) {
+      lineNumbers = Arrays.copyOf(lineNumbers, rowCount * 2);
+      fields = Arrays.copyOf(fields, lineNumbers.length * columnIndexes.size());
+    }
+  }
+
+  /** Passes on the remaining rows, and returns the number of all rows. */
+  long finishInput() {
+    if (rowCount > 0) {
+      flushChunk();
+    }
+    return totalRowCount;
+  }
+
+  private void flushChunk() {
+    chunkConsumer.accept(
+        new FieldChunk(table, columnIndexes, fields, Arrays.copyOf(lineNumbers, rowCount)));
+    fields = new String[fields.length];
+    rowCount = 0;
+    charCount = 0;
+  }
+
+  private void checkFieldCount(long lineNumber) {
+    if (fieldCount == columnIndexes.size()) {
+      return;
+    }
+    String problem =
+        hasExtraData
+            ? "extra data after the last expected column"
+            : "missing data for column \"%s\""
+                .formatted(table.columns().get(columnIndexes.get(fieldCount)).name());
+    String hint =
+        fieldCount == 1
+                && firstField != null
+                && firstField
+                    .chars()
+                    .anyMatch(character -> FileHeader.COMMON_DELIMITERS.indexOf(character) >= 0)
+            ? "The line seems to use another delimiter. Set FORMAT and DELIMITER."
+            : "Quote values that contain the delimiter, or list the file's columns after the table name.";
+    throw new SqlException(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "table \"%s\", line %d: %s (%d fields, expected %d)"
+            .formatted(table.name(), lineNumber, problem, fieldCount, columnIndexes.size()),
+        hint);
+  }
+}

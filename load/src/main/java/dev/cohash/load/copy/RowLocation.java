@@ -1,0 +1,49 @@
+package dev.cohash.load.copy;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.vector.Batch;
+import java.time.ZoneOffset;
+import java.util.List;
+
+/** Names the table, line, column and value of a rejected row. */
+public final class RowLocation {
+  private static final int MAX_VALUE_LENGTH = 200;
+
+  private RowLocation() {}
+
+  /** Describes some columns of one of {@code rows}, which has all columns of {@code table}. */
+  public static String describeRow(
+      Table table, long lineNumber, List<Integer> columnIndexes, Batch rows, int rowIndex) {
+    String values =
+        columnIndexes.stream()
+            .map(
+                columnIndex -> {
+                  Object value = rows.getValue(rowIndex, columnIndex);
+                  return value == null
+                      ? "NULL"
+                      : TextFormat.formatValue(
+                          rows.types().get(columnIndex), value, ZoneOffset.UTC);
+                })
+            .collect(joining(", "));
+    return describeValue(table, lineNumber, columnIndexes, values);
+  }
+
+  static String describeValue(
+      Table table, long lineNumber, List<Integer> columnIndexes, String value) {
+    String columnNames =
+        columnIndexes.stream()
+            .map(index -> '"' + table.columns().get(index).name() + '"')
+            .collect(joining(", "));
+    return "table \"%s\", line %d, %s %s, value (%s)"
+        .formatted(
+            table.name(),
+            lineNumber,
+            columnIndexes.size() == 1 ? "column" : "columns",
+            columnNames,
+            Ascii.truncate(value, MAX_VALUE_LENGTH, "..."));
+  }
+}

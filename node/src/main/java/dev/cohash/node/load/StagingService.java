@@ -1,0 +1,99 @@
+package dev.cohash.node.load;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.RemovalNotification;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.Acknowledgement;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.load.StageDeltas;
+import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.StagingWriter;
+import java.time.Duration;
+import java.util.Objects;
+
+/** Writes the deltas that loaders send. A transfer that stops arriving is discarded. */
+public final class StagingService {
+  private static final Duration TRANSFER_IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  private final ReplicaStore store;
+  private final Cache<Long, Transfer> transfers =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .expireAfterAccess(TRANSFER_IDLE_TIMEOUT)
+          .removalListener(
+              (RemovalNotification<Long, Transfer> removal) ->
+                  Objects.requireNonNull(removal.getValue()).close())
+          .build();
+
+  private StagingService(ReplicaStore store) {
+    this.store = store;
+  }
+
+  public static void registerHandler(Transport transport, ReplicaStore store) {
+    transport.registerBlockingHandler(StageDeltas.class, new StagingService(store)::stagePiece);
+  }
+
+  private Acknowledgement stagePiece(StageDeltas piece) {
+    Transfer transfer =
+        piece.pieceIndex() == 0
+            ? transfers
+                .asMap()
+                .computeIfAbsent(
+                    piece.transferId(), _ -> new Transfer(store.beginStaging(piece.stagingId())))
+            : transfers.getIfPresent(piece.transferId());
+    if (transfer == null) {
+      throw createGapException(piece);
+    }
+    try {
+      transfer.appendPiece(piece);
+    } catch (RuntimeException e) {
+      transfers.invalidate(piece.transferId());
+      throw e;
+    }
+    if (piece.last()) {
+      transfers.invalidate(piece.transferId());
+    }
+    return new Acknowledgement();
+  }
+
+  private static SqlException createGapException(StageDeltas piece) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the node lacks the pieces before piece %d of staging id %d"
+            .formatted(piece.pieceIndex(), piece.stagingId()));
+  }
+
+  private static final class Transfer {
+    private final StagingWriter writer;
+    private int pieceCount;
+    private boolean closed;
+
+    Transfer(StagingWriter writer) {
+      this.writer = writer;
+    }
+
+    synchronized void appendPiece(StageDeltas piece) {
+      if (piece.pieceIndex() < pieceCount) {
+        return; // A duplicate.
+      }
+      if (closed || piece.pieceIndex() > pieceCount) {
+        throw createGapException(piece);
+      }
+      closed =
+          true; // Until the piece is whole, so that a duplicate cannot continue a failed write.
+      piece.deltas().forEach(delta -> writer.appendDelta(delta.partitionIndex(), delta.bytes()));
+      if (piece.last()) {
+        writer.finishStaging();
+      }
+      closed = false;
+      pieceCount++;
+    }
+
+    synchronized void close() {
+      closed = true;
+      writer.close();
+    }
+  }
+}

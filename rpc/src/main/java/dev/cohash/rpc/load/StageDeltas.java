@@ -1,0 +1,20 @@
+package dev.cohash.rpc.load;
+
+import dev.cohash.rpc.Acknowledgement;
+import dev.cohash.rpc.Bulk;
+import dev.cohash.rpc.Request;
+import java.util.List;
+
+/**
+ * One piece of a transfer, which becomes one file on the node. The acknowledgement of the last
+ * piece means that every delta of the transfer is on stable storage.
+ *
+ * @param transferId random, and the same for all pieces
+ * @param pieceIndex counts from 0; a piece is sent after the previous one is acknowledged
+ */
+public record StageDeltas(
+    long stagingId, long transferId, int pieceIndex, boolean last, List<PartitionBytes> deltas)
+    implements Request<Acknowledgement>, Bulk {
+  /** One encoded delta. */
+  public record PartitionBytes(int partitionIndex, byte[] bytes) {}
+}
