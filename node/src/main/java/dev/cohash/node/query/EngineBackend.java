@@ -1,0 +1,187 @@
+package dev.cohash.node.query;
+
+import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.Engine;
+import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.PreparedFragment;
+import dev.cohash.rpc.query.Task;
+import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.ReplicaStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/** Executes tasks with the engine on a replica store. */
+public final class EngineBackend implements QueryBackend, AutoCloseable {
+  private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+  private final ReplicaStore store;
+  private final LongFunction<CompletableFuture<?>> versionWaiter;
+  private final int workerCount = Runtime.getRuntime().availableProcessors();
+
+  /** Unbounded, because the scheduler bounds it. It reuses the most recently idle thread. */
+  private final ExecutorService workers = Executors.newCachedThreadPool(createThreads("query-"));
+
+  private final ExecutorService morselWorkers =
+      Executors.newFixedThreadPool(workerCount, createThreads("morsel-"));
+  private final ExecutorService mergeWorkers =
+      Executors.newFixedThreadPool(Math.min(workerCount, 2), createThreads("merge-"));
+
+  private final LoadingCache<Task, Fragment> fragments =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .weakKeys()
+          .weakValues()
+          .build(CacheLoader.from(task -> Cbor.decodeValue(task.fragment(), Fragment.class)));
+
+  public EngineBackend(ReplicaStore store, LongFunction<CompletableFuture<?>> versionWaiter) {
+    this.store = store;
+    this.versionWaiter = versionWaiter;
+  }
+
+  private static ThreadFactory createThreads(String prefix) {
+    return Thread.ofPlatform().name(prefix, 0).daemon().factory();
+  }
+
+  @Override
+  public OptionalLong findRowCount(int partitionIndex, long contentId) {
+    Optional<PartitionSnapshot> snapshot = store.findSnapshot(partitionIndex, contentId);
+    if (snapshot.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    long rowCount = 0;
+    for (TableStatistics table : snapshot.get().getStatistics().tables().values()) {
+      rowCount += table.rowCount();
+    }
+    return OptionalLong.of(rowCount);
+  }
+
+  @Override
+  public CompletableFuture<?> awaitVersion(long loadVersion) {
+    return versionWaiter.apply(loadVersion);
+  }
+
+  @Override
+  public Execution openExecution(Task task) {
+    return new EngineExecution(task);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> mergeResults(Task task, List<byte[]> results) {
+    return computeBatch(
+        () ->
+            Engine.mergeResults(
+                fragments.getUnchecked(task),
+                results.stream().map(Batch::fromBytes).toList(),
+                ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)),
+        mergeWorkers);
+  }
+
+  @Override
+  public int getWorkerCount() {
+    return workerCount;
+  }
+
+  @Override
+  public void close() {
+    List.of(workers, morselWorkers, mergeWorkers).forEach(ExecutorService::shutdown);
+  }
+
+  private static CompletableFuture<byte[]> computeBatch(
+      Supplier<Batch> computation, ExecutorService executor) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return computation.get().toBytes();
+          } catch (OutOfMemoryError error) {
+            String message =
+                "concurrent queries exhausted a data node's heap of %d bytes"
+                    .formatted(Runtime.getRuntime().maxMemory());
+            throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message, null, error);
+          }
+        },
+        executor);
+  }
+
+  private PartitionSnapshot getSnapshot(int partitionIndex, long contentId) {
+    return store
+        .findSnapshot(partitionIndex, contentId)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.IO_ERROR,
+                    "partition %d at content id %016x was dropped"
+                        .formatted(partitionIndex, contentId)));
+  }
+
+  private final class EngineExecution implements Execution {
+    private final Task task;
+    private final Supplier<Fragment> fragment;
+    private final Supplier<PreparedFragment> prepared = Suppliers.memoize(this::prepareFragment);
+    private volatile boolean isCanceled;
+    private volatile boolean isActive;
+
+    EngineExecution(Task task) {
+      this.task = task;
+      fragment = Suppliers.memoize(() -> fragments.getUnchecked(task));
+    }
+
+    private PreparedFragment prepareFragment() {
+      return Engine.prepareFragment(
+          fragment.get(),
+          getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX, task.replicatedContentId()),
+          new ExecutionContext(
+              this::checkCancellation, MEMORY_LIMIT_BYTES, morselWorkers, workerCount));
+    }
+
+    private boolean checkCancellation() {
+      // Writing only on a change keeps the cache line shared among the workers.
+      if (!isActive) {
+        isActive = true;
+      }
+      return isCanceled;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> executePartitions(int[] partitionIndexes, long[] contentIds) {
+      return computeBatch(
+          () -> {
+            List<PartitionSnapshot> snapshots = new ArrayList<>();
+            for (int index = 0; index < partitionIndexes.length; index++) {
+              snapshots.add(getSnapshot(partitionIndexes[index], contentIds[index]));
+            }
+            return prepared.get().execute(snapshots);
+          },
+          workers);
+    }
+
+    @Override
+    public boolean pollActivity() {
+      boolean wasActive = isActive;
+      isActive = false;
+      return wasActive;
+    }
+
+    @Override
+    public void cancelExecution() {
+      isCanceled = true;
+    }
+  }
+}

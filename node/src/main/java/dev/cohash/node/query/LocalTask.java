@@ -1,0 +1,174 @@
+package dev.cohash.node.query;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.node.query.Chunk.State;
+import dev.cohash.node.query.QueryBackend.Execution;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.query.PartitionSet;
+import dev.cohash.rpc.query.Task;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The chunks of one task on this node, which all attempts on the task share. */
+final class LocalTask {
+  /** The time without processing a row after which a running chunk counts as stalled. */
+  private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Lookups are kept this long for hedges, which arrive soon or not at all. */
+  private static final long EXECUTION_RETENTION_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** Results are kept this long for an aggregator that takes over. */
+  private static final long RESULT_RETENTION_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long MAX_RESULT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private final Task task;
+  private final QueryBackend backend;
+  private final EventLoop eventLoop;
+  private final long startNanos;
+  private final long deadlineNanos;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private @Nullable Execution execution;
+  private int attemptCount;
+  private int runningCount;
+  private long busyNanos;
+  private long activityTimeNanos;
+
+  LocalTask(Task task, long timeoutNanos, QueryBackend backend, EventLoop eventLoop) {
+    this.task = task;
+    this.backend = backend;
+    this.eventLoop = eventLoop;
+    startNanos = eventLoop.getTimeNanos();
+    activityTimeNanos = startNanos;
+    deadlineNanos = startNanos + timeoutNanos;
+  }
+
+  Task getTask() {
+    return task;
+  }
+
+  void addAttempt() {
+    attemptCount++;
+  }
+
+  void removeAttempt() {
+    attemptCount--;
+  }
+
+  /** Returns the queued, running and successful chunks. They may overlap. */
+  List<Chunk> getChunks() {
+    return chunks;
+  }
+
+  void addChunk(Chunk chunk) {
+    chunks.add(chunk);
+  }
+
+  /** Drops queued chunks that no attempt requires, and cancels if no running one is required. */
+  void stopUnneededWork() {
+    chunks.removeIf(chunk -> chunk.state == State.QUEUED && chunk.subscribers.isEmpty());
+    List<Chunk> running = chunks.stream().filter(chunk -> chunk.state == State.RUNNING).toList();
+    if (execution != null
+        && !running.isEmpty()
+        && running.stream().allMatch(chunk -> chunk.subscribers.isEmpty())) {
+      execution.cancelExecution();
+      execution = null;
+      chunks.removeAll(running);
+    }
+  }
+
+  boolean hasQueuedChunk() {
+    return chunks.stream().anyMatch(chunk -> chunk.state == State.QUEUED);
+  }
+
+  boolean isRunning() {
+    return runningCount > 0;
+  }
+
+  /** Orders tasks by arrival, delayed by the time they have used, so that light ones overtake. */
+  long getPriorityNanos() {
+    return startNanos + 2 * busyNanos / backend.getWorkerCount();
+  }
+
+  boolean isStalled() {
+    if (execution != null && execution.pollActivity()) {
+      activityTimeNanos = eventLoop.getTimeNanos();
+    }
+    return isRunning() && eventLoop.getTimeNanos() - activityTimeNanos > STALL_NANOS;
+  }
+
+  /** Starts the first queued chunk, and runs {@code listener} when its worker is free again. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void startChunk(Runnable listener) {
+    Chunk chunk =
+        chunks.stream().filter(queued -> queued.state == State.QUEUED).findFirst().orElseThrow();
+    if (execution == null) {
+      execution = backend.openExecution(task);
+    }
+    chunk.state = State.RUNNING;
+    runningCount++;
+    long chunkStartNanos = eventLoop.getTimeNanos();
+    activityTimeNanos = chunkStartNanos;
+    int[] partitionIndexes = task.isReplicatedOnly() ? new int[0] : chunk.partitions.toIndexes();
+    execution
+        .executePartitions(partitionIndexes, chunk.contentIds)
+        .whenCompleteAsync(
+            (rows, failure) -> {
+              runningCount--;
+              activityTimeNanos = eventLoop.getTimeNanos();
+              busyNanos += activityTimeNanos - chunkStartNanos;
+              finishChunk(chunk, rows, failure);
+              listener.run();
+            },
+            eventLoop);
+  }
+
+  private void finishChunk(Chunk chunk, byte @Nullable [] rows, @Nullable Throwable failure) {
+    chunk.state = State.FINISHED;
+    chunk.rows = rows;
+    if (failure != null) {
+      chunk.error = RemoteError.fromThrowable(failure);
+    } else if (getResultBytes() > MAX_RESULT_BYTES) {
+      dropUnneededResults();
+      if (getResultBytes() > MAX_RESULT_BYTES) {
+        String message =
+            "partial results of %d bytes exceed a data node's limit of %d bytes"
+                .formatted(getResultBytes(), MAX_RESULT_BYTES);
+        chunk.error = new RemoteError(SqlState.PROGRAM_LIMIT_EXCEEDED, message, null);
+      }
+    }
+    if (chunk.error != null) {
+      chunk.rows = null;
+      chunks.remove(chunk);
+    }
+    List.copyOf(chunk.subscribers).forEach(Runnable::run);
+  }
+
+  long getResultBytes() {
+    long byteCount = 0;
+    for (Chunk chunk : chunks) {
+      byteCount += chunk.rows == null ? 0 : chunk.rows.length;
+    }
+    return byteCount;
+  }
+
+  void dropUnneededResults() {
+    chunks.removeIf(chunk -> chunk.state == State.FINISHED && chunk.subscribers.isEmpty());
+  }
+
+  /** Releases what has been idle past its retention; returns whether that is the whole task. */
+  boolean expireState() {
+    long nowNanos = eventLoop.getTimeNanos();
+    if (attemptCount > 0 || isRunning()) {
+      return false;
+    }
+    long idleNanos = nowNanos - activityTimeNanos;
+    if (idleNanos > EXECUTION_RETENTION_NANOS) {
+      execution = null;
+    }
+    return idleNanos > RESULT_RETENTION_NANOS || nowNanos - deadlineNanos > 0;
+  }
+}

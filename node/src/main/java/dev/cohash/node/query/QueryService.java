@@ -1,0 +1,115 @@
+package dev.cohash.node.query;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.Acknowledgement;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.membership.FailureDetector;
+import dev.cohash.rpc.query.Assignment;
+import dev.cohash.rpc.query.CellAggregation;
+import dev.cohash.rpc.query.DelayInjection;
+import dev.cohash.rpc.query.PartitionSet;
+import dev.cohash.rpc.query.Poll;
+import dev.cohash.rpc.query.Report;
+import dev.cohash.rpc.query.Requester;
+import dev.cohash.rpc.query.ResultSource;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A node's side of the query protocol and of heartbeats. Confined to the event loop. */
+public final class QueryService {
+  private static final int MAX_ATTEMPT_COUNT = 10_000;
+
+  /** The tasks that a restarted node executes as duplicates before it is preferred. */
+  private static final int WARMUP_TASK_COUNT = 10;
+
+  private final Transport transport;
+  private final QueryBackend backend;
+  private final TaskScheduler scheduler;
+  private final Requester requester;
+  private final Map<Long, PollResponder> responders = new HashMap<>();
+  private Map<Integer, Integer> delayMillisByPartition = Map.of();
+
+  /** Registers the handlers on {@code transport}. */
+  public QueryService(
+      Transport transport, QueryBackend backend, RandomGenerator random, boolean faultInjection) {
+    this.transport = transport;
+    this.backend = backend;
+    TaskScheduler taskScheduler = new TaskScheduler(backend, transport.getEventLoop());
+    scheduler = taskScheduler;
+    FailureDetector detector =
+        new FailureDetector(transport, () -> taskScheduler.getOpenedTaskCount() >= WARMUP_TASK_COUNT);
+    requester = new Requester(transport, detector, random);
+    transport.registerMessageHandler(Poll.class, this::handlePoll);
+    transport.registerRequestHandler(
+        DelayInjection.class,
+        request -> {
+          if (!faultInjection) {
+            throw new SqlException(
+                SqlState.INSUFFICIENT_PRIVILEGE,
+                "the node at %s was started without fault injection"
+                    .formatted(transport.getLocalAddress()));
+          }
+          delayMillisByPartition = request.delayMillisByPartition();
+          return CompletableFuture.completedFuture(new Acknowledgement());
+        });
+  }
+
+  private void handlePoll(Address sender, Poll poll) {
+    PollResponder responder = responders.get(poll.attemptId());
+    Assignment assignment = poll.assignment();
+    if (responder != null) {
+      responder.handlePoll(poll);
+    } else if (poll.partitions().isEmpty()) {
+      return;
+    } else if (assignment == null) {
+      sendFailure(sender, poll, null);
+    } else if (responders.size() >= MAX_ATTEMPT_COUNT) {
+      String message =
+          "the node at %s has %d active query requests, which is its limit"
+              .formatted(transport.getLocalAddress(), responders.size());
+      sendFailure(sender, poll, new RemoteError(SqlState.INSUFFICIENT_RESOURCES, message, null));
+    } else {
+      responder =
+          new PollResponder(
+              transport,
+              sender,
+              poll,
+              listener -> createSource(poll.partitions(), assignment, listener),
+              results -> backend.mergeResults(assignment.task(), results),
+              () -> responders.remove(poll.attemptId()));
+      responders.put(poll.attemptId(), responder);
+      responder.handlePoll(poll);
+    }
+  }
+
+  private void sendFailure(Address sender, Poll poll, @Nullable RemoteError error) {
+    transport.sendMessage(
+        sender, new Report(poll.attemptId(), poll.sequenceNumber(), null, null, error));
+  }
+
+  private ResultSource createSource(
+      PartitionSet partitions, Assignment assignment, Runnable listener) {
+    if (assignment.cell() != null) {
+      return new CellAggregation(requester, partitions, assignment, listener);
+    }
+    LocalAttempt attempt =
+        new LocalAttempt(
+            scheduler, backend, transport.getEventLoop(), partitions, assignment, listener);
+    delayMillisByPartition.forEach(
+        (partitionIndex, delayMillis) -> {
+          if (partitionIndex >= 0
+              && partitions.contains(partitionIndex)
+              && !assignment.task().isReplicatedOnly()) {
+            attempt.delayPartition(partitionIndex, Duration.ofMillis(delayMillis));
+          }
+        });
+    return attempt;
+  }
+}
