@@ -15,7 +15,11 @@ import java.util.List;
  *     (journal/hedging.md).
  */
 public record NodeConfig(
-    int id, Path dataDirectory, Address address, List<Address> coordinators, boolean faultInjection) {
+    int id,
+    Path dataDirectory,
+    Address address,
+    List<Address> coordinators,
+    boolean faultInjection) {
   public NodeConfig {
     coordinators = List.copyOf(coordinators);
   }

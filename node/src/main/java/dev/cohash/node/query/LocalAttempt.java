@@ -114,7 +114,11 @@ final class LocalAttempt implements ResultSource {
     // A blocked partition counts as requested, although a cancellation may precede its execution.
     int requestedCount = executionCount + delayed.plus(awaitingVersion).getCount();
     return new Progress(
-        running, stalled.intersectWith(required), unavailable, List.of(), new Usage(requestedCount, 0));
+        running,
+        stalled.intersectWith(required),
+        unavailable,
+        List.of(),
+        new Usage(requestedCount, 0));
   }
 
   @Override
@@ -219,7 +223,8 @@ final class LocalAttempt implements ResultSource {
     if (!members.isEmpty()) {
       Chunk chunk =
           new Chunk(
-              PartitionSet.fromBits(members), members.stream().mapToLong(this::getContentId).toArray());
+              PartitionSet.fromBits(members),
+              members.stream().mapToLong(this::getContentId).toArray());
       executionCount += members.cardinality();
       localTask.addChunk(chunk);
       subscribeToChunk(chunk);

@@ -5,7 +5,6 @@ import dev.cohash.node.query.Chunk.State;
 import dev.cohash.node.query.QueryBackend.Execution;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
-import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.Task;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -19,8 +19,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers the polls of one attempt from a {@link ResultSource}. A report never waits past its poll's
- * timeout for a merge, so a large result is not mistaken for silence. Confined to the event loop.
+ * Answers the polls of one attempt from a {@link ResultSource}. A report never waits past its
+ * poll's timeout for a merge, so a large result is not mistaken for silence. Confined to the event
+ * loop.
  */
 final class PollResponder {
   /** Work stops if the requester does not poll for this long, because it has failed or moved on. */
@@ -153,7 +154,11 @@ final class PollResponder {
     transport.sendMessage(
         requester,
         new Report(
-            poll.attemptId(), poll.sequenceNumber(), progress, error == null ? result : null, error));
+            poll.attemptId(),
+            poll.sequenceNumber(),
+            progress,
+            error == null ? result : null,
+            error));
     PartitionSet settled =
         progress.unavailable().plus(result == null ? PartitionSet.EMPTY : result.partitions());
     if (error != null || settled.containsAll(poll.partitions())) {

@@ -44,7 +44,8 @@ public final class QueryService {
     TaskScheduler taskScheduler = new TaskScheduler(backend, transport.getEventLoop());
     scheduler = taskScheduler;
     FailureDetector detector =
-        new FailureDetector(transport, () -> taskScheduler.getOpenedTaskCount() >= WARMUP_TASK_COUNT);
+        new FailureDetector(
+            transport, () -> taskScheduler.getOpenedTaskCount() >= WARMUP_TASK_COUNT);
     requester = new Requester(transport, detector, random);
     transport.registerMessageHandler(Poll.class, this::handlePoll);
     transport.registerRequestHandler(

@@ -1,0 +1,73 @@
+package dev.cohash.node;
+
+import com.google.common.io.Closer;
+import dev.cohash.node.load.KeyLookupService;
+import dev.cohash.node.load.StagingService;
+import dev.cohash.node.query.EngineBackend;
+import dev.cohash.node.query.QueryService;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.NettyTransport;
+import dev.cohash.rpc.Transport;
+import dev.cohash.storage.ReplicaStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/** The services of a data node process. All of its threads are daemon threads. */
+public final class DataNode implements AutoCloseable {
+  private final Closer resources;
+  private final Address address;
+
+  private DataNode(Closer resources, Address address) {
+    this.resources = resources;
+    this.address = address;
+  }
+
+  /** Opens the store and starts listening. Registration continues in the background. */
+  public static DataNode start(NodeConfig config) {
+    Closer resources = Closer.create();
+    try {
+      return new DataNode(resources, startServices(config, resources));
+    } catch (RuntimeException exception) {
+      closeResources(resources);
+      throw exception;
+    }
+  }
+
+  private static Address startServices(NodeConfig config, Closer resources) {
+    ReplicaStore store = ReplicaStore.open(config.dataDirectory());
+    resources.register(store::close);
+    Transport transport = NettyTransport.start(config.address());
+    LongFunction<CompletableFuture<Void>> awaitVersion =
+        _ -> CompletableFuture.completedFuture(null);
+    StagingService.registerHandler(transport, store);
+    KeyLookupService.registerHandler(transport, store, awaitVersion::apply);
+    EngineBackend backend = new EngineBackend(store, awaitVersion::apply);
+    resources.register(backend::close);
+    resources.register(transport::close);
+    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    new QueryService(transport, backend, random, config.faultInjection());
+    return transport.getLocalAddress();
+  }
+
+  /** Returns the address that the node listens on. */
+  public Address getAddress() {
+    return address;
+  }
+
+  @Override
+  public void close() {
+    closeResources(resources);
+  }
+
+  private static void closeResources(Closer resources) {
+    try {
+      resources.close();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
