@@ -57,7 +57,8 @@ public enum DateField {
     return field;
   }
 
-  static @Nullable DateField findField(String name) {
+  /** Returns the field called {@code name}, or null. */
+  public static @Nullable DateField findField(String name) {
     return FIELDS_BY_NAME.get(name.toLowerCase(Locale.ROOT));
   }
 

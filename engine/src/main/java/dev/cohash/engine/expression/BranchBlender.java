@@ -1,0 +1,124 @@
+package dev.cohash.engine.expression;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.TextVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the result of a CASE from the vectors of its branches and each row's branch index. */
+final class BranchBlender {
+  private final DataType type;
+  private final Buffers buffers = new Buffers();
+
+  /** One row per branch, if every result is a text literal: the branch index is then the code. */
+  private final @Nullable TextVector literalTexts;
+
+  BranchBlender(DataType type, List<Expression> results) {
+    this.type = type;
+    if (type.kind().isText() && results.stream().allMatch(Literal.class::isInstance)) {
+      VectorBuilder builder = new VectorBuilder(type);
+      results.forEach(result -> builder.appendValue(((Literal) result).value()));
+      literalTexts = (TextVector) builder.build();
+    } else {
+      literalTexts = null;
+    }
+  }
+
+  boolean hasFixedDictionary() {
+    return literalTexts != null;
+  }
+
+  /** An element of {@code results} is null if no row selects that branch. */
+  Vector blendResults(@Nullable Vector[] results, long[] branches, int rowCount) {
+    if (literalTexts != null) {
+      int[] codes = buffers.getInts(rowCount);
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        codes[rowIndex] = (int) branches[rowIndex];
+      }
+      return new TextVector(
+          codes, blendNulls(results, branches, rowCount), literalTexts.dictionary());
+    }
+    boolean isPrimitive = rowCount > 0 && !type.kind().isText();
+    for (Vector result : results) {
+      isPrimitive &= !(result instanceof ObjectVector);
+    }
+    if (isPrimitive) {
+      return type.kind().isFloatingPoint()
+          ? blendDoubles(results, branches, rowCount)
+          : blendLongs(results, branches, rowCount);
+    }
+    VectorBuilder builder = new VectorBuilder(type);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      builder.appendRow(requireNonNull(results[(int) branches[rowIndex]]), rowIndex);
+    }
+    return builder.build();
+  }
+
+  private Vector blendLongs(@Nullable Vector[] results, long[] branches, int rowCount) {
+    long[] values = buffers.getLongs(rowCount);
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int branch = 0; branch < results.length; branch++) {
+      if (results[branch] instanceof LongVector result) {
+        copyLongs(result.values(), branch, branches, values, rowCount);
+        min = Math.min(min, result.min());
+        max = Math.max(max, result.max());
+      }
+    }
+    return new LongVector(values, blendNulls(results, branches, rowCount), min, max);
+  }
+
+  private Vector blendDoubles(@Nullable Vector[] results, long[] branches, int rowCount) {
+    double[] values = buffers.getDoubles(rowCount);
+    for (int branch = 0; branch < results.length; branch++) {
+      if (results[branch] instanceof DoubleVector result) {
+        copyDoubles(result.values(), branch, branches, values, rowCount);
+      }
+    }
+    return new DoubleVector(values, blendNulls(results, branches, rowCount));
+  }
+
+  private boolean @Nullable [] blendNulls(
+      @Nullable Vector[] results, long[] branches, int rowCount) {
+    boolean[] nulls = null;
+    for (int branch = 0; branch < results.length; branch++) {
+      if (results[branch] instanceof Vector result && result.nulls() instanceof boolean[] flags) {
+        boolean keepsFlags = nulls != null;
+        nulls = buffers.getFlags(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+          nulls[rowIndex] =
+              (nulls[rowIndex] & keepsFlags) | (flags[rowIndex] & (branches[rowIndex] == branch));
+        }
+      }
+    }
+    return nulls;
+  }
+
+  /** Copies the rows at or after {@code branch}; later branches overwrite theirs. */
+  private static void copyLongs(
+      long[] source, long branch, long[] branches, long[] values, int rowCount) {
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long keepMask = (branches[rowIndex] - branch) >> 63;
+      values[rowIndex] = source[rowIndex] ^ ((source[rowIndex] ^ values[rowIndex]) & keepMask);
+    }
+  }
+
+  private static void copyDoubles(
+      double[] source, long branch, long[] branches, double[] values, int rowCount) {
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long keepMask = (branches[rowIndex] - branch) >> 63;
+      long sourceBits = Double.doubleToRawLongBits(source[rowIndex]);
+      long keptBits = Double.doubleToRawLongBits(values[rowIndex]);
+      values[rowIndex] = Double.longBitsToDouble(sourceBits ^ ((sourceBits ^ keptBits) & keepMask));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.expression.scalar.Arguments;
+import dev.cohash.engine.expression.scalar.ScalarFunctions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates any unconditional call row by row, on boxed values. Subclasses add a kernel, and rely
+ * on this class for the batches that it declines, such as those that may overflow.
+ */
+class CallNode extends Node {
+  final Call call;
+
+  private final NodeFactory factory;
+  private final @Nullable Node[] operands;
+  private @Nullable Arguments arguments;
+
+  CallNode(NodeFactory factory, Call call) {
+    super(factory.getCursor());
+    this.call = call;
+    this.factory = factory;
+    operands = new Node[call.arguments().size()];
+  }
+
+  /** Returns the result for the batch, or null to have it computed row by row. */
+  @Nullable Vector runKernel(int rowCount) {
+    return null;
+  }
+
+  @Override
+  final Vector computeVector(int rowCount) {
+    Vector result = runKernel(rowCount);
+    if (result != null) {
+      return result;
+    }
+    for (int index = 0; index < operands.length; index++) {
+      if (!(call.arguments().get(index) instanceof Literal)) {
+        evaluateArgument(index);
+      }
+    }
+    VectorBuilder builder = new VectorBuilder(call.type());
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      builder.appendValue(computeRow(rowIndex));
+    }
+    return builder.build();
+  }
+
+  final Vector evaluateArgument(int index) {
+    return evaluateOperand(getOperand(index));
+  }
+
+  /** Returns the boxed result of one row; if the row fails, records the error and returns null. */
+  final @Nullable Object computeRow(int rowIndex) {
+    if (arguments == null) {
+      arguments = new Arguments(call);
+    }
+    List<Expression> expressions = call.arguments();
+    for (int index = 0; index < operands.length; index++) {
+      Expression expression = expressions.get(index);
+      arguments.setValue(
+          index,
+          expression instanceof Literal literal
+              ? literal.value()
+              : getOperand(index).evaluateRows().getValue(expression.type(), rowIndex));
+    }
+    try {
+      return ScalarFunctions.applyFunction(arguments);
+    } catch (SqlException error) {
+      recordError(rowIndex, error);
+      return null;
+    }
+  }
+
+  private Node getOperand(int index) {
+    Node operand = operands[index];
+    if (operand == null) {
+      operand = factory.getNode(call.arguments().get(index));
+      operands[index] = operand;
+    }
+    return operand;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * CASE, without a branch per row: the conditions give each row a branch index, and the results are
+ * blended by it. A result that no row of the batch selects is not evaluated.
+ */
+final class CaseNode extends Node {
+  private final Node[] conditions;
+  private final Node[] results;
+  private final @Nullable Vector[] selectedResults;
+  private final BranchBlender blender;
+  private final Buffers matchBuffers = new Buffers();
+
+  CaseNode(NodeFactory factory, Call call) {
+    super(factory.getCursor());
+    List<Expression> arguments = call.arguments();
+    conditions = new Node[arguments.size() / 2];
+    Expression[] resultExpressions = new Expression[conditions.length + 1];
+    Arrays.setAll(conditions, index -> factory.getNode(arguments.get(2 * index)));
+    Arrays.setAll(
+        resultExpressions, index -> arguments.get(Math.min(2 * index + 1, arguments.size() - 1)));
+    results = Arrays.stream(resultExpressions).map(factory::getNode).toArray(Node[]::new);
+    selectedResults = new Vector[results.length];
+    blender = new BranchBlender(call.type(), List.of(resultExpressions));
+  }
+
+  @Override
+  Vector computeVector(int rowCount) {
+    // A row whose branch index equals the loop's has failed every earlier condition.
+    long[] branches = buffers.getLongs(rowCount);
+    Arrays.fill(branches, 0, rowCount, 0);
+    Arrays.fill(selectedResults, null);
+    int selectedBranchCount = 0;
+    int lastSelectedBranch = 0;
+    long remainingCount = rowCount;
+    for (int branch = 0; branch < results.length && remainingCount > 0; branch++) {
+      long advancedCount =
+          branch < conditions.length ? testCondition(branch, branches, rowCount) : 0;
+      if (advancedCount < remainingCount) {
+        selectedResults[branch] = results[branch].evaluateRows();
+        inheritBranchErrors(results[branch], branch, branches);
+        selectedBranchCount++;
+        lastSelectedBranch = branch;
+      }
+      remainingCount = advancedCount;
+    }
+    return selectedBranchCount == 1 && !blender.hasFixedDictionary()
+        ? results[lastSelectedBranch].evaluateRows()
+        : blender.blendResults(selectedResults, branches, rowCount);
+  }
+
+  /** Advances the rows at {@code branch} that fail its condition, and returns their count. */
+  private long testCondition(int branch, long[] branches, int rowCount) {
+    LongVector condition = (LongVector) conditions[branch].evaluateRows();
+    inheritBranchErrors(conditions[branch], branch, branches);
+    long[] matches = LongKernels.findTrueRows(condition, rowCount, matchBuffers);
+    return advanceRows(matches, branch, branches, rowCount);
+  }
+
+  private static long advanceRows(long[] matches, long branch, long[] branches, int rowCount) {
+    long advancedCount = 0;
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long advances = (((branches[rowIndex] - branch) >>> 63) | matches[rowIndex]) ^ 1;
+      branches[rowIndex] += advances;
+      advancedCount += advances;
+    }
+    return advancedCount;
+  }
+
+  private void inheritBranchErrors(Node operand, int branch, long[] branches) {
+    @Nullable SqlException[] errors = operand.getErrors();
+    for (int rowIndex = 0; errors != null && rowIndex < errors.length; rowIndex++) {
+      recordError(rowIndex, branches[rowIndex] == branch ? errors[rowIndex] : null);
+    }
+  }
+}

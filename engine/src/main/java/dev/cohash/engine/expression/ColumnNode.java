@@ -1,0 +1,18 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.vector.Vector;
+
+/** An input column. */
+final class ColumnNode extends Node {
+  private final int columnIndex;
+
+  ColumnNode(BatchCursor cursor, int columnIndex) {
+    super(cursor);
+    this.columnIndex = columnIndex;
+  }
+
+  @Override
+  Vector computeVector(int rowCount) {
+    return cursor.getColumn(columnIndex);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.cohash.engine.expression;
+
+import static dev.cohash.engine.expression.scalar.ScalarFunctions.matchesOrder;
+
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.TextVector;
+import dev.cohash.common.vector.Vector;
+import org.jspecify.annotations.Nullable;
+
+/** Compares two vectors of one encoding and scale. */
+final class ComparisonNode extends CallNode {
+  private static final long NAN_KEY = Double.doubleToLongBits(Double.POSITIVE_INFINITY) + 1;
+
+  private final Buffers leftKeys = new Buffers();
+  private final Buffers rightKeys = new Buffers();
+
+  /** The results, 0 or 1, for a left operand that is less than, equal to or above the right. */
+  private final long ifLess;
+
+  private final long ifEqual;
+  private final long ifGreater;
+
+  ComparisonNode(NodeFactory factory, Call call) {
+    super(factory, call);
+    ifLess = matchesOrder(call.function(), -1) ? 1 : 0;
+    ifEqual = matchesOrder(call.function(), 0) ? 1 : 0;
+    ifGreater = matchesOrder(call.function(), 1) ? 1 : 0;
+  }
+
+  @Override
+  @Nullable Vector runKernel(int rowCount) {
+    Vector left = evaluateArgument(0);
+    Vector right = evaluateArgument(1);
+    boolean[] nulls = buffers.mergeNulls(left.nulls(), right.nulls(), rowCount);
+    long[] result = buffers.getLongs(rowCount);
+    if (left instanceof LongVector first && right instanceof LongVector second) {
+      compareLongs(first.values(), second.values(), result, rowCount);
+    } else if (left instanceof DoubleVector first && right instanceof DoubleVector second) {
+      compareLongs(
+          toOrderKeys(first.values(), leftKeys.getLongs(rowCount), rowCount),
+          toOrderKeys(second.values(), rightKeys.getLongs(rowCount), rowCount),
+          result,
+          rowCount);
+    } else if (left instanceof TextVector first && right instanceof TextVector second) {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        if (nulls == null || !nulls[rowIndex]) {
+          int order =
+              first
+                  .dictionary()
+                  .compareEntries(
+                      first.codes()[rowIndex], second.dictionary(), second.codes()[rowIndex]);
+          result[rowIndex] = order == 0 ? ifEqual : order < 0 ? ifLess : ifGreater;
+        }
+      }
+    } else {
+      return null;
+    }
+    return new LongVector(result, nulls, 0, 1);
+  }
+
+  private void compareLongs(long[] left, long[] right, long[] result, int rowCount) {
+    if (ifLess == ifGreater) {
+      testDifferent(left, right, ifEqual, result, rowCount);
+    } else if (ifLess != ifEqual) {
+      testLess(left, right, ifEqual, result, rowCount);
+    } else {
+      testLess(/* left= */ right, /* right= */ left, ifEqual, result, rowCount);
+    }
+  }
+
+  private static void testDifferent(
+      long[] left, long[] right, long inversion, long[] result, int rowCount) {
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      result[rowIndex] = LongKernels.isDifferent(left[rowIndex], right[rowIndex]) ^ inversion;
+    }
+  }
+
+  private static void testLess(
+      long[] left, long[] right, long inversion, long[] result, int rowCount) {
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      result[rowIndex] = LongKernels.isLess(left[rowIndex], right[rowIndex]) ^ inversion;
+    }
+  }
+
+  /** Maps doubles to longs in SQL's order, in which -0 equals 0 and every NaN is greatest. */
+  private static long[] toOrderKeys(double[] values, long[] keys, int rowCount) {
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long bits = Double.doubleToRawLongBits(values[rowIndex]);
+      long magnitude = Math.min(bits & Long.MAX_VALUE, NAN_KEY);
+      long sign = (bits & (magnitude - NAN_KEY)) >> 63;
+      keys[rowIndex] = (magnitude ^ sign) - sign;
+    }
+    return keys;
+  }
+}

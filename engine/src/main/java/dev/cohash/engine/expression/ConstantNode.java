@@ -1,0 +1,33 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** A literal as a vector, filled once, for the kernels that have no form for a scalar operand. */
+final class ConstantNode extends Node {
+  private final Literal literal;
+  private @Nullable Vector filled;
+  private @Nullable Vector singleRow;
+  private int filledCount;
+
+  ConstantNode(BatchCursor cursor, Literal literal) {
+    super(cursor);
+    this.literal = literal;
+  }
+
+  @Override
+  Vector computeVector(int rowCount) {
+    if (singleRow == null) {
+      VectorBuilder builder = new VectorBuilder(literal.type());
+      builder.appendValue(literal.value());
+      singleRow = builder.build();
+    }
+    if (filled == null || filledCount < rowCount) {
+      filledCount = Buffers.getCapacity(rowCount);
+      filled = GatherKernels.gatherRows(singleRow, new int[filledCount], filledCount, buffers);
+    }
+    return filled;
+  }
+}

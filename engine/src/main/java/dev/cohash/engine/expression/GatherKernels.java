@@ -1,0 +1,62 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.TextVector;
+import dev.cohash.common.vector.Vector;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows of a lookup table by index. */
+final class GatherKernels {
+  private GatherKernels() {}
+
+  static Vector gatherRows(Vector table, int[] indexes, int rowCount, Buffers buffers) {
+    return gatherRows(table, table.nulls(), indexes, rowCount, buffers);
+  }
+
+  /** Reads {@code tableNulls}, which is null if no indexed row is NULL, for the table's flags. */
+  static Vector gatherRows(
+      Vector table, boolean @Nullable [] tableNulls, int[] indexes, int rowCount, Buffers buffers) {
+    boolean[] nulls = null;
+    if (tableNulls != null) {
+      nulls = buffers.getFlags(rowCount);
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        nulls[rowIndex] = tableNulls[indexes[rowIndex]];
+      }
+    }
+    return switch (table) {
+      case LongVector vector -> {
+        long[] source = vector.values();
+        long[] values = buffers.getLongs(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+          values[rowIndex] = source[indexes[rowIndex]];
+        }
+        yield new LongVector(values, nulls, vector.min(), vector.max());
+      }
+      case DoubleVector vector -> {
+        double[] source = vector.values();
+        double[] values = buffers.getDoubles(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+          values[rowIndex] = source[indexes[rowIndex]];
+        }
+        yield new DoubleVector(values, nulls);
+      }
+      case TextVector vector -> {
+        int[] source = vector.codes();
+        int[] codes = buffers.getInts(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+          codes[rowIndex] = source[indexes[rowIndex]];
+        }
+        yield new TextVector(codes, nulls, vector.dictionary());
+      }
+      case ObjectVector vector -> {
+        @Nullable Object[] values = new Object[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+          values[rowIndex] = vector.values()[indexes[rowIndex]];
+        }
+        yield new ObjectVector(values, nulls);
+      }
+    };
+  }
+}

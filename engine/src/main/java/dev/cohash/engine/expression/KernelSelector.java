@@ -1,0 +1,221 @@
+package dev.cohash.engine.expression;
+
+import com.google.common.math.LongMath;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.format.DateField;
+import dev.cohash.common.format.TypeLimits;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.Interval;
+import dev.cohash.common.type.LongEncoding;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.engine.expression.scalar.LikePattern;
+import java.math.RoundingMode;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the vector kernel for a call, by its function, types and constant arguments. */
+final class KernelSelector {
+  private final NodeFactory factory;
+  private final Call call;
+  private final List<Expression> arguments;
+  private final DataType firstType;
+
+  private KernelSelector(NodeFactory factory, Call call) {
+    this.factory = factory;
+    this.call = call;
+    arguments = call.arguments();
+    firstType = arguments.isEmpty() ? call.type() : arguments.getFirst().type();
+  }
+
+  /** Returns a node for {@code call}, or null if it can only be evaluated row by row. */
+  static @Nullable Node createKernel(NodeFactory factory, Call call) {
+    return new KernelSelector(factory, call).createKernel();
+  }
+
+  private @Nullable Node createKernel() {
+    return switch (call.function()) {
+      case AND, OR ->
+          new ConnectiveNode(
+              factory.getCursor(),
+              arguments.stream().map(factory::getNode).toList(),
+              call.function() == ScalarFunction.OR ? 1 : 0);
+      case CASE -> new CaseNode(factory, call);
+      case IS_NULL -> new IsNullNode(factory.getNode(arguments.getFirst()));
+      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+          new ComparisonNode(factory, call);
+      case IN -> hasOnlyVariableAt(0) ? new InListNode(factory, call) : null;
+      case LIKE -> hasOnlyVariableAt(0) ? createLike() : null;
+      case CAST -> hasOnlyVariableAt(0) && firstType.hasLongEncoding() ? createCast() : null;
+      case EXTRACT -> createClockField();
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS, FLOOR, CEIL, ROUND, TRUNC ->
+          call.type().kind().isFloatingPoint()
+              ? new FloatingPointNode(factory, call)
+              : createLongArithmetic();
+      case SIGN, SQRT, CBRT, EXP, LN, LOG10, POWER ->
+          call.type().kind().isFloatingPoint() ? new FloatingPointNode(factory, call) : null;
+      default -> null;
+    };
+  }
+
+  private boolean hasOnlyVariableAt(int index) {
+    return CallRewriter.findOnlyVariableArgument(call) == index;
+  }
+
+  /** Returns the value of a literal argument, {@code absent} past the last one, otherwise null. */
+  private @Nullable Object getConstant(int index, @Nullable Object absent) {
+    if (index >= arguments.size()) {
+      return absent;
+    }
+    return arguments.get(index) instanceof Literal literal ? literal.value() : null;
+  }
+
+  private @Nullable Long getEncodedConstant(int index) {
+    DataType type = arguments.get(index).type();
+    return getConstant(index, null) instanceof Object value && LongEncoding.canEncode(type, value)
+        ? LongEncoding.encodeValue(type, value)
+        : null;
+  }
+
+  private @Nullable Node createLike() {
+    if (getConstant(1, null) instanceof String pattern
+        && getConstant(2, LikePattern.DEFAULT_ESCAPE) instanceof String escape) {
+      try {
+        return new LikeNode(
+            factory.getNode(arguments.getFirst()), new LikePattern(pattern, escape));
+      } catch (SqlException _) {
+        // Row-by-row evaluation reports the invalid pattern for the rows that reach it.
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Node createClockField() {
+    DateField field =
+        getConstant(0, null) instanceof String name ? DateField.findField(name) : null;
+    return (field == DateField.HOUR || field == DateField.MINUTE)
+            && hasOnlyVariableAt(1)
+            && arguments.get(1).type().kind() == TypeKind.TIMESTAMP
+            && call.type().kind().isInteger()
+        ? new ClockFieldNode(factory, call, field)
+        : null;
+  }
+
+  private @Nullable Node createCast() {
+    TypeKind source = firstType.kind();
+    TypeKind target = call.type().kind();
+    if (!(getConstant(1, ZoneOffset.UTC.getId()) instanceof String zoneId)) {
+      return null;
+    }
+    if (source.isNumber() && target == TypeKind.DOUBLE) {
+      return firstType.scale() > TypeLimits.MAX_LONG_DIGITS
+          ? null
+          : new LongToDoubleNode(factory, call, LongMath.pow(10, firstType.scale()));
+    }
+    if ((source.isNumber() && target.isNumber())
+        || (source == TypeKind.BOOLEAN && target.isInteger())) {
+      return call.type().hasLongEncoding() ? createRescaling(RoundingMode.HALF_UP) : null;
+    }
+    if (source == TypeKind.TIMESTAMPTZ && target == TypeKind.TIMESTAMP) {
+      return new LocalTimeNode(factory, call, ZoneId.of(zoneId));
+    }
+    if (source == TypeKind.TIMESTAMP && target == TypeKind.DATE) {
+      return new ConstantDivisionNode(factory, call, Interval.MICROS_PER_DAY, RoundingMode.FLOOR);
+    }
+    return source == TypeKind.DATE && target == TypeKind.TIMESTAMP
+        ? new AffineNode(factory, call, Interval.MICROS_PER_DAY, 0)
+        : null;
+  }
+
+  /** Converts the first argument to the scale of the call. */
+  private @Nullable Node createRescaling(RoundingMode rounding) {
+    int addedDigits = call.type().scale() - firstType.scale();
+    if (Math.abs(addedDigits) > TypeLimits.MAX_LONG_DIGITS) {
+      return null;
+    }
+    long factor = LongMath.pow(10, Math.abs(addedDigits));
+    return addedDigits >= 0
+        ? new AffineNode(factory, call, factor, 0)
+        : new ConstantDivisionNode(factory, call, factor, rounding);
+  }
+
+  private @Nullable Node createLongArithmetic() {
+    int scale = call.type().scale();
+    if (!call.type().hasLongEncoding() || !firstType.hasLongEncoding()) {
+      return null;
+    }
+    boolean isUnary = hasOnlyVariableAt(0);
+    return switch (call.function()) {
+      case NEGATE ->
+          isUnary && scale == firstType.scale() ? new AffineNode(factory, call, -1, 0) : null;
+      case ABS -> isUnary && scale == firstType.scale() ? new AbsoluteNode(factory, call) : null;
+      case FLOOR, CEIL, ROUND, TRUNC ->
+          isUnary && getConstant(1, 0L) instanceof Long digits && digits == scale
+              ? createRescaling(getRoundingMode())
+              : null;
+      default ->
+          arguments.get(1).type().hasLongEncoding()
+              ? createBinaryArithmetic()
+              : createTimestampShift();
+    };
+  }
+
+  private RoundingMode getRoundingMode() {
+    return switch (call.function()) {
+      case FLOOR -> RoundingMode.FLOOR;
+      case CEIL -> RoundingMode.CEILING;
+      case ROUND -> RoundingMode.HALF_UP;
+      default -> RoundingMode.DOWN;
+    };
+  }
+
+  /** Adds an interval that has one length at all times. */
+  private @Nullable Node createTimestampShift() {
+    if (!(hasOnlyVariableAt(0) && getConstant(1, null) instanceof Interval interval)
+        || interval.months() != 0
+        || (interval.days() != 0 && firstType.kind() != TypeKind.TIMESTAMP)
+        || interval.getComparisonMicros().bitLength() >= Long.SIZE - 1) {
+      return null;
+    }
+    long micros = interval.getComparisonMicros().longValue();
+    return new AffineNode(
+        factory, call, 1, call.function() == ScalarFunction.ADD ? micros : -micros);
+  }
+
+  private @Nullable Node createBinaryArithmetic() {
+    ScalarFunction function = call.function();
+    int scale = call.type().scale();
+    int rightScale = arguments.get(1).type().scale();
+    boolean isExact =
+        switch (function) {
+          case MULTIPLY -> scale == firstType.scale() + rightScale;
+          case DIVIDE -> call.type().kind().isInteger();
+          default -> scale == firstType.scale() && scale == rightScale;
+        };
+    if (!isExact) {
+      return null;
+    }
+    int variableIndex = CallRewriter.findOnlyVariableArgument(call);
+    Long constant = variableIndex < 0 ? null : getEncodedConstant(1 - variableIndex);
+    if (constant == null || constant == Long.MIN_VALUE) {
+      return new ArithmeticNode(factory, call);
+    }
+    return switch (function) {
+      case ADD -> new AffineNode(factory, call, 1, constant);
+      case MULTIPLY -> new AffineNode(factory, call, constant, 0);
+      case SUBTRACT ->
+          variableIndex == 0
+              ? new AffineNode(factory, call, 1, -constant)
+              : new AffineNode(factory, call, -1, constant);
+      default ->
+          variableIndex == 0 && constant >= 2
+              ? new ConstantDivisionNode(factory, call, constant, RoundingMode.DOWN)
+              : new ArithmeticNode(factory, call);
+    };
+  }
+}

@@ -1,0 +1,71 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.vector.LongVector;
+
+/**
+ * Loops over longs. Booleans are computed from sign bits, because the JIT vectorizes arithmetic but
+ * not conditionals.
+ */
+final class LongKernels {
+  private LongKernels() {}
+
+  /** Returns 1 if {@code left < right} and 0 otherwise, even if their difference overflows. */
+  static long isLess(long left, long right) {
+    long difference = left - right;
+    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
+  }
+
+  /** Returns 1 if the operands differ and 0 otherwise. */
+  static long isDifferent(long left, long right) {
+    long bits = left ^ right;
+    return (bits | -bits) >>> 63;
+  }
+
+  /** Returns {@code vector} with the least and greatest of its non-NULL values as bounds. */
+  static LongVector tightenBounds(LongVector vector, int rowCount) {
+    long[] values = vector.values();
+    boolean[] nulls = vector.nulls();
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    if (nulls == null) {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        min = Math.min(min, values[rowIndex]);
+        max = Math.max(max, values[rowIndex]);
+      }
+    } else {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        if (!nulls[rowIndex]) {
+          min = Math.min(min, values[rowIndex]);
+          max = Math.max(max, values[rowIndex]);
+        }
+      }
+    }
+    return min > max
+        ? new LongVector(values, nulls, 0, 0)
+        : new LongVector(values, nulls, min, max);
+  }
+
+  /** Returns 1 for each true row of {@code booleans}, and 0 for each false or NULL row. */
+  static long[] findTrueRows(LongVector booleans, int rowCount, Buffers buffers) {
+    long[] values = booleans.values();
+    boolean[] nulls = booleans.nulls();
+    if (nulls == null) {
+      return values;
+    }
+    long[] flags = buffers.getLongs(rowCount);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      flags[rowIndex] = values[rowIndex] & (nulls[rowIndex] ? 0 : 1);
+    }
+    return flags;
+  }
+
+  /** Writes to {@code selection} the indexes at which {@code flags} is 1; returns their count. */
+  static int selectRows(long[] flags, int rowCount, int[] selection) {
+    int selectedCount = 0;
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      selection[selectedCount] = rowIndex;
+      selectedCount += (int) flags[rowIndex];
+    }
+    return selectedCount;
+  }
+}

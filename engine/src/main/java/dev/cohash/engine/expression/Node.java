@@ -1,0 +1,82 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.vector.Vector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One subexpression, evaluated at most once per batch and for all of its rows.
+ *
+ * <p>Errors are values: a row that fails gets an entry in {@link #getErrors} and an arbitrary valid
+ * result. CASE, AND and OR discard the errors of rows that do not need them, and the root throws
+ * the first that remains. So no kernel needs a selection vector, and branches can share nodes.
+ */
+abstract class Node {
+  final BatchCursor cursor;
+  final Buffers buffers = new Buffers();
+
+  private long batchNumber;
+  private @Nullable Vector result;
+  private @Nullable SqlException @Nullable [] errors;
+
+  Node(BatchCursor cursor) {
+    this.cursor = cursor;
+  }
+
+  abstract Vector computeVector(int rowCount);
+
+  /** Returns the values for the current batch. */
+  final Vector evaluateRows() {
+    if (result == null || batchNumber != cursor.getBatchNumber()) {
+      errors = null;
+      result = computeVector(cursor.getRowCount());
+      batchNumber = cursor.getBatchNumber();
+    }
+    return result;
+  }
+
+  /** Returns the values for the current batch, or throws the error of the first failed row. */
+  final Vector evaluateOrThrow() {
+    Vector vector = evaluateRows();
+    if (errors != null) {
+      for (SqlException error : errors) {
+        if (error != null) {
+          throw error;
+        }
+      }
+    }
+    return vector;
+  }
+
+  /** Returns the error of each row after {@link #evaluateRows}, or null if no row failed. */
+  final @Nullable SqlException @Nullable [] getErrors() {
+    return errors;
+  }
+
+  /** Returns the values of {@code operand}; every row that fails in it also fails in this node. */
+  final Vector evaluateOperand(Node operand) {
+    Vector vector = operand.evaluateRows();
+    inheritErrors(operand);
+    return vector;
+  }
+
+  final void inheritErrors(Node operand) {
+    if (operand.errors != null) {
+      for (int rowIndex = 0; rowIndex < operand.errors.length; rowIndex++) {
+        recordError(rowIndex, operand.errors[rowIndex]);
+      }
+    }
+  }
+
+  /** Marks the row as failed, unless {@code error} is null or the row has failed already. */
+  final void recordError(int rowIndex, @Nullable SqlException error) {
+    if (error != null) {
+      if (errors == null) {
+        errors = new SqlException[cursor.getRowCount()];
+      }
+      if (errors[rowIndex] == null) {
+        errors[rowIndex] = error;
+      }
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.type.TypeKind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Creates one node for each distinct subexpression that {@link CallRewriter} has produced. */
+final class NodeFactory {
+  private final BatchCursor cursor = new BatchCursor();
+  private final Map<Expression, Node> nodes = new HashMap<>();
+  private final List<Variable> layout;
+  private final boolean usesLookups;
+
+  /** {@code usesLookups} is false within a lookup, whose function is evaluated directly. */
+  NodeFactory(List<Variable> layout, boolean usesLookups) {
+    this.layout = layout;
+    this.usesLookups = usesLookups;
+  }
+
+  BatchCursor getCursor() {
+    return cursor;
+  }
+
+  Node getNode(Expression expression) {
+    Node node = nodes.get(expression);
+    if (node == null) {
+      node =
+          switch (expression) {
+            case Variable variable -> new ColumnNode(cursor, findColumnIndex(variable));
+            case Literal literal -> new ConstantNode(cursor, literal);
+            case Call call -> createCallNode(call);
+            default -> throw new IllegalArgumentException("unplanned subquery " + expression);
+          };
+      nodes.put(expression, node);
+    }
+    return node;
+  }
+
+  /** Returns the outermost subexpression that determines {@code call} and may have few values. */
+  static @Nullable Expression findLookupKey(Call call) {
+    int index = CallRewriter.findOnlyVariableArgument(call);
+    if (index < 0) {
+      return null;
+    }
+    Expression operand = call.arguments().get(index);
+    TypeKind kind = operand.type().kind();
+    if (kind.isText()
+        || (operand.type().hasLongEncoding()
+            && kind != TypeKind.TIMESTAMP
+            && kind != TypeKind.TIMESTAMPTZ)) {
+      return operand;
+    }
+    return operand instanceof Call inner ? findLookupKey(inner) : null;
+  }
+
+  private int findColumnIndex(Variable variable) {
+    for (int index = 0; index < layout.size(); index++) {
+      if (layout.get(index).id() == variable.id()) {
+        return index;
+      }
+    }
+    throw new IllegalArgumentException(variable + " is not in the layout " + layout);
+  }
+
+  private Node createCallNode(Call call) {
+    if (usesLookups && call.function() != ScalarFunction.IS_NULL) {
+      Set<Variable> variables = Expressions.getVariables(call);
+      if (variables.size() == 1 && variables.iterator().next().type().kind().isText()) {
+        return createLookup(call, variables.iterator().next());
+      }
+    }
+    Expression key = usesLookups ? findLookupKey(call) : null;
+    LongRange range = LongRange.findRange(call);
+    if (range != null) {
+      return new RangeNode(this, range, createUnmergedNode(call));
+    }
+    if (key != null && key.type().kind().isText()) {
+      return createLookup(call, key);
+    }
+    Node kernel = KernelSelector.createKernel(this, call);
+    if (kernel != null) {
+      return kernel;
+    }
+    return key == null ? new CallNode(this, call) : createLookup(call, key);
+  }
+
+  private Node createUnmergedNode(Call call) {
+    return call.function() == ScalarFunction.AND
+        ? new ConnectiveNode(cursor, call.arguments().stream().map(this::getNode).toList(), 0)
+        : new CallNode(this, call);
+  }
+
+  private Node createLookup(Call call, Expression key) {
+    Variable parameter = new Variable(-1, "key", key.type());
+    Expression function =
+        Expressions.transformBottomUp(call, operand -> operand.equals(key) ? parameter : operand);
+    return key.type().kind().isText()
+        ? new DictionaryLookupNode(getNode(key), function, parameter)
+        : new RangeLookupNode(getNode(key), function, parameter);
+  }
+}

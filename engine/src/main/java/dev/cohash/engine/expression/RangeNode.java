@@ -1,0 +1,66 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Tests a long-encoded value against a constant range: comparisons, BETWEEN and NOT. */
+final class RangeNode extends Node {
+  private final Node operand;
+  private final LongRange range;
+  private final Node fallback;
+
+  /** Evaluates {@code fallback} for the batches in which a numeric operand exceeds 64 bits. */
+  RangeNode(NodeFactory factory, LongRange range, Node fallback) {
+    super(factory.getCursor());
+    operand = factory.getNode(range.operand());
+    this.range = range;
+    this.fallback = fallback;
+  }
+
+  @Override
+  Vector computeVector(int rowCount) {
+    if (!(evaluateOperand(operand) instanceof LongVector input)) {
+      return fallback.evaluateRows();
+    }
+    long low = Math.max(range.low(), input.min());
+    long high = Math.min(range.high(), input.max());
+    long[] result = buffers.getLongs(rowCount);
+    if (low > high || (low == input.min() && high == input.max())) {
+      return fillResult(result, (low <= high) != range.isNegated(), input.nulls(), rowCount);
+    }
+    long inversion = range.isNegated() ? 0 : 1;
+    if (input.max() - input.min() >= 0) {
+      testNarrowValues(input.values(), low, high, inversion, result, rowCount);
+    } else {
+      testWideValues(input.values(), low, high, inversion, result, rowCount);
+    }
+    return new LongVector(result, input.nulls(), 0, 1);
+  }
+
+  private static Vector fillResult(
+      long[] result, boolean isTrue, boolean @Nullable [] nulls, int rowCount) {
+    long value = isTrue ? 1 : 0;
+    Arrays.fill(result, 0, rowCount, value);
+    return new LongVector(result, nulls, value, value);
+  }
+
+  /** Requires that no difference between a value and a limit overflows. */
+  private static void testNarrowValues(
+      long[] values, long low, long high, long inversion, long[] result, int rowCount) {
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long value = values[rowIndex];
+      result[rowIndex] = (((value - low) | (high - value)) >>> 63) ^ inversion;
+    }
+  }
+
+  private static void testWideValues(
+      long[] values, long low, long high, long inversion, long[] result, int rowCount) {
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      long value = values[rowIndex];
+      result[rowIndex] =
+          (LongKernels.isLess(value, low) | LongKernels.isLess(high, value)) ^ inversion;
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.format.TypeLimits;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import org.jspecify.annotations.Nullable;
+
+/** A call whose only variable argument is long-encoded, with a kernel that depends on bounds. */
+abstract class UnaryLongNode extends CallNode {
+  private final int argumentIndex;
+
+  UnaryLongNode(NodeFactory factory, Call call) {
+    super(factory, call);
+    argumentIndex = CallRewriter.findOnlyVariableArgument(call);
+  }
+
+  /** Returns the result, or null if the bounds of {@code input} do not prove the kernel safe. */
+  abstract @Nullable Vector mapValues(LongVector input, int rowCount);
+
+  @Override
+  final @Nullable Vector runKernel(int rowCount) {
+    if (!(evaluateArgument(argumentIndex) instanceof LongVector input)) {
+      return null;
+    }
+    Vector result = mapValues(input, rowCount);
+    return result != null
+        ? result
+        : mapValues(LongKernels.tightenBounds(input, rowCount), rowCount);
+  }
+
+  /** Returns whether {@code [min, max]} is in the range of the result type. */
+  final boolean isInRange(long min, long max) {
+    return min >= TypeLimits.getMinEncoded(call.type())
+        && max <= TypeLimits.getMaxEncoded(call.type());
+  }
+}
