@@ -188,4 +188,7 @@ public enum ScalarFunction {
   ARRAY_TO_STRING,
   /** (text, text delimiter) -> text[]. */
   STRING_TO_ARRAY,
+
+  /** (bigint rowCount, value) -> value, also for a NULL count; SQLSTATE 21000 if it exceeds 1. */
+  REQUIRE_SINGLE_ROW,
 }
