@@ -1,11 +1,46 @@
 package dev.cohash.planner;
 
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.planner.distribution.Distributor;
+import dev.cohash.planner.join.JoinOrderer;
+import dev.cohash.planner.rewrite.ColumnPruner;
+import dev.cohash.planner.rewrite.ExpressionPushdown;
+import dev.cohash.planner.rewrite.KeyReducer;
+import dev.cohash.planner.rewrite.PredicatePushdown;
+import dev.cohash.planner.rewrite.ProjectMerger;
+import dev.cohash.planner.subquery.SubqueryRewriter;
+import dev.cohash.planner.support.PlannerContext;
+import java.util.List;
 
 /** Optimizes a logical plan and decides what runs in the partitions. */
 public final class Planner {
+  /** Rewrites a whole plan to an equivalent one, which may have further outputs. */
+  private interface Rule {
+    PlanNode rewritePlan(PlanNode plan, PlannerContext context);
+  }
+
+  private static final Rule MERGE_PROJECTS = (plan, _) -> ProjectMerger.mergeProjects(plan);
+
+  private static final List<Rule> RULES =
+      List.of(
+          SubqueryRewriter::rewriteSubqueries,
+          PredicatePushdown::pushPredicates,
+          ColumnPruner::pruneColumns,
+          MERGE_PROJECTS,
+          JoinOrderer::orderJoins,
+          ColumnPruner::pruneColumns,
+          MERGE_PROJECTS,
+          ExpressionPushdown::pushExpressions,
+          Distributor::distributePlan,
+          KeyReducer::reduceKeys,
+          ColumnPruner::pruneColumns,
+          MERGE_PROJECTS);
+
   private Planner() {}
 
   /**
@@ -15,6 +50,12 @@ public final class Planner {
    * @throws dev.cohash.common.error.SqlException 0A000 if the query cannot run on this layout
    */
   public static QueryPlan planQuery(QueryPlan query, Catalog catalog, Manifest manifest) {
-    throw new UnsupportedOperationException("planning is not implemented");
+    PlannerContext context = new PlannerContext(catalog, manifest, query.variables());
+    List<Variable> outputs = query.root().getOutputs();
+    PlanNode plan = query.root();
+    for (Rule rule : RULES) {
+      plan = Plans.selectOutputs(rule.rewritePlan(plan, context), outputs);
+    }
+    return new QueryPlan(plan, query.columns(), query.readsUserTable(), query.variables());
   }
 }

@@ -30,7 +30,11 @@ public final class ExpressionPrinter {
 
   /** Returns the infix symbol of {@code function}, or its name in lower case. */
   public static String getOperatorName(ScalarFunction function) {
-    return INFIX_OPERATORS.getOrDefault(function, function.name().toLowerCase(Locale.ROOT));
+    return INFIX_OPERATORS.getOrDefault(function, getFunctionName(function));
+  }
+
+  public static String getFunctionName(Enum<?> function) {
+    return function.name().toLowerCase(Locale.ROOT);
   }
 
   public static String formatExpression(Expression expression) {

@@ -19,4 +19,8 @@ public record AggregateCall(
       Variable output, AggregateFunction function, Expression... arguments) {
     return new AggregateCall(output, function, List.of(arguments), false, null, List.of());
   }
+
+  public AggregateCall replaceOutput(Variable replacement) {
+    return new AggregateCall(replacement, function, arguments, distinct, filter, orderBy);
+  }
 }

@@ -6,11 +6,11 @@ import static java.util.stream.Collectors.joining;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.ExpressionPrinter;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 
 /** Formats a plan as an indented tree with one line per node. */
@@ -104,7 +104,7 @@ public final class PlanPrinter {
     return "%s := %s(%s%s)"
         .formatted(
             output.name(),
-            function.name().toLowerCase(Locale.ROOT),
+            ExpressionPrinter.getFunctionName(function),
             modifier,
             formatExpressions(arguments));
   }

@@ -1,0 +1,240 @@
+package dev.cohash.planner.distribution;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.planner.support.Joins;
+import dev.cohash.planner.support.PlanCopy;
+import dev.cohash.planner.support.PlannerContext;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Distributes a join. A partition can decide that one of its own rows has no match, but never that
+ * a global row has none: that is decided on the coordinator, from the matches of all partitions.
+ */
+record JoinDistributor(GroupDistributor groups, PlannerContext context) {
+  /** Returns {@code join} over the given inputs; its own inputs only describe their columns. */
+  SplitPlan distributeJoin(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+    if (join.type() == JoinType.FULL) {
+      return distributeFullJoin(join, left, right);
+    }
+    SplitPlan matchable =
+        right.hasBothParts() && hasNullKey(swapInputs(join, join.type()), right)
+            ? right.removeGlobal()
+            : right;
+    List<SplitPlan> rightParts =
+        join.type() != JoinType.INNER && matchable.hasBothParts()
+            ? List.of(gatherRightInput(join, matchable))
+            : matchable.getParts();
+    List<SplitPlan> results = new ArrayList<>();
+    for (SplitPlan leftPart : left.getParts()) {
+      if (!hasNullKey(join, leftPart)) {
+        rightParts.forEach(rightPart -> results.add(joinParts(join, leftPart, rightPart)));
+      } else if (join.type() == JoinType.LEFT) {
+        results.add(appendNulls(leftPart, join.right().getOutputs()));
+      } else if (join.type() == JoinType.ANTI) {
+        results.add(leftPart);
+      }
+    }
+    return SplitPlan.concatenatePlans(join.getOutputs(), results, context);
+  }
+
+  private SplitPlan distributeFullJoin(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+    List<SplitPlan> results = new ArrayList<>();
+    SplitPlan matchableLeft = left;
+    SplitPlan matchableRight = right;
+    if (left.hasBothParts() && hasNullKey(join, left)) {
+      results.add(appendNulls(left.getParts().getLast(), join.right().getOutputs()));
+      matchableLeft = left.removeGlobal();
+    }
+    if (right.hasBothParts() && hasNullKey(swapInputs(join, JoinType.FULL), right)) {
+      results.add(appendNulls(right.getParts().getLast(), join.left().getOutputs()));
+      matchableRight = right.removeGlobal();
+    }
+    if ((matchableLeft.local() == null && matchableRight.local() == null)
+        || isColocated(join, matchableLeft, matchableRight)) {
+      results.add(joinParts(join, matchableLeft, matchableRight));
+    } else if (matchableLeft.local() == null) {
+      results.add(
+          distributeFullJoin(swapInputs(join, JoinType.FULL), matchableRight, matchableLeft));
+    } else {
+      results.add(distributeJoin(replaceType(join, JoinType.LEFT), matchableLeft, matchableRight));
+      SplitPlan unmatched =
+          distributeJoin(swapInputs(join, JoinType.ANTI), matchableRight, matchableLeft);
+      results.add(appendNulls(unmatched, join.left().getOutputs()));
+    }
+    return SplitPlan.concatenatePlans(join.getOutputs(), results, context);
+  }
+
+  /** Joins two relations that have one part each. */
+  private SplitPlan joinParts(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+    PlanNode leftPlan = left.getOnlyPart();
+    PlanNode rightPlan = right.getOnlyPart();
+    if (left.local() == null) {
+      return right.local() == null
+          ? SplitPlan.createGlobal(
+              join.replaceInputs(Sites.moveToOneSite(List.of(leftPlan, rightPlan))),
+              join.type() == JoinType.FULL ? Set.of() : left.nullInGlobal())
+          : joinGlobalWithLocal(join, left, right);
+    }
+    if (right.local() == null) {
+      return SplitPlan.createLocal(
+          join.replaceInputs(List.of(leftPlan, Sites.moveToNodes(rightPlan))));
+    }
+    if (isColocated(join, left, right)) {
+      return SplitPlan.createLocal(join.replaceInputs(List.of(leftPlan, rightPlan)));
+    }
+    if (isExistenceTest(join) || isReduced(rightPlan)) {
+      return joinParts(join, left, gatherRightInput(join, right));
+    }
+    if (isReduced(leftPlan)) {
+      return joinParts(join, SplitPlan.createGlobal(left.mergeParts(context)), right);
+    }
+    throw createNotColocatedError(join, leftPlan, rightPlan);
+  }
+
+  private SplitPlan joinGlobalWithLocal(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+    if (isExistenceTest(join)
+        && join.condition().equals(Literal.TRUE)
+        && Sites.containsGather(left.getOnlyPart())) {
+      // Gathering the distinct keys runs in parallel with the left input, and not after it.
+      return joinParts(join, left, gatherRightInput(join, right));
+    }
+    SplitPlan matches = joinParts(swapInputs(join, JoinType.INNER), right, left);
+    if (join.type() == JoinType.INNER) {
+      return matches;
+    }
+    if (join.type() == JoinType.LEFT) {
+      SplitPlan unmatched = joinParts(replaceType(join, JoinType.ANTI), left, right);
+      return SplitPlan.concatenatePlans(
+          join.getOutputs(),
+          List.of(matches, appendNulls(unmatched, join.right().getOutputs())),
+          context);
+    }
+    // Left rows that agree on the variables that the join reads have the same matches.
+    List<Variable> variables = getJoinVariables(join, join.left());
+    PlanCopy matched = new PlanCopy(gatherDistinct(matches, variables), context);
+    List<JoinKey> keys =
+        variables.stream()
+            .map(
+                variable -> {
+                  Variable copy = matched.getVariable(variable);
+                  return new JoinKey(
+                      variable, copy, context.getProperties(matched.getPlan()).isNullable(copy));
+                })
+            .toList();
+    return joinParts(
+        new PlanNode.Join(join.type(), join.left(), matched.getPlan(), keys, Literal.TRUE),
+        left,
+        SplitPlan.createGlobal(matched.getPlan()));
+  }
+
+  private SplitPlan gatherRightInput(PlanNode.Join join, SplitPlan right) {
+    return SplitPlan.createGlobal(
+        isExistenceTest(join)
+            ? gatherDistinct(right, getJoinVariables(join, join.right()))
+            : right.mergeParts(context));
+  }
+
+  /**
+   * Returns the distinct values of {@code variables}; without any, one row if {@code rows} has one.
+   */
+  private PlanNode gatherDistinct(SplitPlan rows, List<Variable> variables) {
+    if (variables.isEmpty()) {
+      return rows.mapLocal(local -> new PlanNode.Limit(local, 0, 1L)).mergeParts(context);
+    }
+    PlanNode.Aggregate distinct =
+        new PlanNode.Aggregate(rows.getParts().getFirst().getOnlyPart(), variables, List.of());
+    return groups.distributeAggregate(distinct, rows).mergeParts(context);
+  }
+
+  private boolean isColocated(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+    return left.global() == null
+        && right.global() == null
+        && Joins.isColocated(
+            context.getProperties(left.getOnlyPart()),
+            context.getProperties(right.getOnlyPart()),
+            join.keys());
+  }
+
+  /** Returns whether {@code local} is derived from aggregated rows, or is a lookup of one row. */
+  private boolean isReduced(PlanNode local) {
+    return context.getProperties(local).isUnique(List.of())
+        || Plans.containsMatch(
+            local, node -> node instanceof PlanNode.Aggregate || node instanceof PlanNode.Limit);
+  }
+
+  /** Returns whether no row of the global part of {@code left} can match, for its NULL key. */
+  private static boolean hasNullKey(PlanNode.Join join, SplitPlan left) {
+    return left.global() != null
+        && join.keys().stream()
+            .anyMatch(key -> !key.nullsEqual() && left.nullInGlobal().contains(key.left()));
+  }
+
+  private static boolean isExistenceTest(PlanNode.Join join) {
+    return join.type() == JoinType.SEMI || join.type() == JoinType.ANTI;
+  }
+
+  private static List<Variable> getJoinVariables(PlanNode.Join join, PlanNode input) {
+    return input.getOutputs().stream()
+        .filter(Plans.getReferencedVariables(join)::contains)
+        .toList();
+  }
+
+  private static SplitPlan appendNulls(SplitPlan rows, List<Variable> variables) {
+    List<Variable> outputs = new ArrayList<>(rows.outputs());
+    outputs.addAll(variables);
+    Set<Variable> nullInGlobal = new HashSet<>(rows.nullInGlobal());
+    nullInGlobal.addAll(variables);
+    SplitPlan extended = rows.mapParts(outputs, part -> Joins.appendNulls(part, variables));
+    return new SplitPlan(outputs, extended.local(), extended.global(), nullInGlobal);
+  }
+
+  private static PlanNode.Join replaceType(PlanNode.Join join, JoinType type) {
+    return new PlanNode.Join(type, join.left(), join.right(), join.keys(), join.condition());
+  }
+
+  private static PlanNode.Join swapInputs(PlanNode.Join join, JoinType type) {
+    List<JoinKey> keys =
+        join.keys().stream()
+            .map(key -> new JoinKey(key.right(), key.left(), key.nullsEqual()))
+            .toList();
+    return new PlanNode.Join(type, join.right(), join.left(), keys, join.condition());
+  }
+
+  private SqlException createNotColocatedError(PlanNode.Join join, PlanNode left, PlanNode right) {
+    String keys =
+        join.keys().stream()
+            .map(key -> key.left().name() + " = " + key.right().name())
+            .collect(joining(" AND ", "on ", ""));
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "the join of partitioned tables %s with %s %s is not co-located"
+            .formatted(
+                getPartitionedTableNames(left),
+                getPartitionedTableNames(right),
+                join.keys().isEmpty() ? "without an equality" : keys),
+        "Join on every column of a key that both sides share in their COLOCATE WITH hierarchy,"
+            + " aggregate one side in a subquery first, or make one table DISTRIBUTED REPLICATED.");
+  }
+
+  private Set<String> getPartitionedTableNames(PlanNode plan) {
+    Set<String> names = new TreeSet<>();
+    if (plan instanceof PlanNode.Scan scan && context.getProperties(scan).isPartitioned()) {
+      names.add(context.getCatalog().getTable(scan.tableId()).name());
+    }
+    plan.getInputs().forEach(input -> names.addAll(getPartitionedTableNames(input)));
+    return names;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.cohash.planner.distribution;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
+import dev.cohash.planner.support.PlannerContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Aggregates a relation that has both a local and a global part: each part first, so that the local
+ * one is an Aggregate directly above its Gather, and then the union of the partial results.
+ */
+final class TwoPhaseAggregation {
+  private final PlannerContext context;
+  private final List<Assignment> valueKeys = new ArrayList<>();
+  private final List<AggregateCall> partialCalls = new ArrayList<>();
+
+  private TwoPhaseAggregation(PlannerContext context) {
+    this.context = context;
+  }
+
+  static PlanNode aggregateParts(
+      PlanNode.Aggregate aggregate, SplitPlan input, PlannerContext context) {
+    if (aggregate.calls().stream().anyMatch(TwoPhaseAggregation::needsEveryRow)) {
+      return aggregate.replaceInputs(List.of(input.mergeParts(context)));
+    }
+    return new TwoPhaseAggregation(context).createPhases(aggregate, input);
+  }
+
+  private static boolean needsEveryRow(AggregateCall call) {
+    return call.function() == AggregateFunction.ARRAY_AGG
+        || call.function() == AggregateFunction.SINGLE_VALUE;
+  }
+
+  private PlanNode createPhases(PlanNode.Aggregate aggregate, SplitPlan input) {
+    List<AggregateCall> finalCalls = new ArrayList<>();
+    List<Assignment> counts = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      AggregateCall finalCall = splitCall(call);
+      if (call.function() == AggregateFunction.COUNT && !call.distinct()) {
+        Variable sum = context.copyVariable(call.output());
+        counts.add(
+            new Assignment(
+                call.output(), Expressions.createCoalesce(sum, Expressions.createBigint(0))));
+        finalCall = finalCall.replaceOutput(sum);
+      }
+      finalCalls.add(finalCall);
+    }
+    List<Variable> partialKeys = new ArrayList<>(aggregate.keys());
+    valueKeys.forEach(assignment -> partialKeys.add(assignment.output()));
+    List<PlanNode> partials = new ArrayList<>();
+    for (SplitPlan part : input.getParts()) {
+      PlanNode rows =
+          part.mapParts(part.outputs(), plan -> Plans.appendAssignments(plan, valueKeys))
+              .mergeParts(context);
+      partials.add(new PlanNode.Aggregate(rows, partialKeys, partialCalls));
+    }
+    PlanNode union =
+        SplitPlan.createUnion(
+            Sites.moveToOneSite(partials), partials.getFirst().getOutputs(), context);
+    return Plans.appendAssignments(
+        new PlanNode.Aggregate(union, aggregate.keys(), finalCalls), counts);
+  }
+
+  /** Adds the first phase of {@code call}, and returns the second. */
+  private AggregateCall splitCall(AggregateCall call) {
+    if (call.distinct()) {
+      return new AggregateCall(
+          call.output(), call.function(), List.of(addValueKey(call)), true, null, List.of());
+    }
+    return switch (call.function()) {
+      case PERCENTILE_CONT, PERCENTILE_DISC -> {
+        Variable weight = context.createVariable("weight", DataType.BIGINT);
+        partialCalls.add(
+            call.arguments().size() > 2
+                ? AggregateCall.createCall(
+                    weight, AggregateFunction.SUM, call.arguments().getLast())
+                : AggregateCall.createCall(weight, AggregateFunction.COUNT));
+        yield AggregateCall.createCall(
+            call.output(), call.function(), addValueKey(call), call.arguments().get(1), weight);
+      }
+      default -> {
+        Variable partial = context.copyVariable(call.output());
+        partialCalls.add(call.replaceOutput(partial));
+        AggregateFunction merge =
+            call.function() == AggregateFunction.COUNT ? AggregateFunction.SUM : call.function();
+        yield AggregateCall.createCall(call.output(), merge, partial);
+      }
+    };
+  }
+
+  /**
+   * Groups the first phase also by the argument of {@code call}; NULL if its filter rejects a row.
+   */
+  private Variable addValueKey(AggregateCall call) {
+    Expression argument = call.arguments().getFirst();
+    Expression value =
+        call.filter() == null
+            ? argument
+            : Expressions.createCase(
+                call.filter(), argument, Expressions.createNull(argument.type()));
+    for (Assignment assignment : valueKeys) {
+      if (assignment.expression().equals(value)) {
+        return assignment.output();
+      }
+    }
+    Variable key = context.createVariable("value", value.type());
+    valueKeys.add(new Assignment(key, value));
+    return key;
+  }
+}

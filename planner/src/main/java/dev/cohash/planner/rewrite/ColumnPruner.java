@@ -1,0 +1,161 @@
+package dev.cohash.planner.rewrite;
+
+import com.google.common.collect.Sets;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.planner.support.PlannerContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Removes the columns, computations, sorts and joins that nothing above them needs. */
+public final class ColumnPruner {
+  private final PlannerContext context;
+
+  private ColumnPruner(PlannerContext context) {
+    this.context = context;
+  }
+
+  public static PlanNode pruneColumns(PlanNode plan, PlannerContext context) {
+    return new ColumnPruner(context).pruneNode(plan, new HashSet<>(plan.getOutputs()), true);
+  }
+
+  /**
+   * Returns a plan that has the outputs of {@code node} in {@code required}, and perhaps others.
+   */
+  private PlanNode pruneNode(PlanNode node, Set<Variable> required, boolean orderRequired) {
+    return switch (node) {
+      case PlanNode.Scan scan -> {
+        List<Integer> indexes = getRequiredIndexes(scan.outputs(), required);
+        yield new PlanNode.Scan(
+            scan.tableId(),
+            selectItems(scan.columnIndexes(), indexes),
+            selectItems(scan.outputs(), indexes));
+      }
+      case PlanNode.Values values -> pruneValues(values, required);
+      case PlanNode.Project project -> {
+        List<Assignment> assignments =
+            project.assignments().stream()
+                .filter(item -> required.contains(item.output()))
+                .toList();
+        yield pruneInput(
+            new PlanNode.Project(project.input(), assignments), Set.of(), orderRequired);
+      }
+      case PlanNode.Filter _ -> pruneInput(node, required, orderRequired);
+      case PlanNode.Limit _ -> pruneInput(node, required, true);
+      case PlanNode.Sort sort when !orderRequired -> pruneNode(sort.input(), required, false);
+      case PlanNode.Join join -> pruneJoin(join, required);
+      case PlanNode.Aggregate aggregate -> pruneAggregate(aggregate, required);
+      case PlanNode.Window window -> pruneWindow(window, required);
+      case PlanNode.Expand expand -> pruneExpand(expand, required);
+      case PlanNode.UnionAll union -> pruneUnion(union, required);
+      default -> pruneBufferedInput(node, required);
+    };
+  }
+
+  private PlanNode pruneInput(PlanNode node, Set<Variable> required, boolean orderRequired) {
+    Set<Variable> inputRequired = addReferencedVariables(node, required);
+    return Plans.mapInputs(node, input -> pruneNode(input, inputRequired, orderRequired));
+  }
+
+  /** Prunes the input of a node that stores or sends whole rows to exactly the required columns. */
+  private PlanNode pruneBufferedInput(PlanNode node, Set<Variable> required) {
+    Set<Variable> inputRequired = addReferencedVariables(node, required);
+    return Plans.mapInputs(
+        node,
+        input -> {
+          PlanNode pruned = pruneNode(input, inputRequired, false);
+          return Plans.selectOutputs(
+              pruned, pruned.getOutputs().stream().filter(inputRequired::contains).toList());
+        });
+  }
+
+  private PlanNode pruneJoin(PlanNode.Join join, Set<Variable> required) {
+    Set<Variable> inputRequired = addReferencedVariables(join, required);
+    PlanNode right = pruneNode(join.right(), inputRequired, false);
+    return JoinEliminator.eliminateJoin(join, right, required, context)
+        .map(replacement -> pruneNode(replacement, required, false))
+        .orElseGet(
+            () -> join.replaceInputs(List.of(pruneNode(join.left(), inputRequired, false), right)));
+  }
+
+  private PlanNode pruneAggregate(PlanNode.Aggregate aggregate, Set<Variable> required) {
+    List<AggregateCall> calls =
+        aggregate.calls().stream().filter(call -> required.contains(call.output())).toList();
+    return pruneInput(
+        new PlanNode.Aggregate(aggregate.input(), aggregate.keys(), calls),
+        Set.of(),
+        calls.stream()
+            .anyMatch(
+                call ->
+                    call.function() == AggregateFunction.ARRAY_AGG && call.orderBy().isEmpty()));
+  }
+
+  private PlanNode pruneWindow(PlanNode.Window window, Set<Variable> required) {
+    List<WindowCall> calls =
+        window.calls().stream().filter(call -> required.contains(call.output())).toList();
+    return calls.isEmpty()
+        ? pruneNode(window.input(), required, false)
+        : pruneBufferedInput(
+            new PlanNode.Window(window.input(), window.partitionBy(), window.orderBy(), calls),
+            required);
+  }
+
+  private PlanNode pruneExpand(PlanNode.Expand expand, Set<Variable> required) {
+    List<Integer> indexes = getRequiredIndexes(expand.outputs(), required);
+    return pruneInput(
+        new PlanNode.Expand(
+            expand.input(),
+            selectItems(expand.outputs(), indexes),
+            expand.projections().stream().map(row -> selectItems(row, indexes)).toList()),
+        Set.of(),
+        false);
+  }
+
+  private PlanNode pruneUnion(PlanNode.UnionAll union, Set<Variable> required) {
+    List<Integer> indexes = getRequiredIndexes(union.outputs(), required);
+    List<PlanNode> inputs =
+        union.inputs().stream()
+            .map(
+                input -> {
+                  List<Variable> outputs = selectItems(input.getOutputs(), indexes);
+                  return Plans.selectOutputs(
+                      pruneNode(input, new HashSet<>(outputs), false), outputs);
+                })
+            .toList();
+    return new PlanNode.UnionAll(inputs, selectItems(union.outputs(), indexes));
+  }
+
+  private static PlanNode pruneValues(PlanNode.Values values, Set<Variable> required) {
+    List<Integer> indexes = getRequiredIndexes(values.outputs(), required);
+    Batch rows = values.rows();
+    return new PlanNode.Values(
+        selectItems(values.outputs(), indexes),
+        new Batch(
+            selectItems(rows.types(), indexes),
+            selectItems(rows.columns(), indexes),
+            rows.rowCount()));
+  }
+
+  private static Set<Variable> addReferencedVariables(PlanNode node, Set<Variable> required) {
+    return new HashSet<>(Sets.union(required, Plans.getReferencedVariables(node)));
+  }
+
+  private static List<Integer> getRequiredIndexes(List<Variable> outputs, Set<Variable> required) {
+    return IntStream.range(0, outputs.size())
+        .filter(index -> required.contains(outputs.get(index)))
+        .boxed()
+        .toList();
+  }
+
+  private static <T> List<T> selectItems(List<T> items, List<Integer> indexes) {
+    return indexes.stream().map(items::get).toList();
+  }
+}

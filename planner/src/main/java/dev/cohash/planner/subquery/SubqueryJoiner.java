@@ -1,0 +1,298 @@
+package dev.cohash.planner.subquery;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createBigint;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Subquery;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
+import dev.cohash.planner.rewrite.ExpressionSimplifier;
+import dev.cohash.planner.support.Joins;
+import dev.cohash.planner.support.PlannerContext;
+import dev.cohash.planner.support.Rewrites;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Joins subqueries, which contain no further subqueries, to the plan whose rows evaluate them. */
+final class SubqueryJoiner {
+  private final PlannerContext context;
+  private final PlanNode originalPlan;
+  private final Map<Subquery, Expression> joinedSubqueries = new HashMap<>();
+  private PlanNode plan;
+
+  SubqueryJoiner(PlanNode outer, PlannerContext context) {
+    this.context = context;
+    this.originalPlan = outer;
+    this.plan = outer;
+  }
+
+  /** Returns the outer plan with everything joined so far. */
+  PlanNode getPlan() {
+    return plan;
+  }
+
+  /** Keeps the rows that satisfy {@code conjunct}, by a semi or anti join where possible. */
+  void applyFilter(Expression conjunct) {
+    for (Expression part : Expressions.splitConjuncts(expandQuantifiers(conjunct, true))) {
+      if (part instanceof Subquery.Exists exists && isCorrelated(exists.plan())) {
+        joinExistenceTest(JoinType.SEMI, exists.plan());
+      } else if (part instanceof Call call
+          && call.function() == ScalarFunction.NOT
+          && call.arguments().getFirst() instanceof Subquery.Exists exists
+          && isCorrelated(exists.plan())) {
+        joinExistenceTest(JoinType.ANTI, exists.plan());
+      } else {
+        Expression predicate = replaceSubqueries(part);
+        plan = Plans.createFilter(plan, predicate);
+      }
+    }
+  }
+
+  /** Returns {@code expression} over the outputs of {@link #getPlan}, without subqueries. */
+  Expression replaceSubqueries(Expression expression) {
+    return Expressions.transformBottomUp(
+        expandQuantifiers(expression, false),
+        operand ->
+            operand instanceof Subquery subquery
+                ? joinedSubqueries.computeIfAbsent(subquery, this::joinSubquery)
+                : operand);
+  }
+
+  /** Joins {@code inner}, which may read the outer row. */
+  void joinLateral(JoinType type, PlanNode inner, Expression condition) {
+    if (condition.equals(Literal.TRUE)
+        && (type == JoinType.INNER || type == JoinType.LEFT)
+        && hasExactlyOneRow(inner)
+        && isCorrelated(inner)) {
+      Map<Variable, Expression> values = joinSingleRow(inner);
+      List<Assignment> assignments =
+          inner.getOutputs().stream()
+              .filter(output -> !output.equals(values.getOrDefault(output, output)))
+              .map(output -> new Assignment(output, values.getOrDefault(output, output)))
+              .toList();
+      plan = Plans.appendAssignments(plan, assignments);
+    } else {
+      joinDecorrelated(type, decorrelatePlan(inner), Expressions.splitConjuncts(condition));
+    }
+  }
+
+  /** Rewrites ANY in terms of EXISTS and scalar subqueries. */
+  private Expression expandQuantifiers(Expression expression, boolean nullMeansFalse) {
+    if (expression instanceof Subquery.Any any) {
+      return createQuantifiedComparison(any).toExpression(nullMeansFalse);
+    }
+    if (!(expression instanceof Call call)) {
+      return expression;
+    }
+    if (nullMeansFalse
+        && call.function() == ScalarFunction.NOT
+        && call.arguments().getFirst() instanceof Subquery.Any any) {
+      return createQuantifiedComparison(any).toFalseTest();
+    }
+    boolean connective =
+        call.function() == ScalarFunction.AND || call.function() == ScalarFunction.OR;
+    return Expressions.mapOperands(
+        call, operand -> expandQuantifiers(operand, nullMeansFalse && connective));
+  }
+
+  private QuantifiedComparison createQuantifiedComparison(Subquery.Any any) {
+    List<Expression> operands = any.operands().stream().map(this::replaceSubqueries).toList();
+    return new QuantifiedComparison(
+        new Subquery.Any(operands, any.comparison(), any.plan()),
+        context.getProperties(plan),
+        context);
+  }
+
+  private Expression joinSubquery(Subquery subquery) {
+    if (subquery instanceof Subquery.Scalar) {
+      return joinScalar(subquery.plan());
+    }
+    List<Expression> conjuncts = new ArrayList<>();
+    PlanNode source = extractConjuncts(subquery.plan(), conjuncts);
+    Variable rowCount = context.createVariable("row_count", DataType.BIGINT);
+    PlanNode counted =
+        new PlanNode.Aggregate(
+            Plans.createFilter(source, createAnd(conjuncts)),
+            List.of(),
+            List.of(AggregateCall.createCall(rowCount, AggregateFunction.COUNT)));
+    return Expressions.createComparison(
+        ScalarFunction.GREATER, joinScalar(counted), createBigint(0));
+  }
+
+  private void joinExistenceTest(JoinType type, PlanNode inner) {
+    List<Expression> conjuncts = new ArrayList<>();
+    PlanNode source = extractConjuncts(inner, conjuncts);
+    List<Variable> outerVariables = plan.getOutputs();
+    List<Expression> correlated = new ArrayList<>(conjuncts);
+    conjuncts.removeIf(
+        item -> !Collections.disjoint(Expressions.getVariables(item), outerVariables));
+    correlated.removeAll(conjuncts);
+    joinDecorrelated(
+        type, decorrelatePlan(Plans.createFilter(source, createAnd(conjuncts))), correlated);
+  }
+
+  /**
+   * Strips the top nodes of {@code node}, moving their predicates to {@code conjuncts}. The result
+   * has a row that satisfies them if and only if {@code node} had one that satisfied those given.
+   */
+  private static PlanNode extractConjuncts(PlanNode node, List<Expression> conjuncts) {
+    switch (node) {
+      case PlanNode.Filter filter ->
+          conjuncts.addAll(0, Expressions.splitConjuncts(filter.predicate()));
+      case PlanNode.Project project when conjuncts.stream().allMatch(Rewrites::canInline) -> {
+        Map<Variable, Expression> definitions = Rewrites.getDefinitions(project);
+        conjuncts.replaceAll(item -> Expressions.substituteVariables(item, definitions));
+      }
+      case PlanNode.Aggregate aggregate
+          when aggregate.calls().isEmpty() && !aggregate.keys().isEmpty() -> {}
+      case PlanNode.Limit limit
+          when conjuncts.isEmpty()
+              && limit.offset() == 0
+              && !Long.valueOf(0).equals(limit.count()) -> {}
+      case PlanNode.Sort _ -> {}
+      default -> {
+        return node;
+      }
+    }
+    return extractConjuncts(node.getInputs().getFirst(), conjuncts);
+  }
+
+  private Expression joinScalar(PlanNode inner) {
+    Variable value = inner.getOutputs().getFirst();
+    if (hasExactlyOneRow(inner)) {
+      return joinSingleRow(inner).getOrDefault(value, value);
+    }
+    Variable result = context.copyVariable(value);
+    if (!isCorrelated(inner)) {
+      return joinScalar(
+          new PlanNode.Aggregate(
+              inner,
+              List.of(),
+              List.of(AggregateCall.createCall(result, AggregateFunction.SINGLE_VALUE, value))));
+    }
+    Decorrelated rows = decorrelatePlan(inner);
+    if (context.getProperties(rows.plan()).isUnique(rows.bindings().values())) {
+      joinDecorrelated(JoinType.LEFT, rows, List.of());
+      return value;
+    }
+    // Only a group that an outer row evaluates may raise the cardinality error.
+    Variable rowCount = context.createVariable("row_count", DataType.BIGINT);
+    List<AggregateCall> calls =
+        List.of(
+            AggregateCall.createCall(rowCount, AggregateFunction.COUNT),
+            AggregateCall.createCall(result, AggregateFunction.ANY_VALUE, value));
+    joinDecorrelated(JoinType.LEFT, rows.aggregateRows(List.of(), calls), List.of());
+    return Call.createCall(value.type(), ScalarFunction.REQUIRE_SINGLE_ROW, rowCount, result);
+  }
+
+  /** Joins a plan with exactly one row, and returns the values of its outputs that are computed. */
+  private Map<Variable, Expression> joinSingleRow(PlanNode inner) {
+    if (!isCorrelated(inner)) {
+      plan = Joins.createUnkeyedJoin(JoinType.INNER, plan, inner, List.of());
+      return Map.of();
+    }
+    Map<Variable, Expression> values = new HashMap<>();
+    if (inner instanceof PlanNode.Project project) {
+      Map<Variable, Expression> inputValues = joinSingleRow(project.input());
+      for (Assignment assignment : project.assignments()) {
+        values.put(
+            assignment.output(),
+            Expressions.substituteVariables(assignment.expression(), inputValues));
+      }
+      return values;
+    }
+    PlanNode.Aggregate aggregate = (PlanNode.Aggregate) projectOuterOperands(inner);
+    Decorrelated groups = createDecorrelator(aggregate).groupByBindings(aggregate, values);
+    joinDecorrelated(JoinType.LEFT, groups, List.of());
+    return values;
+  }
+
+  private static boolean hasExactlyOneRow(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project project -> hasExactlyOneRow(project.input());
+      case PlanNode.Aggregate aggregate -> aggregate.keys().isEmpty();
+      case PlanNode.Values values -> values.rows().rowCount() == 1;
+      default -> false;
+    };
+  }
+
+  private void joinDecorrelated(JoinType type, Decorrelated inner, List<Expression> conjuncts) {
+    List<Expression> condition = new ArrayList<>(inner.matchBindings(Map.of()));
+    condition.addAll(conjuncts);
+    plan = Joins.createUnkeyedJoin(type, plan, inner.plan(), condition);
+  }
+
+  private Decorrelated decorrelatePlan(PlanNode inner) {
+    PlanNode prepared = projectOuterOperands(inner);
+    return createDecorrelator(prepared).decorrelateNode(prepared);
+  }
+
+  private Decorrelator createDecorrelator(PlanNode inner) {
+    Set<Variable> correlations = Plans.getFreeVariables(inner);
+    correlations.retainAll(plan.getOutputs());
+    PlanNode domainSource =
+        originalPlan.getOutputs().containsAll(correlations) ? originalPlan : plan;
+    return new Decorrelator(domainSource, correlations, context);
+  }
+
+  /** Computes f(outer) of each {@code inner = f(outer)} in the outer plan, to correlate on it. */
+  private PlanNode projectOuterOperands(PlanNode inner) {
+    List<Variable> outerVariables = plan.getOutputs();
+    Map<Expression, Variable> projected = new LinkedHashMap<>();
+    PlanNode rewritten =
+        Plans.transformBottomUp(
+            inner,
+            node -> {
+              if (!(node instanceof PlanNode.Filter filter)) {
+                return node;
+              }
+              List<Expression> conjuncts =
+                  Expressions.splitConjuncts(
+                      ExpressionSimplifier.simplifyExpression(filter.predicate()));
+              conjuncts.replaceAll(item -> replaceOuterOperand(item, outerVariables, projected));
+              return Plans.createFilter(filter.input(), createAnd(conjuncts));
+            });
+    plan =
+        Plans.appendAssignments(
+            plan,
+            Rewrites.createAssignments(
+                List.copyOf(projected.values()), List.copyOf(projected.keySet())));
+    return rewritten;
+  }
+
+  private Expression replaceOuterOperand(
+      Expression conjunct, List<Variable> outerVariables, Map<Expression, Variable> projected) {
+    if (!(conjunct instanceof Call call)
+        || call.function() != ScalarFunction.EQUAL
+        || Joins.readsOnly(call, outerVariables)) {
+      return conjunct;
+    }
+    return Expressions.mapOperands(
+        call,
+        operand ->
+            operand instanceof Call && Joins.readsOnly(operand, outerVariables)
+                ? projected.computeIfAbsent(
+                    operand, _ -> context.createVariable("correlation", operand.type()))
+                : operand);
+  }
+
+  private boolean isCorrelated(PlanNode inner) {
+    return !Collections.disjoint(Plans.getFreeVariables(inner), plan.getOutputs());
+  }
+}

@@ -1,0 +1,62 @@
+package dev.cohash.planner.support;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.expression.VariableAllocator;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.ManifestTotals;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.plan.PropertyDeriver;
+import dev.cohash.common.type.DataType;
+
+/** The inputs and caches of one planning run. Confined to one thread. */
+public final class PlannerContext {
+  /** Decorrelation and distribution duplicate subplans, which nesting can make exponential. */
+  private static final int MAX_COPIED_NODE_COUNT = 20_000;
+
+  private final Catalog catalog;
+  private final ManifestTotals totals;
+  private final PropertyDeriver deriver;
+  private final VariableAllocator variables;
+  private int copiedNodeCount;
+
+  public PlannerContext(Catalog catalog, Manifest manifest, VariableAllocator variables) {
+    this.catalog = catalog;
+    this.totals = ManifestTotals.getTotals(manifest);
+    this.deriver = new PropertyDeriver(catalog, manifest);
+    this.variables = variables;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public long getRowCount(int tableId) {
+    return totals.getRowCount(tableId);
+  }
+
+  public PlanProperties getProperties(PlanNode node) {
+    return deriver.getProperties(node);
+  }
+
+  public Variable createVariable(String name, DataType type) {
+    return variables.createVariable(name, type);
+  }
+
+  /** Returns a new variable with the name and type of {@code variable}. */
+  public Variable copyVariable(Variable variable) {
+    return createVariable(variable.name(), variable.type());
+  }
+
+  void recordCopiedNode() {
+    if (++copiedNodeCount > MAX_COPIED_NODE_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the plan of this query needs more than %d operators".formatted(MAX_COPIED_NODE_COUNT),
+          "Reduce the nesting of correlated subqueries and outer joins.");
+    }
+  }
+}
