@@ -1,0 +1,126 @@
+package dev.cohash.engine;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.engine.join.JoinTable;
+import dev.cohash.engine.scan.BlockPruner;
+import dev.cohash.engine.scan.ScanFilter;
+import dev.cohash.engine.scan.VirtualColumns;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Analyzes pipelines. A pipeline is a source and the filters, projections and joins (along their
+ * left inputs) above it: operators that process each source row independently of the others.
+ */
+final class Pipelines {
+  private final SharedState shared;
+
+  Pipelines(SharedState shared) {
+    this.shared = shared;
+  }
+
+  /** Returns whether {@code node} continues the pipeline of its first input. */
+  static boolean isStreaming(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Filter _, PlanNode.Project _ -> ScanFilter.matchScan(node).isEmpty();
+      case PlanNode.Join join -> join.type() != JoinType.FULL;
+      default -> false;
+    };
+  }
+
+  /** Returns the nodes of the pipeline that ends in {@code node}, from there down to its source. */
+  static List<PlanNode> listNodes(PlanNode node) {
+    List<PlanNode> nodes = new ArrayList<>(List.of(node));
+    while (isStreaming(nodes.getLast())) {
+      nodes.add(nodes.getLast().getInputs().getFirst());
+    }
+    return nodes;
+  }
+
+  /** Returns the source of the pipeline that ends in {@code node}, if that is a scan. */
+  static Optional<ScanFilter> findScan(PlanNode node) {
+    return ScanFilter.matchScan(listNodes(node).getLast());
+  }
+
+  /**
+   * Returns {@code join} with the ordinal as its only key, if it can run as an index join: a key is
+   * the row ordinal of the right pipeline's scan, and that pipeline duplicates no row.
+   */
+  Optional<PlanNode.Join> matchIndexJoin(PlanNode.Join join) {
+    Optional<JoinKey> ordinalKey = findOrdinalKey(join);
+    if (ordinalKey.isEmpty() || join.type() == JoinType.FULL || mayDuplicateRows(join.right())) {
+      return Optional.empty();
+    }
+    List<Expression> conjuncts = new ArrayList<>();
+    for (JoinKey key : join.keys()) {
+      if (!key.equals(ordinalKey.get())) {
+        ScalarFunction comparison =
+            key.nullsEqual() ? ScalarFunction.IS_NOT_DISTINCT : ScalarFunction.EQUAL;
+        conjuncts.add(Expressions.createComparison(comparison, key.left(), key.right()));
+      }
+    }
+    conjuncts.add(join.condition());
+    return Optional.of(
+        new PlanNode.Join(
+            join.type(),
+            join.left(),
+            join.right(),
+            List.of(ordinalKey.get()),
+            Expressions.createAnd(conjuncts)));
+  }
+
+  /** Returns a pruner for the scan of the pipeline that ends in {@code node}. */
+  static BlockPruner createPruner(PlanNode node, ScanFilter filter) {
+    for (PlanNode member : listNodes(node)) {
+      if (member instanceof PlanNode.Join join
+          && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
+          && findOrdinalKey(join)
+              .filter(key -> isScanColumn(key.left(), filter, VirtualColumns.PARENT_ORDINAL))
+              .isPresent()) {
+        ScanFilter parentFilter = findScan(join.right()).orElseThrow();
+        return new BlockPruner(filter, createPruner(join.right(), parentFilter));
+      }
+    }
+    return new BlockPruner(filter, null);
+  }
+
+  private static Optional<JoinKey> findOrdinalKey(PlanNode.Join join) {
+    return findScan(join.right())
+        .flatMap(
+            filter ->
+                join.keys().stream()
+                    .filter(key -> isScanColumn(key.right(), filter, VirtualColumns.ROW_ORDINAL))
+                    .findFirst());
+  }
+
+  private static boolean isScanColumn(Variable variable, ScanFilter filter, int columnIndex) {
+    int outputIndex = filter.scan().outputs().indexOf(variable);
+    return outputIndex >= 0 && filter.scan().columnIndexes().get(outputIndex) == columnIndex;
+  }
+
+  private boolean mayDuplicateRows(PlanNode pipeline) {
+    return listNodes(pipeline).stream()
+        .anyMatch(node -> node instanceof PlanNode.Join join && !isLookup(join));
+  }
+
+  /** Returns whether {@code join} runs as a {@code LookupJoinOperator} in every partition. */
+  private boolean isLookup(PlanNode.Join join) {
+    if (JoinTable.testsExistenceOnly(join) || matchIndexJoin(join).isPresent()) {
+      return true;
+    }
+    if (!shared.readsPartition(join.right())) {
+      return shared.getJoinTable(join).isUnique();
+    }
+    List<PlanNode> rightNodes = listNodes(join.right());
+    return rightNodes.getLast() instanceof PlanNode.Aggregate aggregate
+        && join.keys().stream().map(JoinKey::right).toList().containsAll(aggregate.keys())
+        && !mayDuplicateRows(join.right());
+  }
+}

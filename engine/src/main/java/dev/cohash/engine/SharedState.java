@@ -1,0 +1,99 @@
+package dev.cohash.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.RowAppender;
+import dev.cohash.engine.join.JoinTable;
+import dev.cohash.engine.operator.BatchOperator;
+import dev.cohash.engine.operator.Layouts;
+import dev.cohash.engine.operator.Operator;
+import dev.cohash.storage.PartitionSnapshot;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * What all executions of one plan share: their inputs and limits, and the results of the subplans
+ * that read no partition, each computed once, on first use. Thread-safe.
+ */
+final class SharedState {
+  private final Map<Integer, Table> tablesById;
+  private final List<Batch> inputs;
+  private final PartitionSnapshot replicated;
+  private final ExecutionContext context;
+  private final ExecutionLimits limits;
+  private final Map<PlanNode, Supplier<JoinTable>> joinTables =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+  private final Map<PlanNode, Supplier<Batch>> batches =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+
+  SharedState(
+      Map<Integer, Table> tablesById,
+      List<Batch> inputs,
+      PartitionSnapshot replicated,
+      ExecutionContext context) {
+    this.tablesById = tablesById;
+    this.inputs = inputs;
+    this.replicated = replicated;
+    this.context = context;
+    limits = new ExecutionLimits(context.cancellation(), context.memoryLimitBytes());
+  }
+
+  ExecutionContext getContext() {
+    return context;
+  }
+
+  ExecutionLimits getLimits() {
+    return limits;
+  }
+
+  Batch getInput(int inputIndex) {
+    return inputs.get(inputIndex);
+  }
+
+  PartitionSnapshot getReplicatedPartition() {
+    return replicated;
+  }
+
+  boolean readsPartition(PlanNode plan) {
+    return Plans.containsMatch(
+        plan,
+        node ->
+            node instanceof PlanNode.ForEachPartition
+                || (node instanceof PlanNode.Scan scan
+                    && !requireNonNull(tablesById.get(scan.tableId())).isReplicated()));
+  }
+
+  /** Returns the table of a join whose right input reads no partition. */
+  JoinTable getJoinTable(PlanNode.Join join) {
+    return joinTables.computeIfAbsent(join, _ -> Suppliers.memoize(() -> buildTable(join))).get();
+  }
+
+  /** Returns the rows of a plan that reads no partition. */
+  Batch getRows(PlanNode plan) {
+    return batches.computeIfAbsent(plan, _ -> Suppliers.memoize(() -> computeRows(plan))).get();
+  }
+
+  private JoinTable buildTable(PlanNode.Join join) {
+    JoinTable table = new JoinTable(join, limits);
+    table.buildTable(compileInvariantPlan(join.right()));
+    return table;
+  }
+
+  private Batch computeRows(PlanNode plan) {
+    return BatchOperator.collectRows(
+        compileInvariantPlan(plan), new RowAppender(Layouts.getTypes(plan.getOutputs()), limits));
+  }
+
+  private Operator compileInvariantPlan(PlanNode plan) {
+    return new OperatorCompiler(this, List::of).compilePlan(plan);
+  }
+}

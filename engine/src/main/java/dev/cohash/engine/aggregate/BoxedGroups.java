@@ -1,0 +1,53 @@
+package dev.cohash.engine.aggregate;
+
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ExecutionLimits;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reduces boxed values by group: the slow path for values without a primitive encoding. */
+final class BoxedGroups {
+  /** Combines two values, of which only the first may be NULL. */
+  interface Reducer {
+    @Nullable Object reduceValues(@Nullable Object state, Object value);
+  }
+
+  private final Reducer reducer;
+  private final ExecutionLimits limits;
+  private @Nullable Object[] states = {};
+  private int usedGroupCount;
+
+  BoxedGroups(Reducer reducer, ExecutionLimits limits) {
+    this.reducer = reducer;
+    this.limits = limits;
+  }
+
+  boolean isEmpty() {
+    return usedGroupCount == 0;
+  }
+
+  void addRows(GroupedRows rows, Vector values, DataType type) {
+    for (int row = 0; row < rows.rowCount(); row++) {
+      Object value = values.getValue(type, row);
+      if (value != null) {
+        addValue(rows.groups()[row], value);
+      }
+    }
+  }
+
+  void addValue(int group, Object value) {
+    usedGroupCount = Math.max(usedGroupCount, group + 1);
+    states = limits.growArray(states, usedGroupCount);
+    states[group] = reducer.reduceValues(states[group], value);
+  }
+
+  @Nullable Object getState(int group) {
+    return group < usedGroupCount ? states[group] : null;
+  }
+
+  void clearGroups() {
+    Arrays.fill(states, 0, usedGroupCount, null);
+    usedGroupCount = 0;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.cohash.engine.aggregate;
+
+import dev.cohash.engine.column.ExecutionLimits;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks the groups without a non-NULL input, at no cost per row until such a group is possible.
+ */
+final class EmptyGroups {
+  private final ExecutionLimits limits;
+  private boolean[] isEmpty = {};
+  private boolean usesFlags;
+
+  /** Groups from this one on are empty. Earlier ones are not, unless their flag says so. */
+  private int knownGroupCount;
+
+  EmptyGroups(ExecutionLimits limits) {
+    this.limits = limits;
+  }
+
+  void clearGroups() {
+    usesFlags = false;
+    knownGroupCount = 0;
+  }
+
+  void markRows(GroupedRows rows, boolean @Nullable [] nulls) {
+    if (!usesFlags
+        && (knownGroupCount == rows.groupCount() || (nulls == null && rows.coversGroups()))) {
+      knownGroupCount = rows.groupCount();
+      return;
+    }
+    boolean[] flags = extendFlags(rows.groupCount());
+    int[] groups = rows.groups();
+    int rowCount = rows.rowCount();
+    if (nulls == null) {
+      for (int row = 0; row < rowCount; row++) {
+        flags[groups[row]] = false;
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        flags[groups[row]] &= nulls[row];
+      }
+    }
+  }
+
+  /** Records that {@code rows} contribute no value. */
+  void skipRows(GroupedRows rows) {
+    extendFlags(rows.groupCount());
+  }
+
+  /** Returns the NULL flags of the results. */
+  boolean @Nullable [] getNulls(int groupCount) {
+    return !usesFlags && knownGroupCount == groupCount ? null : extendFlags(groupCount);
+  }
+
+  private boolean[] extendFlags(int groupCount) {
+    isEmpty = limits.growArray(isEmpty, groupCount);
+    if (!usesFlags) {
+      Arrays.fill(isEmpty, 0, knownGroupCount, false);
+      usesFlags = true;
+    }
+    Arrays.fill(isEmpty, knownGroupCount, groupCount, true);
+    knownGroupCount = groupCount;
+    return isEmpty;
+  }
+}

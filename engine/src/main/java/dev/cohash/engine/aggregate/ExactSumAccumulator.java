@@ -1,0 +1,118 @@
+package dev.cohash.engine.aggregate;
+
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ColumnAppender;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.LongValues;
+import dev.cohash.engine.expression.ColumnSource;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * SUM of integers, numerics and intervals, exact at any magnitude. Each group has a 64-bit sum,
+ * unchecked while the input bounds prove that it cannot overflow, and a boxed remainder that takes
+ * overflowing sums and boxed input.
+ */
+final class ExactSumAccumulator implements Accumulator {
+  private static final double MAX_UNCHECKED_MAGNITUDE = 0x1p62;
+
+  private final DataType inputType;
+  private final DataType outputType;
+  private final ExecutionLimits limits;
+  private final EmptyGroups emptyGroups;
+  private final BoxedGroups remainders;
+  private final ColumnAppender boxedResults;
+  private long[] sums = {};
+
+  /** Bounds the absolute value of every element of {@link #sums}. */
+  private double maxMagnitude;
+
+  ExactSumAccumulator(DataType inputType, DataType outputType, ExecutionLimits limits) {
+    this.inputType = inputType;
+    this.outputType = outputType;
+    this.limits = limits;
+    emptyGroups = new EmptyGroups(limits);
+    remainders = new BoxedGroups(BoxedSums::addValues, limits);
+    boxedResults = new ColumnAppender(outputType, limits);
+  }
+
+  @Override
+  public void addRows(GroupedRows rows, ColumnSource arguments) {
+    addVector(rows, arguments.getColumn(0), inputType);
+  }
+
+  @Override
+  public void mergeGroups(Accumulator other, GroupedRows mapping) {
+    addVector(mapping, other.computeResults(mapping.rowCount()), outputType);
+  }
+
+  @Override
+  public Vector computeResults(int groupCount) {
+    sums = limits.growArray(sums, groupCount);
+    boolean[] nulls = emptyGroups.getNulls(groupCount);
+    if (remainders.isEmpty() && hasInputScale(outputType)) {
+      return maxMagnitude < MAX_UNCHECKED_MAGNITUDE
+          ? new LongVector(sums, nulls, -2 * (long) maxMagnitude, 2 * (long) maxMagnitude)
+          : new LongVector(sums, nulls);
+    }
+    boxedResults.clearRows();
+    for (int group = 0; group < groupCount; group++) {
+      Object narrowSum = nulls != null && nulls[group] ? null : boxSum(sums[group]);
+      Object sum = BoxedSums.addValues(narrowSum, remainders.getState(group));
+      boxedResults.appendValue(BoxedSums.convertSum(sum, outputType));
+    }
+    return boxedResults.getVector();
+  }
+
+  @Override
+  public void clearGroups(int groupCount) {
+    Arrays.fill(sums, 0, Math.min(groupCount, sums.length), 0);
+    maxMagnitude = 0;
+    emptyGroups.clearGroups();
+    remainders.clearGroups();
+  }
+
+  private boolean hasInputScale(DataType type) {
+    return type.hasLongEncoding() && type.scale() == inputType.scale();
+  }
+
+  private void addVector(GroupedRows rows, Vector vector, DataType type) {
+    if (!(vector instanceof LongVector longs) || !hasInputScale(type)) {
+      remainders.addRows(rows, vector, type);
+      emptyGroups.skipRows(rows);
+      return;
+    }
+    sums = limits.growArray(sums, rows.groupCount());
+    emptyGroups.markRows(rows, longs.nulls());
+    maxMagnitude += LongValues.getMaxMagnitude(longs) * rows.rowCount();
+    if (maxMagnitude >= MAX_UNCHECKED_MAGNITUDE) {
+      addChecked(rows.groups(), longs.values(), longs.nulls(), rows.rowCount());
+    } else if (longs.nulls() != null) {
+      SumKernels.addNullableLongs(rows, longs.values(), longs.nulls(), sums);
+    } else {
+      SumKernels.addLongs(rows, longs.values(), sums);
+    }
+  }
+
+  private void addChecked(int[] groups, long[] values, boolean @Nullable [] nulls, int rowCount) {
+    long[] output = sums;
+    for (int row = 0; row < rowCount; row++) {
+      long value = nulls != null && nulls[row] ? 0 : values[row];
+      int group = groups[row];
+      long previous = output[group];
+      long sum = previous + value;
+      if (((previous ^ sum) & (value ^ sum)) < 0) {
+        remainders.addValue(group, boxSum(previous));
+        sum = value;
+      }
+      output[group] = sum;
+    }
+  }
+
+  private BigDecimal boxSum(long sum) {
+    return BigDecimal.valueOf(sum, inputType.scale());
+  }
+}

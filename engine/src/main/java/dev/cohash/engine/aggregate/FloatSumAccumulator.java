@@ -1,0 +1,50 @@
+package dev.cohash.engine.aggregate;
+
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.expression.ColumnSource;
+import java.util.Arrays;
+
+/** SUM of floating-point values, accumulated in double precision. */
+final class FloatSumAccumulator implements Accumulator {
+  private final boolean isReal;
+  private final ExecutionLimits limits;
+  private final EmptyGroups emptyGroups;
+  private double[] sums = {};
+
+  FloatSumAccumulator(DataType outputType, ExecutionLimits limits) {
+    this.limits = limits;
+    isReal = outputType.kind() == TypeKind.REAL;
+    emptyGroups = new EmptyGroups(limits);
+  }
+
+  @Override
+  public void addRows(GroupedRows rows, ColumnSource arguments) {
+    DoubleVector input = (DoubleVector) arguments.getColumn(0);
+    sums = limits.growArray(sums, rows.groupCount());
+    emptyGroups.markRows(rows, input.nulls());
+    if (input.nulls() == null) {
+      SumKernels.addDoubles(rows, input.values(), sums);
+    } else {
+      SumKernels.addNullableDoubles(rows, input.values(), input.nulls(), sums);
+    }
+  }
+
+  @Override
+  public Vector computeResults(int groupCount) {
+    sums = limits.growArray(sums, groupCount);
+    for (int group = 0; isReal && group < groupCount; group++) {
+      sums[group] = (float) sums[group];
+    }
+    return new DoubleVector(sums, emptyGroups.getNulls(groupCount));
+  }
+
+  @Override
+  public void clearGroups(int groupCount) {
+    Arrays.fill(sums, 0, Math.min(groupCount, sums.length), 0);
+    emptyGroups.clearGroups();
+  }
+}

@@ -1,0 +1,123 @@
+package dev.cohash.engine.aggregate;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the aggregate functions that need all rows of a group, in order. */
+final class GroupReducer {
+  private static final int VALUE_COLUMN = 1;
+  private static final int FRACTION_COLUMN = 2;
+  private static final int WEIGHT_COLUMN = 3;
+
+  private final AggregateCall call;
+  private final Batch tuples;
+  private final int[] order;
+
+  /** {@code tuples} are (group, arguments...), and {@code order} sorts them. */
+  GroupReducer(AggregateCall call, Batch tuples, int[] order) {
+    this.call = call;
+    this.tuples = tuples;
+    this.order = order;
+  }
+
+  /** Returns the result of the group at the positions {@code [start, end)} of the order. */
+  @Nullable Object reduceGroup(int start, int end) {
+    if (start == end) {
+      return null;
+    }
+    return switch (call.function()) {
+      case ANY_VALUE -> getValue(start);
+      case SINGLE_VALUE -> {
+        if (end - start > 1) {
+          throw new SqlException(
+              SqlState.CARDINALITY_VIOLATION,
+              "more than one row returned by a subquery used as an expression");
+        }
+        yield getValue(start);
+      }
+      case ARRAY_AGG -> {
+        List<@Nullable Object> elements = new ArrayList<>(end - start);
+        for (int position = start; position < end; position++) {
+          elements.add(getValue(position));
+        }
+        yield elements;
+      }
+      case PERCENTILE_CONT -> computePercentile(start, end, true);
+      case PERCENTILE_DISC -> computePercentile(start, end, false);
+      case COUNT, SUM, MIN, MAX ->
+          throw new IllegalArgumentException(call.function() + " does not collect rows");
+    };
+  }
+
+  private @Nullable Object getValue(int position) {
+    return tuples.getValue(order[position], VALUE_COLUMN);
+  }
+
+  private @Nullable Object computePercentile(int start, int end, boolean interpolates) {
+    if (!(tuples.getValue(order[start], FRACTION_COLUMN) instanceof Number number)) {
+      return null;
+    }
+    double fraction = number.doubleValue();
+    if (!(fraction >= 0 && fraction <= 1)) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "percentile value %s is not between 0 and 1".formatted(number));
+    }
+    long totalWeight = 0;
+    for (int position = start; position < end; position++) {
+      totalWeight += getWeight(position);
+    }
+    if (totalWeight == 0) {
+      return null;
+    }
+    if (!interpolates) {
+      return findValue(start, Math.max(0, (long) Math.ceil(fraction * (double) totalWeight) - 1));
+    }
+    double rank = fraction * (double) (totalWeight - 1);
+    return interpolateValues(
+        findValue(start, (long) rank),
+        findValue(start, (long) Math.ceil(rank)),
+        rank - Math.floor(rank));
+  }
+
+  private long getWeight(int position) {
+    int row = order[position];
+    if (tuples.columns().get(VALUE_COLUMN).isNull(row)) {
+      return 0;
+    }
+    if (call.arguments().size() < WEIGHT_COLUMN) {
+      return 1;
+    }
+    LongVector weights = (LongVector) tuples.columns().get(WEIGHT_COLUMN);
+    return weights.isNull(row) ? 0 : weights.values()[row];
+  }
+
+  /** Returns the value at a zero-based rank, which is below the total weight of the group. */
+  private @Nullable Object findValue(int start, long rank) {
+    int position = start;
+    for (long weight = getWeight(position); weight <= rank; weight += getWeight(position)) {
+      position++;
+    }
+    return getValue(position);
+  }
+
+  private static Object interpolateValues(
+      @Nullable Object low, @Nullable Object high, double proportion) {
+    if (low instanceof Number lowNumber && high instanceof Number highNumber) {
+      double lowValue = lowNumber.doubleValue();
+      return proportion == 0
+          ? lowValue
+          : lowValue + proportion * (highNumber.doubleValue() - lowValue);
+    }
+    throw new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "percentile_cont is supported only for numbers",
+        "Use percentile_disc, or extract the epoch of an interval.");
+  }
+}

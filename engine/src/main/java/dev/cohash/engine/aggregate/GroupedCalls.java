@@ -1,0 +1,110 @@
+package dev.cohash.engine.aggregate;
+
+import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.expression.ExpressionCompiler;
+import dev.cohash.engine.expression.RowPredicate;
+import dev.cohash.engine.operator.Layouts;
+import dev.cohash.engine.operator.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/** The state of all calls of an aggregation. Routes to each call the rows that it must read. */
+final class GroupedCalls {
+  private record FilteredCalls(RowPredicate filter, CallSet calls) {}
+
+  private final Accumulator[] accumulators;
+  private final CallSet unfilteredCalls;
+  private final CallSet firstRowCalls;
+  private final List<FilteredCalls> filteredCalls = new ArrayList<>();
+  private final GatheredColumns selectedColumns;
+  private final int[] selection = new int[CHUNK_SIZE];
+  private final int[] selectedGroups = new int[CHUNK_SIZE];
+  private int groupCount;
+
+  GroupedCalls(List<AggregateCall> calls, List<Variable> layout, ExecutionLimits limits) {
+    accumulators = new Accumulator[calls.size()];
+    selectedColumns = new GatheredColumns(Layouts.getTypes(layout));
+    firstRowCalls = createCallSet(calls, CallSet::readsFirstRow, layout, limits);
+    unfilteredCalls =
+        createCallSet(
+            calls, call -> call.filter() == null && !CallSet.readsFirstRow(call), layout, limits);
+    for (Expression filter :
+        calls.stream().map(AggregateCall::filter).filter(Objects::nonNull).distinct().toList()) {
+      filteredCalls.add(
+          new FilteredCalls(
+              ExpressionCompiler.compilePredicate(filter, layout),
+              createCallSet(calls, call -> filter.equals(call.filter()), layout, limits)));
+    }
+  }
+
+  /** Adds the current chunk of {@code input}, and may shrink that chunk. */
+  void addRows(GroupedRows rows, Operator input) {
+    unfilteredCalls.addRows(rows, input);
+    for (FilteredCalls filtered : filteredCalls) {
+      int selectedCount = filtered.filter().selectRows(input, rows.rowCount(), selection);
+      if (selectedCount > 0) {
+        selectedColumns.bindRows(input, selection, selectedCount);
+        filtered.calls().addRows(selectRows(rows, selectedCount), selectedColumns);
+      }
+    }
+    if (rows.groupCount() > groupCount && !firstRowCalls.getAccumulators().isEmpty()) {
+      int selectedCount = FirstValueAccumulator.selectFirstRows(rows, groupCount, selection);
+      if (selectedCount < rows.rowCount()) {
+        input.retainRows(selection, selectedCount);
+      }
+      firstRowCalls.addRows(selectRows(rows, selectedCount), input);
+    }
+    groupCount = rows.groupCount();
+  }
+
+  /** Adds the state of {@code other}; {@code mapping} has one row per group of {@code other}. */
+  void mergeGroups(GroupedCalls other, GroupedRows mapping) {
+    for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
+      accumulators[callIndex].mergeGroups(other.accumulators[callIndex], mapping);
+    }
+    groupCount = mapping.groupCount();
+  }
+
+  /** Appends to {@code columns} the results of each call for {@code resultCount} groups. */
+  void appendResults(int resultCount, List<Vector> columns) {
+    for (Accumulator accumulator : accumulators) {
+      columns.add(accumulator.computeResults(resultCount));
+    }
+  }
+
+  void clearGroups() {
+    for (Accumulator accumulator : accumulators) {
+      accumulator.clearGroups(groupCount);
+    }
+    groupCount = 0;
+  }
+
+  private GroupedRows selectRows(GroupedRows rows, int selectedCount) {
+    Chunks.gatherInts(rows.groups(), selection, selectedCount, selectedGroups);
+    return new GroupedRows(selectedGroups, selectedCount, rows.groupCount(), false);
+  }
+
+  private CallSet createCallSet(
+      List<AggregateCall> calls,
+      Predicate<AggregateCall> isMember,
+      List<Variable> layout,
+      ExecutionLimits limits) {
+    List<AggregateCall> members = calls.stream().filter(isMember).toList();
+    CallSet callSet = new CallSet(members, layout, limits);
+    for (int memberIndex = 0; memberIndex < members.size(); memberIndex++) {
+      accumulators[calls.indexOf(members.get(memberIndex))] =
+          callSet.getAccumulators().get(memberIndex);
+    }
+    return callSet;
+  }
+}

@@ -1,0 +1,5 @@
+/** Grouped aggregation. */
+@NullMarked
+package dev.cohash.engine.aggregate;
+
+import org.jspecify.annotations.NullMarked;

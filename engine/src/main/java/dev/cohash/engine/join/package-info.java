@@ -1,0 +1,5 @@
+/** Index joins and hash joins. */
+@NullMarked
+package dev.cohash.engine.join;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,60 @@
+package dev.cohash.engine.operator;
+
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.expression.ExpressionCompiler;
+import dev.cohash.engine.expression.Projection;
+import java.util.List;
+
+/** Returns each input chunk once per projection. */
+public final class ExpandOperator implements Operator {
+  private final Operator input;
+  private final List<Projection> projections;
+  private final GatheredColumns retainedInput;
+  private final int[] retainedRows = new int[Chunks.CHUNK_SIZE];
+  private int inputRowCount;
+  private int projectionIndex;
+
+  public ExpandOperator(Operator input, PlanNode.Expand expand) {
+    this.input = input;
+    List<Variable> layout = expand.input().getOutputs();
+    projections =
+        expand.projections().stream()
+            .map(expressions -> ExpressionCompiler.compileProjection(expressions, layout))
+            .toList();
+    retainedInput = new GatheredColumns(Layouts.getTypes(layout));
+  }
+
+  @Override
+  public void openCursor() {
+    input.openCursor();
+    projectionIndex = projections.size();
+  }
+
+  @Override
+  public int nextChunk() {
+    if (++projectionIndex >= projections.size()) {
+      inputRowCount = input.nextChunk();
+      projectionIndex = 0;
+    }
+    Chunks.fillSequence(0, inputRowCount, retainedRows);
+    projections.get(projectionIndex).bindRows(input, inputRowCount);
+    return inputRowCount;
+  }
+
+  @Override
+  public Vector getColumn(int columnIndex) {
+    return projections.get(projectionIndex).evaluateColumn(columnIndex);
+  }
+
+  /** Leaves the input chunk whole, because the later projections need all its rows. */
+  @Override
+  public void retainRows(int[] selection, int rowCount) {
+    Chunks.gatherInts(retainedRows, selection, rowCount, retainedRows);
+    retainedInput.bindRows(input, retainedRows, rowCount);
+    projections.get(projectionIndex).bindRows(retainedInput, rowCount);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.cohash.engine.operator;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.expression.ExpressionCompiler;
+import dev.cohash.engine.expression.RowPredicate;
+import java.util.List;
+
+/** Applies conjuncts in order; each reads only the rows that the earlier ones accepted. */
+public final class FilterOperator implements Operator {
+  private final Operator input;
+  private final RowPredicate[] predicates;
+  private final int[] selection = new int[Chunks.CHUNK_SIZE];
+
+  public FilterOperator(Operator input, List<Variable> layout, List<Expression> conjuncts) {
+    this.input = input;
+    predicates =
+        conjuncts.stream()
+            .map(conjunct -> ExpressionCompiler.compilePredicate(conjunct, layout))
+            .toArray(RowPredicate[]::new);
+  }
+
+  @Override
+  public void openCursor() {
+    input.openCursor();
+  }
+
+  @Override
+  public int nextChunk() {
+    for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
+      int selectedCount = filterChunk(rowCount);
+      if (selectedCount > 0) {
+        return selectedCount;
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  public Vector getColumn(int columnIndex) {
+    return input.getColumn(columnIndex);
+  }
+
+  @Override
+  public void retainRows(int[] selection, int rowCount) {
+    input.retainRows(selection, rowCount);
+  }
+
+  private int filterChunk(int inputRowCount) {
+    int rowCount = inputRowCount;
+    for (RowPredicate predicate : predicates) {
+      int selectedCount = predicate.selectRows(input, rowCount, selection);
+      if (selectedCount == 0) {
+        return 0;
+      }
+      if (selectedCount < rowCount) {
+        input.retainRows(selection, selectedCount);
+        rowCount = selectedCount;
+      }
+    }
+    return rowCount;
+  }
+}

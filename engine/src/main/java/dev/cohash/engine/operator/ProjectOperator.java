@@ -1,0 +1,42 @@
+package dev.cohash.engine.operator;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.expression.ExpressionCompiler;
+import dev.cohash.engine.expression.Projection;
+import java.util.List;
+
+/** Computes expressions over its input. */
+public final class ProjectOperator implements Operator {
+  private final Operator input;
+  private final Projection projection;
+
+  public ProjectOperator(Operator input, List<Variable> layout, List<Expression> expressions) {
+    this.input = input;
+    projection = ExpressionCompiler.compileProjection(expressions, layout);
+  }
+
+  @Override
+  public void openCursor() {
+    input.openCursor();
+  }
+
+  @Override
+  public int nextChunk() {
+    int rowCount = input.nextChunk();
+    projection.bindRows(input, rowCount);
+    return rowCount;
+  }
+
+  @Override
+  public Vector getColumn(int columnIndex) {
+    return projection.evaluateColumn(columnIndex);
+  }
+
+  @Override
+  public void retainRows(int[] selection, int rowCount) {
+    input.retainRows(selection, rowCount);
+    projection.bindRows(input, rowCount);
+  }
+}

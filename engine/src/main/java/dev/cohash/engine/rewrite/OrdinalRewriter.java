@@ -1,0 +1,223 @@
+package dev.cohash.engine.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
+import dev.cohash.engine.scan.VirtualColumns;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Replaces hierarchy keys by row ordinals in joins, groupings and distinct counts. Within a
+ * partition an ordinal identifies the same row as its primary key, but it is one dense integer
+ * whatever the key's columns are, and children store it. The rewritten nodes output further
+ * variables, which {@link ColumnPruner} removes where they are unused.
+ */
+public final class OrdinalRewriter {
+  /**
+   * States that {@code ordinal} is the row of a table whose primary key equals {@code key}, or NULL
+   * if a variable of {@code key} is.
+   *
+   * @param identifiesKey false if keys that are only partly NULL share the NULL ordinal
+   */
+  private record KeyOrdinal(
+      int tableId, List<Variable> key, Variable ordinal, boolean identifiesKey) {}
+
+  private record Result(PlanNode node, List<KeyOrdinal> ordinals) {}
+
+  private final Map<Integer, Table> tablesById;
+
+  /** Negative, so that it differs from the ids of the query's own variables. */
+  private int nextVariableId = -1;
+
+  private OrdinalRewriter(Map<Integer, Table> tablesById) {
+    this.tablesById = tablesById;
+  }
+
+  /** Returns an equivalent plan with the same outputs. */
+  public static PlanNode rewritePlan(PlanNode plan, Map<Integer, Table> tablesById) {
+    return new OrdinalRewriter(tablesById).rewriteKeepingOutputs(plan);
+  }
+
+  private PlanNode rewriteKeepingOutputs(PlanNode node) {
+    return Plans.selectOutputs(rewriteNode(node).node(), node.getOutputs());
+  }
+
+  private Result rewriteNode(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan scan -> rewriteScan(scan);
+      case PlanNode.Project project -> rewriteProject(project);
+      case PlanNode.Join join -> rewriteJoin(join);
+      case PlanNode.Aggregate aggregate -> rewriteAggregate(aggregate);
+      case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _ -> {
+        Result input = rewriteNode(node.getInputs().getFirst());
+        yield new Result(node.replaceInputs(List.of(input.node())), input.ordinals());
+      }
+      default -> new Result(Plans.mapInputs(node, this::rewriteKeepingOutputs), List.of());
+    };
+  }
+
+  private Result rewriteScan(PlanNode.Scan scan) {
+    Table table = requireNonNull(tablesById.get(scan.tableId()), "the fragment lacks a table");
+    Result result = new Result(scan, List.of());
+    if (!table.isReplicated() && !table.primaryKey().isEmpty()) {
+      ForeignKey ownKey = new ForeignKey(table.primaryKey(), table.id());
+      result = addOrdinal(result, VirtualColumns.ROW_ORDINAL, ownKey, true);
+    }
+    if (table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)) {
+      List<Integer> columnIndexes = parentKey.columnIndexes();
+      boolean identifiesKey =
+          columnIndexes.size() == 1
+              || columnIndexes.stream().noneMatch(index -> table.columns().get(index).nullable());
+      result = addOrdinal(result, VirtualColumns.PARENT_ORDINAL, parentKey, identifiesKey);
+    }
+    return result;
+  }
+
+  private Result addOrdinal(
+      Result input, int virtualColumn, ForeignKey key, boolean identifiesKey) {
+    PlanNode.Scan scan = (PlanNode.Scan) input.node();
+    if (!scan.columnIndexes().containsAll(key.columnIndexes())) {
+      return input;
+    }
+    List<Variable> keyVariables =
+        key.columnIndexes().stream()
+            .map(columnIndex -> scan.outputs().get(scan.columnIndexes().indexOf(columnIndex)))
+            .toList();
+    Variable ordinal = new Variable(nextVariableId--, "ordinal", DataType.INTEGER);
+    return new Result(
+        new PlanNode.Scan(
+            scan.tableId(),
+            concatenateLists(scan.columnIndexes(), List.of(virtualColumn)),
+            concatenateLists(scan.outputs(), List.of(ordinal))),
+        concatenateLists(
+            input.ordinals(),
+            List.of(
+                new KeyOrdinal(key.referencedTableId(), keyVariables, ordinal, identifiesKey))));
+  }
+
+  private Result rewriteProject(PlanNode.Project project) {
+    Result input = rewriteNode(project.input());
+    List<KeyOrdinal> ordinals = new ArrayList<>();
+    for (KeyOrdinal known : input.ordinals()) {
+      List<List<Variable>> aliases =
+          known.key().stream().map(variable -> findAliases(project, variable)).toList();
+      for (List<Variable> key : Lists.cartesianProduct(aliases)) {
+        ordinals.add(new KeyOrdinal(known.tableId(), key, known.ordinal(), known.identifiesKey()));
+      }
+    }
+    List<Assignment> passedOrdinals =
+        Plans.createIdentityAssignments(
+            ordinals.stream().map(KeyOrdinal::ordinal).distinct().toList());
+    return new Result(
+        new PlanNode.Project(input.node(), concatenateLists(project.assignments(), passedOrdinals)),
+        ordinals);
+  }
+
+  private static List<Variable> findAliases(PlanNode.Project project, Variable variable) {
+    return project.assignments().stream()
+        .filter(item -> Expressions.stripLosslessCasts(item.expression()).equals(variable))
+        .map(Assignment::output)
+        .toList();
+  }
+
+  private Result rewriteJoin(PlanNode.Join join) {
+    Result left = rewriteNode(join.left());
+    Result right = rewriteNode(join.right());
+    List<JoinKey> keys = new ArrayList<>(join.keys());
+    for (KeyOrdinal rightKey : right.ordinals()) {
+      for (KeyOrdinal leftKey : left.ordinals()) {
+        if (leftKey.tableId() == rightKey.tableId()) {
+          List<JoinKey> replaced =
+              IntStream.range(0, leftKey.key().size())
+                  .mapToObj(i -> new JoinKey(leftKey.key().get(i), rightKey.key().get(i), false))
+                  .toList();
+          if (keys.containsAll(replaced)) {
+            keys.removeAll(replaced);
+            keys.add(new JoinKey(leftKey.ordinal(), rightKey.ordinal(), false));
+          }
+        }
+      }
+    }
+    PlanNode rewritten =
+        new PlanNode.Join(join.type(), left.node(), right.node(), keys, join.condition());
+    return new Result(
+        rewritten, retainVisible(concatenateLists(left.ordinals(), right.ordinals()), rewritten));
+  }
+
+  private Result rewriteAggregate(PlanNode.Aggregate aggregate) {
+    Result input = rewriteNode(aggregate.input());
+    List<Variable> keys = new ArrayList<>(aggregate.keys());
+    List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
+    calls.replaceAll(call -> rewriteDistinctCount(call, input.ordinals()));
+    for (KeyOrdinal known : input.ordinals()) {
+      if (known.identifiesKey() && keys.containsAll(known.key())) {
+        keys.removeAll(known.key());
+        if (!keys.contains(known.ordinal())) {
+          keys.add(known.ordinal());
+        }
+        known.key().forEach(variable -> calls.add(createAnyValue(variable)));
+      }
+    }
+    List<Variable> groupValues = new PlanNode.Aggregate(input.node(), keys, calls).getOutputs();
+    for (KeyOrdinal known : input.ordinals()) {
+      if (aggregate.keys().containsAll(known.key())
+          && !groupValues.contains(known.ordinal())
+          && !calls.contains(createAnyValue(known.ordinal()))) {
+        calls.add(createAnyValue(known.ordinal()));
+      }
+    }
+    PlanNode rewritten = new PlanNode.Aggregate(input.node(), keys, calls);
+    return new Result(rewritten, retainVisible(input.ordinals(), rewritten));
+  }
+
+  private static AggregateCall createAnyValue(Variable variable) {
+    return AggregateCall.createCall(variable, AggregateFunction.ANY_VALUE, variable);
+  }
+
+  private static AggregateCall rewriteDistinctCount(AggregateCall call, List<KeyOrdinal> ordinals) {
+    if (call.function() != AggregateFunction.COUNT || !call.distinct()) {
+      return call;
+    }
+    return ordinals.stream()
+        .filter(known -> known.key().equals(call.arguments()))
+        .findFirst()
+        .map(
+            known ->
+                new AggregateCall(
+                    call.output(),
+                    call.function(),
+                    List.of(known.ordinal()),
+                    true,
+                    call.filter(),
+                    List.of()))
+        .orElse(call);
+  }
+
+  private static List<KeyOrdinal> retainVisible(List<KeyOrdinal> ordinals, PlanNode node) {
+    List<Variable> outputs = node.getOutputs();
+    return ordinals.stream()
+        .filter(known -> outputs.contains(known.ordinal()) && outputs.containsAll(known.key()))
+        .toList();
+  }
+
+  private static <T> List<T> concatenateLists(List<T> first, List<T> second) {
+    List<T> result = new ArrayList<>(first);
+    result.addAll(second);
+    return result;
+  }
+}

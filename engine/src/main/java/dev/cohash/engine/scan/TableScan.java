@@ -1,0 +1,41 @@
+package dev.cohash.engine.scan;
+
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.operator.Operator;
+import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.TableSnapshot;
+import java.util.function.Supplier;
+
+/** Reads the rows of a table that lie in the ranges of a {@link ScanFilter}. */
+public abstract sealed class TableScan implements Operator permits SequentialScan, IndexScan {
+  private final int tableId;
+  private final Supplier<PartitionSnapshot> partitions;
+  final ScanChunk chunk;
+  PartitionSnapshot partition;
+  TableSnapshot table;
+
+  /** {@code partitions} returns the current partition. */
+  TableScan(ScanFilter filter, Supplier<PartitionSnapshot> partitions) {
+    this.partitions = partitions;
+    tableId = filter.scan().tableId();
+    chunk = new ScanChunk(filter);
+    partition = PartitionSnapshot.createEmpty(0);
+    table = partition.getTable(tableId);
+  }
+
+  @Override
+  public void openCursor() {
+    partition = partitions.get();
+    table = partition.getTable(tableId);
+  }
+
+  @Override
+  public final Vector getColumn(int columnIndex) {
+    return chunk.getColumn(table, columnIndex);
+  }
+
+  @Override
+  public final void retainRows(int[] selection, int rowCount) {
+    chunk.retainRows(selection, rowCount);
+  }
+}

@@ -1,0 +1,131 @@
+package dev.cohash.engine.sort;
+
+import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.column.RowAppender;
+import dev.cohash.engine.expression.ValueOrder;
+import dev.cohash.engine.operator.Layouts;
+import dev.cohash.engine.operator.Operator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts its input and keeps at most a limit of rows. With a limit, the buffer is truncated whenever
+ * it has doubled, and input rows whose first key is past the last retained row are discarded before
+ * their other columns are read.
+ */
+public final class Sort {
+  private final Operator input;
+  private final List<SortKey> keys;
+  private final int[] keyColumnIndexes;
+  private final long rowLimit;
+  private final RowSorter sorter;
+  private final GatheredColumns sortedColumns;
+  private final int[] rows = new int[CHUNK_SIZE];
+  private RowAppender buffer;
+  private RowAppender spareBuffer;
+
+  /** {@code rowLimit} is positive, and {@code Long.MAX_VALUE} for no limit. */
+  public Sort(
+      Operator input,
+      List<? extends Expression> layout,
+      List<SortKey> keys,
+      long rowLimit,
+      ExecutionLimits limits) {
+    this.input = input;
+    this.keys = keys;
+    this.rowLimit = rowLimit;
+    List<DataType> types = Layouts.getTypes(layout);
+    keyColumnIndexes = Layouts.getColumnIndexes(Plans.getSortVariables(keys), layout);
+    sorter = new RowSorter(limits);
+    sortedColumns = new GatheredColumns(types);
+    buffer = new RowAppender(types, limits);
+    spareBuffer = new RowAppender(types, limits);
+  }
+
+  /** Returns the sorted rows, valid until the next call. */
+  public Batch computeRows() {
+    buffer.clearRows();
+    input.openCursor();
+    @Nullable Vector retainedKeys = null;
+    for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
+      int candidateCount = retainedKeys == null ? rowCount : discardRows(retainedKeys, rowCount);
+      if (candidateCount > 0) {
+        buffer.appendRows(input, candidateCount);
+      }
+      if (buffer.getRowCount() >= CHUNK_SIZE && buffer.getRowCount() / 2 >= rowLimit) {
+        Batch retained = sortBuffer();
+        retainedKeys = keys.isEmpty() ? null : retained.columns().get(keyColumnIndexes[0]);
+      }
+    }
+    return sortBuffer();
+  }
+
+  private Batch sortBuffer() {
+    Batch unsorted = buffer.getBatch();
+    List<SortColumn> sortColumns = new ArrayList<>();
+    for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+      Vector values = unsorted.columns().get(keyColumnIndexes[keyIndex]);
+      sortColumns.add(SortColumn.createForKey(values, keys.get(keyIndex)));
+    }
+    int[] order = sorter.sortRows(sortColumns, unsorted.rowCount());
+    int retainedCount = (int) Math.min(unsorted.rowCount(), rowLimit);
+    RowAppender sorted = spareBuffer;
+    sorted.clearRows();
+    for (int start = 0; start < retainedCount; start += CHUNK_SIZE) {
+      int rowCount = Math.min(CHUNK_SIZE, retainedCount - start);
+      System.arraycopy(order, start, rows, 0, rowCount);
+      sortedColumns.bindRows(unsorted.columns()::get, rows, rowCount);
+      sorted.appendRows(sortedColumns, rowCount);
+    }
+    spareBuffer = buffer;
+    buffer = sorted;
+    return sorted.getBatch();
+  }
+
+  /** Shrinks the input chunk to the rows that may precede the last retained row. */
+  private int discardRows(Vector retainedKeys, int rowCount) {
+    int lastRow = (int) rowLimit - 1;
+    if (retainedKeys.isNull(lastRow)) {
+      return rowCount;
+    }
+    Vector candidates = input.getColumn(keyColumnIndexes[0]);
+    SortKey key = keys.getFirst();
+    int direction = key.descending() ? -1 : 1;
+    int selectedCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (candidates.isNull(row)
+          ? key.nullsFirst()
+          : compareNumbers(candidates, row, retainedKeys, lastRow) * direction <= 0) {
+        rows[selectedCount++] = row;
+      }
+    }
+    if (selectedCount > 0 && selectedCount < rowCount) {
+      input.retainRows(rows, selectedCount);
+    }
+    return selectedCount;
+  }
+
+  /** Compares two primitive values; other encodings count as equal, which discards nothing. */
+  private static int compareNumbers(Vector left, int leftRow, Vector right, int rightRow) {
+    if (left instanceof LongVector leftLongs && right instanceof LongVector rightLongs) {
+      return Long.compare(leftLongs.values()[leftRow], rightLongs.values()[rightRow]);
+    }
+    if (left instanceof DoubleVector leftDoubles && right instanceof DoubleVector rightDoubles) {
+      return ValueOrder.compareDoubles(
+          leftDoubles.values()[leftRow], rightDoubles.values()[rightRow]);
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.cohash.engine.window;
+
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.aggregate.BoxedSums;
+import dev.cohash.engine.column.LongValues;
+import dev.cohash.engine.expression.ValueOrder;
+import org.jspecify.annotations.Nullable;
+
+/** Aggregates one column over the frame of each row. */
+final class FrameAggregates {
+  private static final double MAX_PREFIX_SUM = 0x1p62;
+
+  /** An associative operation for which NULL is the identity. */
+  private interface Reducer {
+    @Nullable Object reduceValues(@Nullable Object left, @Nullable Object right);
+  }
+
+  private final Frames frames;
+  private final int rowCount;
+
+  FrameAggregates(Frames frames) {
+    this.frames = frames;
+    rowCount = frames.starts().length;
+  }
+
+  /** Counts the rows that {@code nulls} does not flag. */
+  LongVector computeCounts(boolean @Nullable [] nulls) {
+    long[] prefixCounts = new long[rowCount + 1];
+    for (int row = 0; row < rowCount; row++) {
+      prefixCounts[row + 1] = prefixCounts[row] + (nulls != null && nulls[row] ? 0 : 1);
+    }
+    return new LongVector(subtractPrefixes(prefixCounts), null, 0, rowCount);
+  }
+
+  Vector computeSums(Vector input, DataType inputType, DataType outputType) {
+    if (input instanceof LongVector longs
+        && outputType.scale() == inputType.scale()
+        && LongValues.getMaxMagnitude(LongValues.tightenBounds(longs, rowCount)) * rowCount
+            < MAX_PREFIX_SUM) {
+      long[] prefixSums = new long[rowCount + 1];
+      long[] counts = computeCounts(longs.nulls()).values();
+      boolean[] nulls = new boolean[rowCount];
+      for (int row = 0; row < rowCount; row++) {
+        prefixSums[row + 1] = prefixSums[row] + (longs.isNull(row) ? 0 : longs.values()[row]);
+        nulls[row] = counts[row] == 0;
+      }
+      return new LongVector(subtractPrefixes(prefixSums), nulls);
+    }
+    VectorBuilder results = new VectorBuilder(outputType);
+    for (Object sum : reduceFrames(input, inputType, BoxedSums::addValues)) {
+      results.appendValue(BoxedSums.convertSum(sum, outputType));
+    }
+    return results.build();
+  }
+
+  Vector computeExtremes(Vector input, DataType type, boolean isMaximum) {
+    Reducer reducer =
+        (left, right) ->
+            left == null
+                    || (right != null && (ValueOrder.compareValues(right, left) > 0) == isMaximum)
+                ? right
+                : left;
+    VectorBuilder results = new VectorBuilder(type);
+    for (Object extreme : reduceFrames(input, type, reducer)) {
+      results.appendValue(extreme);
+    }
+    return results.build();
+  }
+
+  private long[] subtractPrefixes(long[] prefixes) {
+    long[] results = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      results[row] = prefixes[frames.ends()[row]] - prefixes[frames.starts()[row]];
+    }
+    return results;
+  }
+
+  /** Extends the previous result while only the end moves, and otherwise uses a segment tree. */
+  private @Nullable Object[] reduceFrames(Vector input, DataType type, Reducer reducer) {
+    @Nullable Object[] results = new Object[rowCount];
+    @Nullable Object[] tree = null;
+    Object state = null;
+    int start = 0;
+    int end = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (frames.starts()[row] >= end) {
+        state = null;
+        start = frames.starts()[row];
+        end = start;
+      }
+      if (frames.starts()[row] != start || frames.ends()[row] < end) {
+        tree = tree == null ? buildTree(input, type, reducer) : tree;
+        start = frames.starts()[row];
+        end = frames.ends()[row];
+        state = queryTree(tree, start, end, reducer);
+      }
+      for (; end < frames.ends()[row]; end++) {
+        state = reducer.reduceValues(state, input.getValue(type, end));
+      }
+      results[row] = state;
+    }
+    return results;
+  }
+
+  private @Nullable Object[] buildTree(Vector input, DataType type, Reducer reducer) {
+    @Nullable Object[] tree = new Object[2 * rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      tree[rowCount + row] = input.getValue(type, row);
+    }
+    for (int node = rowCount - 1; node > 0; node--) {
+      tree[node] = reducer.reduceValues(tree[2 * node], tree[2 * node + 1]);
+    }
+    return tree;
+  }
+
+  private @Nullable Object queryTree(@Nullable Object[] tree, int start, int end, Reducer reducer) {
+    Object state = null;
+    int low = rowCount + start;
+    int high = rowCount + end;
+    for (; low < high; low = (low + 1) / 2, high /= 2) {
+      if (low % 2 == 1) {
+        state = reducer.reduceValues(state, tree[low]);
+      }
+      if (high % 2 == 1) {
+        state = reducer.reduceValues(state, tree[high - 1]);
+      }
+    }
+    return state;
+  }
+}

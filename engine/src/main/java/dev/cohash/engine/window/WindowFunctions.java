@@ -1,0 +1,163 @@
+package dev.cohash.engine.window;
+
+import static dev.cohash.engine.column.Chunks.NO_ROW;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.GatherBuffer;
+import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
+
+/** Computes one window call for all rows, of which there is at least one. */
+final class WindowFunctions {
+  private final WindowRows rows;
+  private final WindowCall call;
+  private final int rowCount;
+  private final Runs partitions;
+  private final Runs peers;
+
+  WindowFunctions(WindowRows rows, WindowCall call) {
+    this.rows = rows;
+    this.call = call;
+    rowCount = rows.getRowCount();
+    partitions = rows.partitions();
+    peers = rows.peers();
+  }
+
+  Vector computeColumn() {
+    DataType type = call.output().type();
+    return switch (call.function()) {
+      case ROW_NUMBER -> computeRanks(row -> row - partitions.getStart(row) + 1L);
+      case RANK -> computeRanks(row -> peers.getStart(row) - partitions.getStart(row) + 1L);
+      case DENSE_RANK ->
+          computeRanks(
+              row -> peers.runIndexes()[row] - peers.runIndexes()[partitions.getStart(row)] + 1L);
+      case PERCENT_RANK ->
+          computeFractions(
+              row ->
+                  (double) (peers.getStart(row) - partitions.getStart(row))
+                      / Math.max(1, getPartitionSize(row) - 1));
+      case CUME_DIST ->
+          computeFractions(
+              row ->
+                  (double) (peers.getEnd(row) - partitions.getStart(row)) / getPartitionSize(row));
+      case NTILE -> computeTiles();
+      case LAG -> shiftValues(-1);
+      case LEAD -> shiftValues(1);
+      case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> selectFrameValues();
+      case COUNT ->
+          createAggregates()
+              .computeCounts(call.arguments().isEmpty() ? null : getArgument(0).nulls());
+      case SUM ->
+          createAggregates().computeSums(getArgument(0), call.arguments().getFirst().type(), type);
+      case MIN -> createAggregates().computeExtremes(getArgument(0), type, false);
+      case MAX -> createAggregates().computeExtremes(getArgument(0), type, true);
+    };
+  }
+
+  private Vector getArgument(int argumentIndex) {
+    return rows.getColumn(call.arguments().get(argumentIndex));
+  }
+
+  private int getPartitionSize(int row) {
+    return partitions.getEnd(row) - partitions.getStart(row);
+  }
+
+  private FrameAggregates createAggregates() {
+    return new FrameAggregates(Frames.computeFrames(rows, call.frame()));
+  }
+
+  private Vector computeRanks(IntToLongFunction function) {
+    long[] values = new long[rowCount];
+    Arrays.setAll(values, function);
+    return new LongVector(values, null, 1, rowCount);
+  }
+
+  private Vector computeFractions(IntToDoubleFunction function) {
+    double[] values = new double[rowCount];
+    Arrays.setAll(values, function);
+    return new DoubleVector(values, null);
+  }
+
+  /** As in PostgreSQL, the first row of a partition supplies the tile count. */
+  private Vector computeTiles() {
+    LongVector tileCounts = (LongVector) getArgument(0);
+    VectorBuilder results = new VectorBuilder(call.output().type());
+    for (int row = 0; row < rowCount; row++) {
+      int start = partitions.getStart(row);
+      if (tileCounts.isNull(start)) {
+        results.appendNull();
+        continue;
+      }
+      long tileCount =
+          checkPositive(tileCounts.values()[start], "ntile", SqlState.INVALID_ARGUMENT_FOR_NTILE);
+      long smallSize = getPartitionSize(row) / tileCount;
+      long largeTileCount = getPartitionSize(row) % tileCount;
+      long position = row - start;
+      results.appendLong(
+          position < largeTileCount * (smallSize + 1)
+              ? position / (smallSize + 1) + 1
+              : (position - largeTileCount) / smallSize + 1);
+    }
+    return results.build();
+  }
+
+  private Vector shiftValues(int direction) {
+    Vector values = getArgument(0);
+    LongVector offsets = (LongVector) getArgument(1);
+    Vector defaults = getArgument(2);
+    VectorBuilder results = new VectorBuilder(call.output().type());
+    for (int row = 0; row < rowCount; row++) {
+      long target = row + (long) direction * Math.clamp(offsets.values()[row], -rowCount, rowCount);
+      if (offsets.isNull(row)) {
+        results.appendNull();
+      } else if (target >= partitions.getStart(row) && target < partitions.getEnd(row)) {
+        results.appendRow(values, (int) target);
+      } else {
+        results.appendRow(defaults, row);
+      }
+    }
+    return results.build();
+  }
+
+  private Vector selectFrameValues() {
+    Frames frames = Frames.computeFrames(rows, call.frame());
+    IntToLongFunction framePositions =
+        switch (call.function()) {
+          case FIRST_VALUE -> _ -> 1;
+          case LAST_VALUE -> row -> Math.max(1, frames.ends()[row] - frames.starts()[row]);
+          default -> createNthPositions((LongVector) getArgument(1));
+        };
+    int[] sourceRows = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      long position = framePositions.applyAsLong(row);
+      int start = frames.starts()[row];
+      sourceRows[row] = position > frames.ends()[row] - start ? NO_ROW : start + (int) position - 1;
+    }
+    return new GatherBuffer().gatherOptionalRows(getArgument(0), sourceRows, rowCount);
+  }
+
+  private static IntToLongFunction createNthPositions(LongVector positions) {
+    return row ->
+        positions.isNull(row)
+            ? Long.MAX_VALUE
+            : checkPositive(
+                positions.values()[row], "nth_value", SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE);
+  }
+
+  private static long checkPositive(long argument, String functionName, SqlState sqlState) {
+    if (argument <= 0) {
+      throw new SqlException(
+          sqlState,
+          "argument of %s must be greater than zero, but is %d".formatted(functionName, argument));
+    }
+    return argument;
+  }
+}

@@ -1,0 +1,5 @@
+/** Window functions. */
+@NullMarked
+package dev.cohash.engine.window;
+
+import org.jspecify.annotations.NullMarked;
