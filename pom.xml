@@ -20,6 +20,7 @@
     <module>load</module>
     <module>pgwire</module>
     <module>coordinator</module>
+    <module>launcher</module>
     <module>bench</module>
     <module>cli</module>
     <module>system-tests</module>

@@ -116,7 +116,7 @@ final class DeltaTransfer {
       awaitingResponse = true;
       response =
           context.sendRequest(
-              nodeId, new StageDeltas(stagingId, transferId, pieceIndex++, last, bytes));
+              nodeId, new StageDeltas(nodeId, stagingId, transferId, pieceIndex++, last, bytes));
       // A stalled node must not keep the budget from its substitutes.
       response
           .handle((_, _) -> true)

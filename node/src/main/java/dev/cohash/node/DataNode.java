@@ -43,7 +43,7 @@ public final class DataNode implements AutoCloseable {
     Transport transport = NettyTransport.start(config.address());
     LongFunction<CompletableFuture<Void>> awaitVersion =
         _ -> CompletableFuture.completedFuture(null);
-    StagingService.registerHandler(transport, store);
+    StagingService.registerHandler(transport, config.id(), store);
     KeyLookupService.registerHandler(transport, store, awaitVersion::apply);
     EngineBackend backend = new EngineBackend(store, awaitVersion::apply);
     resources.register(backend::close);

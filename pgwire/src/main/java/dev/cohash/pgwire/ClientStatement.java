@@ -6,18 +6,22 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A parsed statement, which may be executed many times. */
+/**
+ * A parsed statement, which may be executed many times. {@code receiptNanos} is the {@link
+ * System#nanoTime} at which the client's request arrived; it is the same for all calls that lead to
+ * one execution, and the deadline counts from it.
+ */
 public interface ClientStatement {
-  List<DataType> getParameterTypes();
-
-  /** Returns the result columns for {@code parameters}, or empty if the statement has no rows. */
-  Optional<List<ResultColumn>> describeResult(@Nullable List<@Nullable Object> parameters);
+  List<DataType> getParameterTypes(long receiptNanos);
 
   /**
-   * Executes the statement.
+   * Returns the result columns, or empty if the statement has no rows.
    *
-   * @param parameters boxed values of {@link #getParameterTypes}
-   * @param receiptNanos the {@link System#nanoTime} from which the deadline counts
+   * @param parameters null if their values are not yet known
    */
+  Optional<List<ResultColumn>> describeResult(
+      @Nullable List<@Nullable Object> parameters, long receiptNanos);
+
+  /** Executes the statement with boxed values of {@link #getParameterTypes}. */
   StatementResult execute(List<@Nullable Object> parameters, long receiptNanos);
 }

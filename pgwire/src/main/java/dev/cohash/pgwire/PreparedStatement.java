@@ -49,8 +49,8 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
     return new PreparedStatement(statements.isEmpty() ? null : statements.getFirst(), oids);
   }
 
-  List<Integer> getParameterOids() {
-    List<DataType> types = getParameterTypes();
+  List<Integer> getParameterOids(long receiptNanos) {
+    List<DataType> types = getParameterTypes(receiptNanos);
     return IntStream.range(0, types.size())
         .mapToObj(
             index ->
@@ -61,9 +61,10 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
   }
 
   /** Reads the parameter formats and values of a Bind message. */
-  List<@Nullable Object> readParameters(FrontendMessage message, ZoneId timeZone) {
+  List<@Nullable Object> readParameters(
+      FrontendMessage message, ZoneId timeZone, long receiptNanos) {
     ValueFormats formats = ValueFormats.readFormats(message);
-    List<DataType> types = getParameterTypes();
+    List<DataType> types = getParameterTypes(receiptNanos);
     int valueCount = message.readUnsignedShort();
     if (valueCount != types.size()) {
       throw new SqlException(
@@ -86,7 +87,7 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
     return values;
   }
 
-  private List<DataType> getParameterTypes() {
-    return statement == null ? List.of() : statement.getParameterTypes();
+  private List<DataType> getParameterTypes(long receiptNanos) {
+    return statement == null ? List.of() : statement.getParameterTypes(receiptNanos);
   }
 }

@@ -129,10 +129,10 @@ final class QueryProtocol {
   }
 
   private void bindPortal(FrontendMessage message) throws IOException {
-    startClock();
     String portalName = message.readString();
     PreparedStatement prepared = statements.getObject(message.readString());
-    List<@Nullable Object> parameters = prepared.readParameters(message, session.getTimeZone());
+    List<@Nullable Object> parameters =
+        prepared.readParameters(message, session.getTimeZone(), startClock());
     portals.addObject(
         portalName,
         new Portal(prepared.statement(), parameters, ValueFormats.readFormats(message)));
@@ -142,7 +142,7 @@ final class QueryProtocol {
   private void describeObject(char kind, String name) throws IOException {
     if (kind == 'S') {
       PreparedStatement prepared = statements.getObject(name);
-      writer.writeParameterDescription(prepared.getParameterOids());
+      writer.writeParameterDescription(prepared.getParameterOids(startClock()));
       describeResult(prepared.statement(), null, ValueFormats.ALL_TEXT);
     } else {
       Portal portal = portals.getObject(name);
@@ -156,7 +156,7 @@ final class QueryProtocol {
       ValueFormats formats)
       throws IOException {
     Optional<List<ResultColumn>> columns =
-        statement == null ? Optional.empty() : statement.describeResult(parameters);
+        statement == null ? Optional.empty() : statement.describeResult(parameters, startClock());
     if (columns.isPresent()) {
       writer.writeRowDescription(columns.get(), formats);
     } else {

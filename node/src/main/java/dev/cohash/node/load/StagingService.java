@@ -17,6 +17,7 @@ import java.util.Objects;
 public final class StagingService {
   private static final Duration TRANSFER_IDLE_TIMEOUT = Duration.ofMinutes(2);
 
+  private final int nodeId;
   private final ReplicaStore store;
   private final Cache<Long, Transfer> transfers =
       CacheBuilder.newBuilder()
@@ -27,15 +28,22 @@ public final class StagingService {
                   Objects.requireNonNull(removal.getValue()).close())
           .build();
 
-  private StagingService(ReplicaStore store) {
+  private StagingService(int nodeId, ReplicaStore store) {
+    this.nodeId = nodeId;
     this.store = store;
   }
 
-  public static void registerHandler(Transport transport, ReplicaStore store) {
-    transport.registerBlockingHandler(StageDeltas.class, new StagingService(store)::stagePiece);
+  public static void registerHandler(Transport transport, int nodeId, ReplicaStore store) {
+    transport.registerBlockingHandler(
+        StageDeltas.class, new StagingService(nodeId, store)::stagePiece);
   }
 
   private Acknowledgement stagePiece(StageDeltas piece) {
+    if (piece.nodeId() != nodeId) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "node %d received deltas for node %d".formatted(nodeId, piece.nodeId()));
+    }
     Transfer transfer =
         piece.pieceIndex() == 0
             ? transfers

@@ -9,11 +9,17 @@ import java.util.List;
  * One piece of a transfer, which becomes one file on the node. The acknowledgement of the last
  * piece means that every delta of the transfer is on stable storage.
  *
+ * @param nodeId the intended node; another one that has taken over its address refuses
  * @param transferId random, and the same for all pieces
  * @param pieceIndex counts from 0; a piece is sent after the previous one is acknowledged
  */
 public record StageDeltas(
-    long stagingId, long transferId, int pieceIndex, boolean last, List<PartitionBytes> deltas)
+    int nodeId,
+    long stagingId,
+    long transferId,
+    int pieceIndex,
+    boolean last,
+    List<PartitionBytes> deltas)
     implements Request<Acknowledgement>, Bulk {
   /** One encoded delta. */
   public record PartitionBytes(int partitionIndex, byte[] bytes) {}

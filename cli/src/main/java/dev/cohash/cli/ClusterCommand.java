@@ -1,0 +1,157 @@
+package dev.cohash.cli;
+
+import dev.cohash.launcher.ClusterSpec;
+import dev.cohash.launcher.ClusterStatus;
+import dev.cohash.launcher.LocalCluster;
+import dev.cohash.launcher.ProcessEntry;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "cluster", description = "Manages a cluster on this machine.")
+final class ClusterCommand {
+  static final int DEFAULT_PARTITION_COUNT = 4000;
+
+  private static final ClusterSpec DEFAULT_SPEC = new ClusterSpec(8, DEFAULT_PARTITION_COUNT, 3);
+
+  @Spec private CommandSpec commandSpec;
+
+  static final class DirectoryOption {
+    @Option(
+        names = "--directory",
+        required = true,
+        paramLabel = "DIRECTORY",
+        description = "Holds the cluster's data, logs and cluster.json.")
+    Path path;
+
+    LocalCluster openCluster() throws IOException {
+      return LocalCluster.openCluster(path);
+    }
+  }
+
+  @Command(
+      name = "start",
+      description = "Creates or reopens a cluster, and returns when queries work.")
+  void startCluster(
+      @Mixin DirectoryOption directory,
+      @Option(names = "--nodes", paramLabel = "COUNT", description = "Default: 8")
+          @Nullable Integer nodeCount,
+      @Option(names = "--partitions", paramLabel = "COUNT", description = "Default: 4000")
+          @Nullable Integer partitionCount,
+      @Option(names = "--coordinators", paramLabel = "COUNT", description = "1, 3 or 5. Default: 3")
+          @Nullable Integer coordinatorCount,
+      @Option(
+              names = "--replication-factor",
+              paramLabel = "COUNT",
+              description = "2 or 3. Default: 2")
+          @Nullable Integer replicationFactor,
+      @Option(names = "--fault-injection", description = "Lets the benchmark delay replicas.")
+          boolean faultInjection)
+      throws IOException {
+    boolean exists = LocalCluster.containsCluster(directory.path);
+    ClusterSpec base = exists ? directory.openCluster().getSpec() : DEFAULT_SPEC;
+    ClusterSpec spec =
+        new ClusterSpec(
+            chooseCount("--nodes", nodeCount, base.nodeCount(), exists),
+            chooseCount("--partitions", partitionCount, base.partitionCount(), exists),
+            chooseCount("--coordinators", coordinatorCount, base.coordinatorCount(), exists),
+            chooseCount(
+                "--replication-factor", replicationFactor, base.replicationFactor(), exists),
+            faultInjection);
+    LocalCluster cluster = LocalCluster.startCluster(directory.path, spec);
+    getOutput()
+        .printf(
+            "%d coordinators and %d nodes are running. Connect with:%n  psql %s%n",
+            spec.coordinatorCount(), spec.nodeCount(), cluster.getSqlUrls().getFirst());
+  }
+
+  @Command(name = "stop", description = "Stops every process, paused ones too.")
+  void stopCluster(@Mixin DirectoryOption directory) throws IOException {
+    directory.openCluster().stopCluster();
+  }
+
+  @Command(name = "status", description = "Shows the processes and the health of the replicas.")
+  void showStatus(@Mixin DirectoryOption directory) throws IOException {
+    LocalCluster cluster = directory.openCluster();
+    ClusterStatus status = null;
+    String summary;
+    try {
+      status = cluster.readStatus();
+      summary = status.formatSummary();
+    } catch (IOException e) {
+      summary = "replica health is unknown: " + e.getMessage();
+    }
+    String rowFormat = "%-16s %8s  %-13s %s%n";
+    getOutput().printf(rowFormat, "PROCESS", "PID", "STATE", "CURRENT REPLICAS");
+    for (ProcessEntry process : cluster.getProcesses()) {
+      ClusterStatus.Node node =
+          status == null || process.role() != ProcessEntry.Role.NODE
+              ? null
+              : status.nodes().get(process.getIndex());
+      boolean running = process.findProcess().isPresent();
+      String state =
+          !running ? "stopped" : node != null && !node.reachable() ? "unresponsive" : "running";
+      getOutput()
+          .printf(
+              rowFormat,
+              process.id(),
+              running ? process.pid() : "-",
+              state,
+              node == null ? "" : node.currentReplicaCount() + " of " + node.replicaCount());
+    }
+    getOutput().println(summary);
+  }
+
+  @Command(
+      name = "start-process",
+      description = "Starts processes that were killed, with or without their data directory.")
+  void startProcesses(
+      @Mixin DirectoryOption directory,
+      @Parameters(arity = "1..*", paramLabel = "ID") List<String> processIds)
+      throws IOException {
+    LocalCluster cluster = directory.openCluster();
+    List<String> startedIds = cluster.startProcesses(processIds);
+    processIds.forEach(
+        id ->
+            getOutput()
+                .println(id + (startedIds.contains(id) ? " started" : " is already running")));
+  }
+
+  @Command(
+      name = "wait",
+      description = "Returns when every partition has its full count of current replicas.")
+  void awaitReplication(
+      @Mixin DirectoryOption directory,
+      @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "120") int timeoutSeconds)
+      throws IOException {
+    getOutput()
+        .println(
+            directory
+                .openCluster()
+                .awaitReplication(Duration.ofSeconds(timeoutSeconds))
+                .formatSummary());
+  }
+
+  private static int chooseCount(
+      String optionName, @Nullable Integer requested, int base, boolean clusterExists) {
+    if (clusterExists && requested != null && requested != base) {
+      throw new IllegalArgumentException(
+          "the existing cluster was created with %s %d, not %d"
+              .formatted(optionName, base, requested));
+    }
+    return requested == null ? base : requested;
+  }
+
+  private PrintWriter getOutput() {
+    return commandSpec.commandLine().getOut();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.cohash.cli;
+
+import dev.cohash.coordinator.Coordinator;
+import dev.cohash.coordinator.CoordinatorConfig;
+import dev.cohash.metadata.MetadataConfig;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "coordinator", description = "Runs a coordinator in the foreground.")
+final class CoordinatorCommand implements Callable<Integer> {
+  @Mixin private ServerOptions server;
+
+  @Option(names = "--sql-port", description = "The port for PostgreSQL clients.")
+  private int sqlPort = 5433;
+
+  @Option(names = "--admin-password-file", required = true, paramLabel = "FILE")
+  private Path adminPasswordFile;
+
+  @Option(
+      names = "--nodes",
+      required = true,
+      description = "A new cluster places its partitions once this many nodes have registered.")
+  private int nodeCount;
+
+  @Option(names = "--partitions", description = "The partition count of a new cluster.")
+  private int partitionCount = ClusterCommand.DEFAULT_PARTITION_COUNT;
+
+  @Option(names = "--replication-factor", description = "2 or 3, for a new cluster.")
+  private int replicationFactor = MetadataConfig.DEFAULT_REPLICATION_FACTOR;
+
+  @Override
+  public Integer call() throws Exception {
+    MetadataConfig metadata =
+        new MetadataConfig(
+            server.id,
+            server.getCoordinatorAddresses(),
+            server.dataDirectory,
+            partitionCount,
+            nodeCount,
+            replicationFactor,
+            MetadataConfig.DEFAULT_REPAIR_GRACE_PERIOD);
+    String host = metadata.coordinatorAddresses().get(server.id).host();
+    ServerOptions.checkLoopback(host);
+    String adminPassword = Files.readString(adminPasswordFile).strip();
+    if (adminPassword.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the password file %s is empty".formatted(adminPasswordFile));
+    }
+    return server.runServer(
+        () ->
+            Coordinator.start(
+                new CoordinatorConfig(
+                    metadata, new InetSocketAddress(host, sqlPort), adminPassword)));
+  }
+}

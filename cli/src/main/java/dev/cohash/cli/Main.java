@@ -1,0 +1,54 @@
+package dev.cohash.cli;
+
+import dev.cohash.common.error.SqlException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code cohash} command. */
+@Command(
+    name = "cohash",
+    version = "Cohash 0.1.0",
+    description = "A distributed analytics warehouse that answers on time, with honest bounds.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    scope = ScopeType.INHERIT,
+    subcommands = {ClusterCommand.class, CoordinatorCommand.class, NodeCommand.class})
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  /** Prints an expected failure as a message, and leaves a defect its stack trace. */
+  private static int reportFailure(
+      Exception failure, CommandLine commandLine, CommandLine.ParseResult parseResult)
+      throws Exception {
+    String message =
+        switch (failure) {
+          case FileSystemException _ -> failure.toString();
+          case IOException _,
+              UncheckedIOException _,
+              SQLException _,
+              SqlException _,
+              IllegalArgumentException _ ->
+              failure.getMessage();
+          default -> throw failure;
+        };
+    commandLine.getErr().println("cohash: " + message);
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.cohash.coordinator;
+
+import com.google.common.io.Closer;
+import dev.cohash.coordinator.dispatch.HealthMonitor;
+import dev.cohash.coordinator.dispatch.QueryDispatcher;
+import dev.cohash.coordinator.session.ClusterViews;
+import dev.cohash.coordinator.session.Session;
+import dev.cohash.coordinator.session.SessionServices;
+import dev.cohash.load.LoadService;
+import dev.cohash.metadata.MetadataConfig;
+import dev.cohash.metadata.MetadataService;
+import dev.cohash.pgwire.ClientSession;
+import dev.cohash.pgwire.Notice;
+import dev.cohash.pgwire.PgServer;
+import dev.cohash.pgwire.ScramVerifier;
+import dev.cohash.pgwire.SessionFactory;
+import dev.cohash.rpc.NettyTransport;
+import dev.cohash.rpc.Transport;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A running coordinator: a member of the Raft group that also serves queries and loads. */
+public final class Coordinator implements AutoCloseable {
+  private static final int MAX_SESSION_COUNT = 2000;
+
+  private final Closer closer;
+  private final PgServer server;
+
+  private Coordinator(Closer closer, PgServer server) {
+    this.closer = closer;
+    this.server = server;
+  }
+
+  /** Returns once clients can connect. Queries fail with 57P03 until the nodes have registered. */
+  public static Coordinator start(CoordinatorConfig config) throws IOException {
+    Closer closer = Closer.create();
+    try {
+      SessionServices services = startServices(config.metadata(), closer);
+      PgServer server =
+          PgServer.start(
+              config.sqlAddress(),
+              new Sessions(services, ScramVerifier.fromPassword(config.adminPassword())),
+              null,
+              MAX_SESSION_COUNT);
+      closer.register(server::close);
+      return new Coordinator(closer, server);
+    } catch (IOException | RuntimeException e) {
+      closer.close();
+      throw e;
+    }
+  }
+
+  public int getSqlPort() {
+    return server.getPort();
+  }
+
+  @Override
+  public void close() throws IOException {
+    closer.close();
+  }
+
+  private static SessionServices startServices(MetadataConfig config, Closer closer)
+      throws IOException {
+    Transport transport =
+        NettyTransport.start(config.coordinatorAddresses().get(config.coordinatorIndex()));
+    closer.register(transport::close);
+    MetadataService metadata = MetadataService.start(config, transport);
+    closer.register(metadata::close);
+    HealthMonitor health = new HealthMonitor(transport);
+    health.startHeartbeats(metadata::getLastKnownState);
+    LoadService loader =
+        new LoadService(metadata, transport, health::isUp, config.dataDirectory().resolve("spool"));
+    closer.register(loader::close);
+    return new SessionServices(
+        metadata,
+        new QueryDispatcher(transport, health),
+        loader,
+        ClusterViews.createViews(metadata));
+  }
+
+  private record Sessions(SessionServices services, ScramVerifier adminVerifier)
+      implements SessionFactory {
+    @Override
+    public Optional<ScramVerifier> findVerifier(String user) {
+      return user.equals(CoordinatorConfig.ADMIN_USER)
+          ? Optional.of(adminVerifier)
+          : Optional.empty();
+    }
+
+    @Override
+    public ClientSession openSession(
+        Map<String, String> startupParameters, Consumer<Notice> noticeListener) {
+      return new Session(services, startupParameters, noticeListener);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.cohash.coordinator.session;
+
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.type.DataType;
+import dev.cohash.metadata.ClusterHealth;
+import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.MetadataService;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.sql.SystemTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The views in schema {@code cohash} that describe the cluster. */
+public final class ClusterViews {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  private final MetadataService metadata;
+
+  private ClusterViews(MetadataService metadata) {
+    this.metadata = metadata;
+  }
+
+  public static List<SystemTable> createViews(MetadataService metadata) {
+    ClusterViews views = new ClusterViews(metadata);
+    return List.of(
+        createView(
+            "cluster",
+            views::listCluster,
+            new Column("quorum_available", DataType.BOOLEAN, false),
+            createCount("load_version"),
+            createCount("partition_count"),
+            createCount("healthy_partition_count"),
+            createCount("unavailable_partition_count")),
+        createView(
+            "nodes",
+            views::listNodes,
+            createCount("node_id"),
+            new Column("host", DataType.TEXT, false),
+            createCount("port"),
+            createCount("cell_index"),
+            new Column("reachable", DataType.BOOLEAN, false),
+            createCount("replica_count"),
+            createCount("current_replica_count")),
+        createView(
+            "partitions",
+            views::listPartitions,
+            createCount("partition_index"),
+            new Column("node_ids", DataType.createArray(DataType.BIGINT), false),
+            createCount("row_count")));
+  }
+
+  private List<List<?>> listCluster() {
+    ClusterHealth health = metadata.checkHealth(POLL_TIMEOUT);
+    return List.of(
+        List.of(
+            health.quorumAvailable(),
+            health.loadVersion(),
+            (long) health.partitionCount(),
+            (long) health.healthyPartitionCount(),
+            (long) health.unavailablePartitionCount()));
+  }
+
+  private List<List<?>> listNodes() {
+    List<ClusterHealth.NodeStatus> statuses = metadata.checkHealth(POLL_TIMEOUT).nodes();
+    ClusterState state = metadata.getLastKnownState();
+    return statuses.stream()
+        .<List<?>>map(
+            status -> {
+              NodeInfo node = state.getNode(status.nodeId());
+              return List.of(
+                  (long) node.id(),
+                  node.host(),
+                  (long) node.port(),
+                  (long) state.placement().findCellIndex(node.id()),
+                  status.reachable(),
+                  (long) status.replicaCount(),
+                  (long) status.currentReplicaCount());
+            })
+        .toList();
+  }
+
+  private List<List<?>> listPartitions() {
+    ClusterState state = metadata.getLastKnownState();
+    return IntStream.range(0, state.placement().partitions().size())
+        .<List<?>>mapToObj(
+            partitionIndex -> {
+              PartitionEntry entry = state.manifest().getEntry(partitionIndex);
+              return List.of(
+                  (long) partitionIndex,
+                  state.placement().getReplicaNodeIds(partitionIndex).stream()
+                      .map(Integer::longValue)
+                      .toList(),
+                  entry.statistics().tables().values().stream()
+                      .mapToLong(TableStatistics::rowCount)
+                      .sum());
+            })
+        .toList();
+  }
+
+  private static SystemTable createView(
+      String name, Supplier<List<List<?>>> rows, Column... columns) {
+    return new SystemTable("cohash", name, List.of(columns), rows);
+  }
+
+  private static Column createCount(String name) {
+    return new Column(name, DataType.BIGINT, false);
+  }
+}

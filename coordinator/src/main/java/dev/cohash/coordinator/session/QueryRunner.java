@@ -1,0 +1,194 @@
+package dev.cohash.coordinator.session;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.coordinator.dispatch.DispatchedQuery;
+import dev.cohash.engine.ExecutionContext;
+import dev.cohash.estimation.Answer;
+import dev.cohash.estimation.AnswerMode;
+import dev.cohash.estimation.QueryEnvironment;
+import dev.cohash.estimation.QueryExecutor;
+import dev.cohash.estimation.RoundStatistics;
+import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.StateRead;
+import dev.cohash.planner.Planner;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Plans and runs the queries of one session, under its settings. */
+final class QueryRunner {
+  /** The final plan of one query may use this share of the heap. */
+  private static final int MEMORY_LIMIT_DIVISOR = 3;
+
+  /** A query that waits longer for a quorum proceeds at the last known version. */
+  private static final int QUORUM_WAIT_DIVISOR = 2;
+
+  private static final Duration MAX_QUORUM_WAIT = Duration.ofSeconds(10);
+
+  private final SessionServices services;
+  private final SessionSettings settings;
+  private final String user;
+  private volatile boolean cancelled;
+  private volatile @Nullable DispatchedQuery runningQuery;
+
+  QueryRunner(SessionServices services, SessionSettings settings, String user) {
+    this.services = services;
+    this.settings = settings;
+    this.user = user;
+  }
+
+  /** Reads the latest state, within the part of the deadline that a query can spare. */
+  StateRead readState(long receiptNanos) {
+    long budgetNanos =
+        Math.min(settings.getDeadline().toNanos() / QUORUM_WAIT_DIVISOR, MAX_QUORUM_WAIT.toNanos());
+    return services
+        .metadata()
+        .readState(Duration.ofNanos(Math.max(0, receiptNanos + budgetNanos - System.nanoTime())));
+  }
+
+  /** Reads the latest state for a statement that the deadline does not limit. */
+  StateRead readStateForWrite() {
+    return services.metadata().readState(MAX_QUORUM_WAIT);
+  }
+
+  /** Answers an analyst's query. */
+  Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
+    StateRead pinned = pinVersion(read);
+    return executePlan(
+        planQuery(query, pinned.state()),
+        pinned,
+        settings.getAnswerMode(),
+        settings.getSamplePercent(),
+        receiptNanos + settings.getDeadline().toNanos());
+  }
+
+  /** Computes the rows that a write stores, which must be exact. */
+  Answer runExactQuery(QueryPlan query, StateRead read) {
+    StateRead pinned = pinVersion(read);
+    return executePlan(
+        planQuery(query, pinned.state()),
+        pinned,
+        AnswerMode.EXACT,
+        100,
+        System.nanoTime() + SettingValues.MAX_DEADLINE.toNanos());
+  }
+
+  List<String> explainQuery(QueryPlan query, StateRead read, boolean analyze, long receiptNanos) {
+    StateRead pinned = pinVersion(read);
+    ClusterState state = pinned.state();
+    QueryPlan plan = planQuery(query, state);
+    long plannedNanos = System.nanoTime();
+    List<String> lines =
+        new ArrayList<>(
+            QueryExecutor.explainQuery(
+                plan, state.catalog(), state.manifest(), settings.getAnswerMode()));
+    if (analyze) {
+      long startNanos = System.nanoTime();
+      Answer answer =
+          executePlan(
+              plan,
+              pinned,
+              settings.getAnswerMode(),
+              settings.getSamplePercent(),
+              receiptNanos + settings.getDeadline().toNanos());
+      lines.add("Planning time: " + formatMillis(plannedNanos - receiptNanos));
+      answer.rounds().forEach(round -> lines.add(formatRound(round)));
+      lines.add("Execution time: " + formatMillis(System.nanoTime() - startNanos));
+      if (answer.label() != null) {
+        lines.add(
+            "Result: %d rows, %s"
+                .formatted(answer.rows().rowCount(), answer.label().formatNotice()));
+      }
+    }
+    return lines;
+  }
+
+  /** A cancellation that arrives between statements has no effect. */
+  void resetCancellation() {
+    cancelled = false;
+  }
+
+  boolean isCancelled() {
+    return cancelled;
+  }
+
+  void cancelQuery() {
+    cancelled = true;
+    DispatchedQuery query = runningQuery;
+    if (query != null) {
+      query.cancelQuery();
+    }
+  }
+
+  private StateRead pinVersion(StateRead read) {
+    OptionalLong version = settings.getPinnedLoadVersion();
+    return version.isEmpty()
+        ? read
+        : new StateRead(
+            services.metadata().getStateAtVersion(version.getAsLong()), read.linearizable());
+  }
+
+  private static QueryPlan planQuery(QueryPlan query, ClusterState state) {
+    return Planner.planQuery(query, state.catalog(), state.manifest());
+  }
+
+  private Answer executePlan(
+      QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
+    ClusterState state = read.state();
+    ExecutionContext context =
+        ExecutionContext.createSerial(
+            () -> cancelled || System.nanoTime() - deadlineNanos > 0,
+            Runtime.getRuntime().maxMemory() / MEMORY_LIMIT_DIVISOR);
+    try (DispatchedQuery query =
+        services.dispatcher().openQuery(state, user, samplePercent, deadlineNanos)) {
+      runningQuery = query;
+      if (cancelled) {
+        query.cancelQuery();
+      }
+      return QueryExecutor.executeQuery(
+          plan,
+          new QueryEnvironment(
+              state.catalog(),
+              state.manifest(),
+              query,
+              deadlineNanos,
+              mode,
+              settings.getMaxMissingGroups(),
+              read.linearizable(),
+              context));
+    } catch (SqlException e) {
+      if (e.getSqlState() == SqlState.QUERY_CANCELED && !cancelled) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "the result could not be completed within the deadline of "
+                + settings.getValue(Setting.DEADLINE),
+            "Increase cohash.deadline.",
+            e);
+      }
+      throw e;
+    } finally {
+      runningQuery = null;
+    }
+  }
+
+  private static String formatRound(RoundStatistics round) {
+    return "Round %d: time=%s rows=%d partitions=%d executions=%d hedges=%d missing=%s"
+        .formatted(
+            round.roundNumber(),
+            formatMillis(round.elapsedTime().toNanos()),
+            round.rowCount(),
+            round.includedPartitionCount(),
+            round.executionCount(),
+            round.hedgeCount(),
+            round.missingPartitionCounts().toString().toLowerCase(Locale.ROOT));
+  }
+
+  private static String formatMillis(long nanos) {
+    return String.format(Locale.ROOT, "%.3f ms", nanos / 1e6);
+  }
+}

@@ -1,0 +1,228 @@
+package dev.cohash.coordinator.session;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.PgType;
+import dev.cohash.metadata.StateRead;
+import dev.cohash.pgwire.ClientSession;
+import dev.cohash.pgwire.ClientStatement;
+import dev.cohash.pgwire.Notice;
+import dev.cohash.pgwire.StatementResult;
+import dev.cohash.sql.BindContext;
+import dev.cohash.sql.Binder;
+import dev.cohash.sql.ParsedStatement;
+import dev.cohash.sql.SqlParser;
+import dev.cohash.sql.Statement;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One client's session. A statement is bound anew at each execution, against the latest state. */
+public final class Session implements ClientSession {
+  private final SessionServices services;
+  private final String user;
+  private final SessionSettings settings;
+  private final QueryRunner queryRunner;
+  private final Transaction transaction;
+  private final StatementExecutor executor;
+
+  /** The state read for the statement that is being described and executed, and when. */
+  private @Nullable StateRead currentRead;
+
+  private long currentReceiptNanos;
+
+  public Session(
+      SessionServices services,
+      Map<String, String> startupParameters,
+      Consumer<Notice> noticeListener) {
+    this.services = services;
+    user = startupParameters.getOrDefault("user", "");
+    String database = startupParameters.getOrDefault("database", BindContext.DATABASE_NAME);
+    if (!database.equals(BindContext.DATABASE_NAME)) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \"%s\" does not exist".formatted(database),
+          "The only database is " + BindContext.DATABASE_NAME + ".");
+    }
+    settings = new SessionSettings(startupParameters);
+    Consumer<Notice> filteredListener =
+        notice -> {
+          if (settings.isSeverityEnabled(notice.severity())) {
+            noticeListener.accept(notice);
+          }
+        };
+    queryRunner = new QueryRunner(services, settings, user);
+    transaction =
+        new Transaction(
+            settings,
+            () -> services.loader().openBatch(queryRunner::isCancelled),
+            filteredListener);
+    executor =
+        new StatementExecutor(
+            services.metadata(), settings, transaction, queryRunner, filteredListener);
+  }
+
+  @Override
+  public List<ClientStatement> parseStatements(
+      String sql, List<@Nullable DataType> parameterTypes) {
+    List<ParsedStatement> statements = SqlParser.parseStatements(sql);
+    return statements.stream()
+        .<ClientStatement>map(
+            parsed -> new SessionStatement(parsed, parameterTypes, statements.size() > 1))
+        .toList();
+  }
+
+  @Override
+  public void commitImplicitTransaction() {
+    transaction.commitImplicitly();
+  }
+
+  @Override
+  public void abortTransaction() {
+    transaction.abortWork();
+  }
+
+  @Override
+  public TransactionStatus getTransactionStatus() {
+    return transaction.getStatus();
+  }
+
+  @Override
+  public Map<String, String> getReportedSettings() {
+    return settings.getReportedValues();
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return settings.getTimeZone();
+  }
+
+  @Override
+  public void cancelStatement() {
+    queryRunner.cancelQuery();
+  }
+
+  @Override
+  public void close() {
+    transaction.releaseResources(false);
+  }
+
+  /**
+   * Returns the state for {@code parsed}. The steps of one statement share a read, which began
+   * after the statement's receipt and so includes every batch acknowledged before it.
+   */
+  private StateRead readState(ParsedStatement parsed, long receiptNanos) {
+    if (parsed.category() == ParsedStatement.Category.SESSION
+        || parsed.category() == ParsedStatement.Category.TRANSACTION_END) {
+      return new StateRead(services.metadata().getLastKnownState(), false);
+    }
+    if (currentRead == null || currentReceiptNanos != receiptNanos) {
+      currentRead =
+          parsed.category() == ParsedStatement.Category.QUERY
+              ? queryRunner.readState(receiptNanos)
+              : queryRunner.readStateForWrite();
+      currentReceiptNanos = receiptNanos;
+    }
+    return currentRead;
+  }
+
+  private BindContext createBindContext(ParsedStatement parsed, long receiptNanos) {
+    if (parsed.category() != ParsedStatement.Category.TRANSACTION_END) {
+      transaction.checkNotFailed();
+    }
+    return new BindContext(
+        readState(parsed, receiptNanos).state().catalog(),
+        settings.getTimeZone(),
+        transaction.getStartTime(),
+        user,
+        settings.getAllValues(),
+        services.systemTables());
+  }
+
+  private final class SessionStatement implements ClientStatement {
+    private final ParsedStatement parsed;
+    private final List<@Nullable DataType> declaredTypes;
+    private final boolean inStatementList;
+    private @Nullable List<DataType> parameterTypes;
+
+    /** The column types that the client was told, by which it decodes the rows. */
+    private @Nullable List<ResultColumn> describedColumns;
+
+    SessionStatement(
+        ParsedStatement parsed, List<@Nullable DataType> declaredTypes, boolean inStatementList) {
+      this.parsed = parsed;
+      this.declaredTypes = declaredTypes;
+      this.inStatementList = inStatementList;
+    }
+
+    @Override
+    public List<DataType> getParameterTypes(long receiptNanos) {
+      if (parameterTypes == null) {
+        parameterTypes =
+            parsed.parameterCount() == 0 && declaredTypes.isEmpty()
+                ? List.of()
+                : Binder.describeStatement(
+                        parsed, createBindContext(parsed, receiptNanos), declaredTypes)
+                    .parameterTypes();
+      }
+      return parameterTypes;
+    }
+
+    @Override
+    public Optional<List<ResultColumn>> describeResult(
+        @Nullable List<@Nullable Object> parameters, long receiptNanos) {
+      if (parsed.category() == ParsedStatement.Category.WRITE) {
+        return Optional.empty();
+      }
+      Statement statement =
+          parameters == null
+              ? Binder.describeStatement(
+                      parsed, createBindContext(parsed, receiptNanos), declaredTypes)
+                  .statement()
+              : bindStatement(parameters, receiptNanos);
+      Optional<List<ResultColumn>> columns = executor.describeResult(statement);
+      describedColumns = columns.orElse(null);
+      return columns;
+    }
+
+    @Override
+    public StatementResult execute(List<@Nullable Object> parameters, long receiptNanos) {
+      queryRunner.resetCancellation();
+      Statement statement = bindStatement(parameters, receiptNanos);
+      StateRead read = readState(parsed, receiptNanos);
+      currentRead = null;
+      if (describedColumns != null
+          && !getTypeOids(describedColumns)
+              .equals(executor.describeResult(statement).map(Session::getTypeOids).orElse(null))) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "cached plan must not change result type",
+            "The schema or cohash.answer_mode changed. Prepare the statement again.");
+      }
+      return executor.executeStatement(
+          statement, new StatementExecutor.Execution(read, receiptNanos, inStatementList));
+    }
+
+    private Statement bindStatement(List<@Nullable Object> parameters, long receiptNanos) {
+      List<Literal> literals =
+          IntStream.range(0, parameters.size())
+              .mapToObj(
+                  index ->
+                      new Literal(
+                          getParameterTypes(receiptNanos).get(index), parameters.get(index)))
+              .toList();
+      return Binder.bindStatement(parsed, createBindContext(parsed, receiptNanos), literals);
+    }
+  }
+
+  private static List<Integer> getTypeOids(List<ResultColumn> columns) {
+    return columns.stream().map(column -> PgType.getTypeOid(column.type())).toList();
+  }
+}

@@ -1,0 +1,202 @@
+package dev.cohash.coordinator.session;
+
+import com.google.common.base.Splitter;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.estimation.AnswerMode;
+import dev.cohash.pgwire.Notice;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The setting values of one session. As in PostgreSQL, a rollback undoes SET. */
+final class SessionSettings {
+  private static final Set<String> CONNECTION_PARAMETERS = Set.of("user", "database", "options");
+  private static final Pattern UNESCAPED_SPACE = Pattern.compile("(?<!\\\\)\\s+");
+  private static final List<Setting> REPORTED_SETTINGS =
+      List.of(
+          Setting.SERVER_VERSION,
+          Setting.SERVER_ENCODING,
+          Setting.CLIENT_ENCODING,
+          Setting.APPLICATION_NAME,
+          Setting.DATE_STYLE,
+          Setting.INTERVAL_STYLE,
+          Setting.TIME_ZONE,
+          Setting.INTEGER_DATETIMES,
+          Setting.STANDARD_STRINGS,
+          Setting.DEFAULT_READ_ONLY,
+          Setting.IN_HOT_STANDBY);
+
+  /** Layers of values. A later one overrides an earlier one. */
+  private final Map<Setting, String> startupValues = new EnumMap<>(Setting.class);
+
+  private final Map<Setting, String> committedValues = new EnumMap<>(Setting.class);
+  private final Map<Setting, String> uncommittedValues = new EnumMap<>(Setting.class);
+  private final Map<Setting, String> localValues = new EnumMap<>(Setting.class);
+
+  SessionSettings(Map<String, String> startupParameters) {
+    Iterator<String> options =
+        Splitter.on(UNESCAPED_SPACE)
+            .omitEmptyStrings()
+            .split(startupParameters.getOrDefault("options", ""))
+            .iterator();
+    while (options.hasNext()) {
+      String option = options.next();
+      String assignment =
+          option.equals("-c") && options.hasNext()
+              ? options.next()
+              : option.replaceFirst("^(--|-c)", "");
+      List<String> nameAndValue =
+          Splitter.on('=').limit(2).splitToList(assignment.replace("\\ ", " "));
+      setStartupValue(nameAndValue.getFirst().replace('-', '_'), nameAndValue.getLast());
+    }
+    startupParameters.forEach(
+        (name, value) -> {
+          if (!CONNECTION_PARAMETERS.contains(name)) {
+            setStartupValue(name, value);
+          }
+        });
+  }
+
+  String getValue(Setting setting) {
+    for (Map<Setting, String> layer : List.of(localValues, uncommittedValues, committedValues)) {
+      String value = layer.get(setting);
+      if (value != null) {
+        return value;
+      }
+    }
+    return getInitialValue(setting);
+  }
+
+  /** A null {@code value} restores the initial one. A local value ends with the transaction. */
+  void setValue(Setting setting, @Nullable String value, boolean local) {
+    if (value != null && !local) {
+      checkSessionScope(setting);
+    }
+    String normalized = value == null ? getInitialValue(setting) : setting.normalizeValue(value);
+    localValues.remove(setting);
+    (local || setting == Setting.TRANSACTION_READ_ONLY ? localValues : uncommittedValues)
+        .put(setting, normalized);
+  }
+
+  /** RESET ALL. The transaction keeps its batch id and access mode. */
+  void resetValues() {
+    for (Setting setting : Setting.values()) {
+      if (setting != Setting.BATCH_ID && setting != Setting.TRANSACTION_READ_ONLY) {
+        setValue(setting, null, false);
+      }
+    }
+  }
+
+  void endTransaction(boolean committed) {
+    if (committed) {
+      committedValues.putAll(uncommittedValues);
+    }
+    uncommittedValues.clear();
+    localValues.clear();
+  }
+
+  /** Returns every value by lower-case name. */
+  Map<String, String> getAllValues() {
+    Map<String, String> values = new TreeMap<>();
+    for (Setting setting : Setting.values()) {
+      values.put(setting.getLowerCaseName(), getValue(setting));
+    }
+    return values;
+  }
+
+  Map<String, String> getReportedValues() {
+    Map<String, String> values = new LinkedHashMap<>();
+    REPORTED_SETTINGS.forEach(setting -> values.put(setting.getDisplayName(), getValue(setting)));
+    return values;
+  }
+
+  Duration getDeadline() {
+    return SettingValues.parseDuration(getValue(Setting.DEADLINE));
+  }
+
+  AnswerMode getAnswerMode() {
+    return AnswerMode.valueOf(getValue(Setting.ANSWER_MODE).toUpperCase(Locale.ROOT));
+  }
+
+  double getSamplePercent() {
+    return Double.parseDouble(getValue(Setting.SAMPLE_PERCENT));
+  }
+
+  int getMaxMissingGroups() {
+    return Integer.parseInt(getValue(Setting.MAX_MISSING_GROUPS));
+  }
+
+  OptionalLong getPinnedLoadVersion() {
+    String value = getValue(Setting.LOAD_VERSION);
+    return value.equals(SettingValues.LATEST)
+        ? OptionalLong.empty()
+        : OptionalLong.of(Long.parseLong(value));
+  }
+
+  @Nullable String getBatchId() {
+    return getValue(Setting.BATCH_ID).isEmpty() ? null : getValue(Setting.BATCH_ID);
+  }
+
+  ZoneId getTimeZone() {
+    return TextFormat.parseZone(getValue(Setting.TIME_ZONE));
+  }
+
+  DateOrder getDateOrder() {
+    return switch (getValue(Setting.DATE_STYLE)) {
+      case "ISO, MDY" -> DateOrder.MDY;
+      case "ISO, DMY" -> DateOrder.DMY;
+      default -> DateOrder.UNSPECIFIED;
+    };
+  }
+
+  boolean isSeverityEnabled(Notice.Severity severity) {
+    return switch (getValue(Setting.CLIENT_MIN_MESSAGES)) {
+      case "error" -> false;
+      case "warning" -> severity == Notice.Severity.WARNING;
+      default -> true;
+    };
+  }
+
+  boolean isReadOnly() {
+    return getValue(Setting.TRANSACTION_READ_ONLY).equals("on");
+  }
+
+  private String getInitialValue(Setting setting) {
+    return setting == Setting.TRANSACTION_READ_ONLY
+        ? getValue(Setting.DEFAULT_READ_ONLY)
+        : startupValues.getOrDefault(setting, setting.getDefaultValue());
+  }
+
+  private void setStartupValue(String name, String value) {
+    Setting setting = Setting.parseName(name);
+    checkSessionScope(setting);
+    startupValues.put(setting, setting.normalizeValue(value));
+  }
+
+  /** A batch id that outlived its transaction would make the next batch fail or vanish. */
+  private static void checkSessionScope(Setting setting) {
+    if (setting == Setting.BATCH_ID) {
+      throw createBatchIdScopeError();
+    }
+  }
+
+  static SqlException createBatchIdScopeError() {
+    return new SqlException(
+        SqlState.NO_ACTIVE_SQL_TRANSACTION,
+        "cohash.batch_id can be set only by SET LOCAL in a transaction",
+        "Send BEGIN, SET LOCAL cohash.batch_id, the rows, then COMMIT.");
+  }
+}

@@ -1,0 +1,113 @@
+package dev.cohash.coordinator.session;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.sql.BindContext;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+
+/** The run-time parameters of a session. Each checks a value and converts it to canonical text. */
+@SuppressWarnings("ImmutableEnumChecker") // The normalizers are pure functions.
+enum Setting {
+  DEADLINE("cohash.deadline", "3s", SettingValues::normalizeDeadline),
+  ANSWER_MODE(
+      "cohash.answer_mode",
+      "best_effort",
+      SettingValues.requireChoice("best_effort", "exact", "explicit")),
+  SAMPLE_PERCENT("cohash.sample_percent", "100", SettingValues::normalizeSamplePercent),
+  MAX_MISSING_GROUPS("cohash.max_missing_groups", "20", SettingValues.requireInteger(0, 100_000)),
+  LOAD_VERSION("cohash.load_version", SettingValues.LATEST, SettingValues::normalizeLoadVersion),
+  BATCH_ID("cohash.batch_id", "", SettingValues::normalizeBatchId),
+  TIME_ZONE("TimeZone", "UTC", SettingValues::normalizeTimeZone),
+  DATE_STYLE("DateStyle", "ISO, YMD", SettingValues::normalizeDateStyle),
+  CLIENT_MIN_MESSAGES(
+      "client_min_messages",
+      "notice",
+      SettingValues.requireChoice(
+          "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error")),
+  DEFAULT_READ_ONLY("default_transaction_read_only", "off", SettingValues::normalizeBoolean),
+  TRANSACTION_READ_ONLY("transaction_read_only", "off", SettingValues::normalizeBoolean),
+  APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
+
+  // Clients set these routinely. They have one supported value, or no effect.
+  CLIENT_ENCODING("client_encoding", "UTF8", SettingValues::normalizeEncoding),
+  INTERVAL_STYLE("IntervalStyle", "postgres", SettingValues.requireChoice("postgres")),
+  STANDARD_STRINGS("standard_conforming_strings", "on", SettingValues.requireChoice("on")),
+  SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
+  EXTRA_FLOAT_DIGITS("extra_float_digits", "1", SettingValues.requireInteger(-15, 3)),
+  STATEMENT_TIMEOUT("statement_timeout", "0", UnaryOperator.identity()),
+  LOCK_TIMEOUT("lock_timeout", "0", UnaryOperator.identity()),
+  IDLE_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout", "0", UnaryOperator.identity()),
+  DEFAULT_ISOLATION(
+      "default_transaction_isolation",
+      "read committed",
+      SettingValues.requireChoice("read committed")),
+  ISOLATION(
+      "transaction_isolation", "read committed", SettingValues.requireChoice("read committed")),
+
+  SERVER_VERSION("server_version", BindContext.SERVER_VERSION),
+  SERVER_VERSION_NUMBER("server_version_num", "150000"),
+  SERVER_ENCODING("server_encoding", "UTF8"),
+  INTEGER_DATETIMES("integer_datetimes", "on"),
+  IN_HOT_STANDBY("in_hot_standby", "off"),
+  MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
+  MAX_INDEX_KEYS("max_index_keys", "32"),
+  COLLATION("lc_collate", "C");
+
+  private final String displayName;
+  private final String defaultValue;
+  private final UnaryOperator<String> normalizer;
+
+  Setting(String displayName, String defaultValue, UnaryOperator<String> normalizer) {
+    this.displayName = displayName;
+    this.defaultValue = defaultValue;
+    this.normalizer = normalizer;
+  }
+
+  Setting(String displayName, String fixedValue) {
+    this(
+        displayName,
+        fixedValue,
+        _ -> {
+          throw new IllegalArgumentException("it cannot be changed");
+        });
+  }
+
+  static Setting parseName(String name) {
+    return Arrays.stream(values())
+        .filter(setting -> setting.displayName.equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "unrecognized configuration parameter \"%s\"".formatted(name),
+                    "SHOW ALL lists the parameters."));
+  }
+
+  String getDisplayName() {
+    return displayName;
+  }
+
+  String getLowerCaseName() {
+    return displayName.toLowerCase(Locale.ROOT);
+  }
+
+  String getDefaultValue() {
+    return defaultValue;
+  }
+
+  String normalizeValue(String value) {
+    try {
+      return normalizer.apply(value);
+    } catch (IllegalArgumentException e) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value \"%s\" for parameter \"%s\": %s"
+              .formatted(value, displayName, e.getMessage()),
+          null,
+          e);
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package dev.cohash.coordinator.session;
+
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.Answer;
+import dev.cohash.estimation.QueryExecutor;
+import dev.cohash.load.LoadBatch;
+import dev.cohash.load.copy.CopyFormatter;
+import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.StateRead;
+import dev.cohash.pgwire.ClientSession.TransactionStatus;
+import dev.cohash.pgwire.Notice;
+import dev.cohash.pgwire.StatementResult;
+import dev.cohash.pgwire.StatementResult.Command;
+import dev.cohash.sql.Statement;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the bound statements of one session. */
+final class StatementExecutor {
+  private static final List<ResultColumn> EXPLAIN_COLUMNS = createTextColumns("QUERY PLAN");
+
+  /**
+   * The circumstances of one execution.
+   *
+   * @param read the state that the statement was bound against
+   * @param inStatementList whether further statements of the same message share its transaction
+   */
+  record Execution(StateRead read, long receiptNanos, boolean inStatementList) {}
+
+  private final MetadataService metadata;
+  private final SessionSettings settings;
+  private final Transaction transaction;
+  private final QueryRunner queryRunner;
+  private final Consumer<Notice> noticeListener;
+
+  StatementExecutor(
+      MetadataService metadata,
+      SessionSettings settings,
+      Transaction transaction,
+      QueryRunner queryRunner,
+      Consumer<Notice> noticeListener) {
+    this.metadata = metadata;
+    this.settings = settings;
+    this.transaction = transaction;
+    this.queryRunner = queryRunner;
+    this.noticeListener = noticeListener;
+  }
+
+  Optional<List<ResultColumn>> describeResult(Statement statement) {
+    return switch (statement) {
+      case Statement.Query query ->
+          Optional.of(QueryExecutor.describeColumns(query.plan(), settings.getAnswerMode()));
+      case Statement.Explain _ -> Optional.of(EXPLAIN_COLUMNS);
+      case Statement.Show show -> Optional.of(showSettings(show.name()).columns());
+      default -> Optional.empty();
+    };
+  }
+
+  StatementResult executeStatement(Statement statement, Execution execution) {
+    return switch (statement) {
+      case Statement.Query query -> {
+        Answer answer =
+            announceLabel(
+                queryRunner.runQuery(query.plan(), execution.read(), execution.receiptNanos()));
+        yield new StatementResult.Rows("SELECT", answer.columns(), answer.rows());
+      }
+      case Statement.Explain explain ->
+          createTextRows(
+              "EXPLAIN",
+              EXPLAIN_COLUMNS,
+              queryRunner
+                  .explainQuery(
+                      explain.plan(), execution.read(), explain.analyze(), execution.receiptNanos())
+                  .stream()
+                  .map(List::of));
+      case Statement.CopyTo copy -> copyToClient(copy, execution);
+      case Statement.CopyFrom copy -> copyFromClient(copy);
+      case Statement.Insert insert -> insertRows(insert, execution);
+      case Statement.Delete _ ->
+          throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "DELETE is not supported");
+      case Statement.ChangeCatalog change -> changeCatalog(change);
+      case Statement.Set set -> setValue(set, execution);
+      case Statement.SetTransaction set -> {
+        setReadOnly(set.readOnly(), set.sessionDefault());
+        yield new Command("SET");
+      }
+      case Statement.Show show -> showSettings(show.name());
+      case Statement.Reset reset -> resetValue(reset.name());
+      case Statement.Begin begin -> {
+        transaction.beginExplicitly();
+        setReadOnly(begin.readOnly(), false);
+        yield new Command("BEGIN");
+      }
+      case Statement.Commit _ -> new Command(transaction.endExplicitly(true));
+      case Statement.Rollback _ -> new Command(transaction.endExplicitly(false));
+      case Statement.Deallocate(String name) ->
+          new StatementResult.Deallocate(name == null ? "DEALLOCATE ALL" : "DEALLOCATE", name);
+      case Statement.Discard _ -> {
+        settings.resetValues();
+        yield new StatementResult.Deallocate("DISCARD ALL", null);
+      }
+    };
+  }
+
+  private Answer announceLabel(Answer answer) {
+    if (answer.label() != null) {
+      noticeListener.accept(Notice.createNotice(answer.label().formatNotice()));
+    }
+    return answer;
+  }
+
+  private StatementResult copyToClient(Statement.CopyTo copy, Execution execution) {
+    Answer answer =
+        announceLabel(
+            queryRunner.runQuery(copy.plan(), execution.read(), execution.receiptNanos()));
+    List<String> columnNames = answer.columns().stream().map(ResultColumn::name).toList();
+    return new StatementResult.CopyOut(
+        columnNames.size(),
+        new CopyFormatter(copy.options(), settings.getTimeZone())
+            .formatLines(columnNames, answer.rows())
+            .iterator(),
+        answer.rows().rowCount());
+  }
+
+  private StatementResult copyFromClient(Statement.CopyFrom copy) {
+    transaction.checkWritable("COPY FROM");
+    LoadBatch batch = transaction.getBatch();
+    return new StatementResult.CopyIn(
+        copy.columnIndexes().size(),
+        input ->
+            batch.copyRows(
+                input,
+                copy.table(),
+                copy.columnIndexes(),
+                copy.options(),
+                copy.onConflict(),
+                settings.getTimeZone(),
+                settings.getDateOrder()));
+  }
+
+  private StatementResult insertRows(Statement.Insert insert, Execution execution) {
+    transaction.checkWritable("INSERT");
+    Batch rows = queryRunner.runExactQuery(insert.source(), execution.read()).rows();
+    transaction.getBatch().insertRows(insert.table(), rows, insert.onConflict());
+    return new Command("INSERT 0 " + rows.rowCount());
+  }
+
+  private StatementResult changeCatalog(Statement.ChangeCatalog statement) {
+    String tag =
+        switch (statement.change()) {
+          case CatalogChange.CreateTable _ -> "CREATE TABLE";
+          case CatalogChange.DropTables _ -> "DROP TABLE";
+          case CatalogChange.AddColumn _ -> "ALTER TABLE";
+          case CatalogChange.CreateView _ -> "CREATE VIEW";
+          case CatalogChange.DropViews _ -> "DROP VIEW";
+        };
+    transaction.checkWritable(tag);
+    List<String> notices = metadata.changeCatalog(statement.change());
+    transaction.recordCatalogChange();
+    Stream.concat(statement.notices().stream(), notices.stream())
+        .map(Notice::createNotice)
+        .forEach(noticeListener);
+    return new Command(tag);
+  }
+
+  private StatementResult setValue(Statement.Set set, Execution execution) {
+    Setting setting = Setting.parseName(set.name());
+    if (set.local()
+        && transaction.getStatus() == TransactionStatus.IDLE
+        && !execution.inStatementList()) {
+      if (setting == Setting.BATCH_ID) {
+        throw SessionSettings.createBatchIdScopeError();
+      }
+      noticeListener.accept(
+          new Notice(
+              Notice.Severity.WARNING,
+              SqlState.NO_ACTIVE_SQL_TRANSACTION,
+              "SET LOCAL can only be used in transaction blocks"));
+    }
+    settings.setValue(setting, set.value(), set.local());
+    return new Command("SET");
+  }
+
+  private StatementResult resetValue(@Nullable String name) {
+    if (name == null) {
+      settings.resetValues();
+    } else {
+      settings.setValue(Setting.parseName(name), null, false);
+    }
+    return new Command("RESET");
+  }
+
+  private void setReadOnly(@Nullable Boolean readOnly, boolean sessionDefault) {
+    if (readOnly != null) {
+      settings.setValue(
+          sessionDefault ? Setting.DEFAULT_READ_ONLY : Setting.TRANSACTION_READ_ONLY,
+          readOnly.toString(),
+          false);
+    }
+  }
+
+  private StatementResult.Rows showSettings(@Nullable String name) {
+    if (name == null) {
+      return createTextRows(
+          "SHOW",
+          createTextColumns("name", "setting"),
+          Stream.of(Setting.values())
+              .map(setting -> List.of(setting.getDisplayName(), settings.getValue(setting))));
+    }
+    Setting setting = Setting.parseName(name);
+    return createTextRows(
+        "SHOW",
+        createTextColumns(setting.getDisplayName()),
+        Stream.of(List.of(settings.getValue(setting))));
+  }
+
+  private static List<ResultColumn> createTextColumns(String... names) {
+    return Stream.of(names).map(name -> new ResultColumn(name, DataType.TEXT)).toList();
+  }
+
+  private static StatementResult.Rows createTextRows(
+      String commandName, List<ResultColumn> columns, Stream<List<String>> rows) {
+    return new StatementResult.Rows(
+        commandName,
+        columns,
+        Batch.fromRows(columns.stream().map(ResultColumn::type).toList(), rows.toList()));
+  }
+}

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.cohash</groupId>
+    <artifactId>cohash</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>cohash-launcher</artifactId>
+  <description>Starts, signals and stops the processes of a cluster on one machine.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-common</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,42 @@
+package dev.cohash.launcher;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * The shape of a local cluster.
+ *
+ * @param faultInjection whether nodes accept requests to delay their replicas
+ */
+public record ClusterSpec(
+    int nodeCount,
+    int partitionCount,
+    int coordinatorCount,
+    int replicationFactor,
+    boolean faultInjection) {
+  public static final int MAX_PARTITION_COUNT = 1 << 16;
+
+  public ClusterSpec {
+    checkArgument(
+        nodeCount >= 2,
+        "the node count is %s; two copies of each batch need at least 2",
+        nodeCount);
+    checkArgument(
+        partitionCount >= 1 && partitionCount <= MAX_PARTITION_COUNT,
+        "the partition count is %s, not 1 to %s",
+        partitionCount,
+        MAX_PARTITION_COUNT);
+    checkArgument(
+        coordinatorCount == 1 || coordinatorCount == 3 || coordinatorCount == 5,
+        "the coordinator count is %s, not 1, 3 or 5",
+        coordinatorCount);
+    checkArgument(
+        replicationFactor == 2 || replicationFactor == 3,
+        "the replication factor is %s, not 2 or 3",
+        replicationFactor);
+  }
+
+  /** Uses two replicas and no fault injection. */
+  public ClusterSpec(int nodeCount, int partitionCount, int coordinatorCount) {
+    this(nodeCount, partitionCount, coordinatorCount, 2, false);
+  }
+}

@@ -1,0 +1,76 @@
+package dev.cohash.launcher;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The health of a cluster, from a coordinator's system views. {@code nodes} is keyed by id. */
+public record ClusterStatus(
+    boolean quorumAvailable,
+    long loadVersion,
+    int partitionCount,
+    int healthyPartitionCount,
+    int unavailablePartitionCount,
+    Map<Integer, Node> nodes) {
+  /** A registered node. */
+  public record Node(
+      String host,
+      int port,
+      int cellIndex,
+      boolean reachable,
+      int replicaCount,
+      int currentReplicaCount) {}
+
+  public static ClusterStatus readStatus(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      Map<Integer, Node> nodes = new LinkedHashMap<>();
+      try (ResultSet row = statement.executeQuery("SELECT * FROM cohash.nodes")) {
+        while (row.next()) {
+          nodes.put(
+              row.getInt("node_id"),
+              new Node(
+                  row.getString("host"),
+                  row.getInt("port"),
+                  row.getInt("cell_index"),
+                  row.getBoolean("reachable"),
+                  row.getInt("replica_count"),
+                  row.getInt("current_replica_count")));
+        }
+      }
+      try (ResultSet row = statement.executeQuery("SELECT * FROM cohash.cluster")) {
+        row.next();
+        return new ClusterStatus(
+            row.getBoolean("quorum_available"),
+            row.getLong("load_version"),
+            row.getInt("partition_count"),
+            row.getInt("healthy_partition_count"),
+            row.getInt("unavailable_partition_count"),
+            nodes);
+      }
+    }
+  }
+
+  public boolean isFullyReplicated() {
+    return quorumAvailable && healthyPartitionCount == partitionCount;
+  }
+
+  public boolean isNodeReachable(int nodeId) {
+    Node node = nodes.get(nodeId);
+    return node != null && node.reachable();
+  }
+
+  public String formatSummary() {
+    return "load version %d; %d of %d partitions fully replicated, %d unavailable; %d of %d nodes reachable%s"
+        .formatted(
+            loadVersion,
+            healthyPartitionCount,
+            partitionCount,
+            unavailablePartitionCount,
+            nodes.values().stream().filter(Node::reachable).count(),
+            nodes.size(),
+            quorumAvailable ? "" : "; no quorum of coordinators");
+  }
+}

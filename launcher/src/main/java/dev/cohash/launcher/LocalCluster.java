@@ -1,0 +1,360 @@
+package dev.cohash.launcher;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.launcher.ProcessEntry.Role;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.function.Predicate;
+
+/**
+ * A cluster whose processes run on this machine and keep their files under one directory. All state
+ * is in the directory, so any number of programs may manage the same cluster. Thread-safe.
+ */
+public final class LocalCluster {
+  static final String HOST = "127.0.0.1";
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+
+  public enum Signal {
+    STOP,
+    CONT,
+    TERM,
+    KILL
+  }
+
+  private final Path directory;
+
+  private LocalCluster(Path directory) {
+    this.directory = directory;
+  }
+
+  public static boolean containsCluster(Path directory) {
+    return Files.exists(ClusterFile.getPath(directory));
+  }
+
+  public static LocalCluster openCluster(Path directory) throws IOException {
+    var _ = ClusterFile.readFile(directory);
+    return new LocalCluster(directory.toRealPath());
+  }
+
+  /** Creates the cluster in {@code directory} unless it exists, and returns when queries work. */
+  public static LocalCluster startCluster(Path directory, ClusterSpec spec) throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    LocalCluster cluster = new LocalCluster(directory.toRealPath());
+    List<String> startedIds =
+        cluster.withLock(
+            () -> {
+              Optional<ClusterFile> previous =
+                  containsCluster(directory)
+                      ? Optional.of(ClusterFile.readFile(directory))
+                      : Optional.empty();
+              if (previous.isEmpty()
+                  || previous.get().processes().stream()
+                      .allMatch(process -> process.findProcess().isEmpty())) {
+                cluster
+                    .planProcesses(spec, previous.map(ClusterFile::processes).orElse(List.of()))
+                    .writeFile(cluster.directory);
+              }
+              return cluster.launchProcesses(
+                  cluster.getProcesses().stream().map(ProcessEntry::id).toList());
+            });
+    try {
+      cluster.awaitStarted(startedIds);
+    } catch (IOException e) {
+      cluster.stopProcesses(startedIds);
+      throw e;
+    }
+    return cluster;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public ClusterSpec getSpec() throws IOException {
+    return ClusterFile.readFile(directory).spec();
+  }
+
+  public List<ProcessEntry> getProcesses() throws IOException {
+    return ClusterFile.readFile(directory).processes();
+  }
+
+  public List<String> getProcessIds(Role role) throws IOException {
+    return getProcesses().stream()
+        .filter(process -> process.role() == role)
+        .map(ProcessEntry::id)
+        .toList();
+  }
+
+  /** Returns the URL of each coordinator. */
+  public List<String> getSqlUrls() throws IOException {
+    return getProcesses().stream()
+        .filter(process -> process.role() == Role.COORDINATOR)
+        .map(process -> requireNonNull(process.sqlUrl()))
+        .toList();
+  }
+
+  /** Starts those of {@code processIds} that are not running, and returns their ids at once. */
+  public List<String> startProcesses(Collection<String> processIds) throws IOException {
+    return withLock(() -> launchProcesses(processIds));
+  }
+
+  /** Sends {@code signal} to those of {@code processIds} that are running or paused. */
+  public void signalProcesses(Signal signal, Collection<String> processIds) throws IOException {
+    // The JDK sends only TERM and KILL, so this uses the shell's builtin.
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal.name()));
+    selectProcesses(processIds)
+        .forEach(
+            process ->
+                process
+                    .findProcess()
+                    .ifPresent(handle -> command.add(String.valueOf(handle.pid()))));
+    new ProcessBuilder(command)
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .onExit()
+        .join();
+  }
+
+  /** Kills processes without warning, and returns when they are gone. */
+  public void killProcesses(Collection<String> processIds) throws IOException {
+    signalProcesses(Signal.KILL, processIds);
+    if (!awaitExit(processIds)) {
+      throw new IOException(
+          "some of %s survived SIGKILL for %d s".formatted(processIds, STOP_TIMEOUT.toSeconds()));
+    }
+  }
+
+  /** Stops every process, paused ones too. */
+  public void stopCluster() throws IOException {
+    stopProcesses(getProcesses().stream().map(ProcessEntry::id).toList());
+  }
+
+  /** Returns the status from the first coordinator that has a quorum, or else that responds. */
+  public ClusterStatus readStatus() throws IOException {
+    ClusterStatus status = null;
+    IOException failure = new IOException("no coordinator is running");
+    for (ProcessEntry process : getProcesses()) {
+      if (process.role() == Role.COORDINATOR
+          && process.findProcess().isPresent()
+          && (status == null || !status.quorumAvailable())) {
+        try {
+          status = readStatus(process);
+        } catch (IOException e) {
+          failure = e;
+        }
+      }
+    }
+    if (status == null) {
+      throw failure;
+    }
+    return status;
+  }
+
+  /** Returns when every partition has its full count of current replicas. */
+  public ClusterStatus awaitReplication(Duration timeout) throws IOException {
+    return awaitStatus(this::readStatus, ClusterStatus::isFullyReplicated, List.of(), timeout);
+  }
+
+  /** Returns when each of {@code processIds} takes part in queries. Fails if one exits. */
+  public void awaitStarted(Collection<String> processIds) throws IOException {
+    List<ProcessEntry> started = selectProcesses(processIds);
+    Duration timeout = Duration.ofSeconds(120 + 2L * started.size());
+    Predicate<ClusterStatus> isReady =
+        status ->
+            status.quorumAvailable()
+                && started.stream()
+                    .allMatch(
+                        process ->
+                            process.role() != Role.NODE
+                                || status.isNodeReachable(process.getIndex()));
+    awaitStatus(this::readStatus, isReady, started, timeout);
+    for (ProcessEntry process : started) {
+      if (process.role() == Role.COORDINATOR) {
+        awaitStatus(() -> readStatus(process), isReady, started, timeout);
+      }
+    }
+  }
+
+  private interface IoSupplier<T> {
+    T get() throws IOException;
+  }
+
+  private ClusterStatus awaitStatus(
+      IoSupplier<ClusterStatus> reader,
+      Predicate<ClusterStatus> condition,
+      List<ProcessEntry> required,
+      Duration timeout)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      String problem;
+      try {
+        ClusterStatus status = reader.get();
+        if (condition.test(status)) {
+          return status;
+        }
+        problem = status.formatSummary();
+      } catch (IOException e) {
+        problem = e.getMessage();
+      }
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        throw new IOException("timed out after %d s: %s".formatted(timeout.toSeconds(), problem));
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      for (ProcessEntry process : required) {
+        if (ProcessHandle.of(requireNonNull(process.pid())).isEmpty()) {
+          throw new IOException(
+              "%s exited; see %s"
+                  .formatted(process.id(), ProcessLauncher.getLogFile(directory, process.id())));
+        }
+      }
+    }
+  }
+
+  private static ClusterStatus readStatus(ProcessEntry coordinator) throws IOException {
+    Properties properties = new Properties();
+    properties.setProperty("socketTimeout", String.valueOf(STATUS_TIMEOUT.toSeconds()));
+    try (Connection connection =
+        SqlUrl.openConnection(requireNonNull(coordinator.sqlUrl()), properties)) {
+      return ClusterStatus.readStatus(connection);
+    } catch (SQLException e) {
+      throw new IOException(coordinator.id() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void stopProcesses(Collection<String> processIds) throws IOException {
+    signalProcesses(Signal.TERM, processIds);
+    signalProcesses(Signal.CONT, processIds);
+    if (!awaitExit(processIds)) {
+      killProcesses(processIds);
+    }
+  }
+
+  private boolean awaitExit(Collection<String> processIds) throws IOException {
+    List<ProcessEntry> processes = selectProcesses(processIds);
+    for (long startNanos = System.nanoTime();
+        System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos(); ) {
+      if (processes.stream().allMatch(process -> process.findProcess().isEmpty())) {
+        return true;
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL.dividedBy(5));
+    }
+    return false;
+  }
+
+  private List<ProcessEntry> selectProcesses(Collection<String> processIds) throws IOException {
+    List<ProcessEntry> processes = getProcesses();
+    return processIds.stream()
+        .map(
+            id ->
+                processes.stream()
+                    .filter(process -> process.id().equals(id))
+                    .findFirst()
+                    .orElseThrow(
+                        () ->
+                            new IllegalArgumentException(
+                                "the cluster has no process \"%s\"; cluster status lists them"
+                                    .formatted(id))))
+        .toList();
+  }
+
+  private List<String> launchProcesses(Collection<String> processIds) throws IOException {
+    ClusterFile cluster = ClusterFile.readFile(directory);
+    ProcessLauncher launcher = new ProcessLauncher(directory, cluster);
+    List<ProcessEntry> stopped =
+        selectProcesses(processIds).stream()
+            .distinct()
+            .filter(process -> process.findProcess().isEmpty())
+            .toList();
+    List<ProcessEntry> processes = new ArrayList<>(cluster.processes());
+    try {
+      for (ProcessEntry process : stopped) {
+        processes.set(processes.indexOf(process), process.withPid(launcher.launchProcess(process)));
+      }
+    } finally {
+      new ClusterFile(cluster.spec(), processes).writeFile(directory);
+    }
+    return stopped.stream().map(ProcessEntry::id).toList();
+  }
+
+  /** Assigns directories and ports. A coordinator keeps its previous ports if they are free. */
+  private ClusterFile planProcesses(ClusterSpec spec, List<ProcessEntry> previous)
+      throws IOException {
+    Path passwordFile = ProcessLauncher.getPasswordFile(directory);
+    if (!Files.exists(passwordFile)) {
+      byte[] secret = new byte[16];
+      new SecureRandom().nextBytes(secret);
+      ClusterFile.writePrivateFile(passwordFile, HexFormat.of().formatHex(secret) + "\n");
+    }
+    String password = Files.readString(passwordFile).strip();
+    FreePorts ports = new FreePorts();
+    List<ProcessEntry> processes = new ArrayList<>();
+    for (int index = 0; index < spec.coordinatorCount(); index++) {
+      String id = Role.COORDINATOR.formatId(index);
+      Optional<ProcessEntry> old =
+          previous.stream().filter(process -> process.id().equals(id)).findFirst();
+      processes.add(
+          new ProcessEntry(
+              id,
+              Role.COORDINATOR,
+              null,
+              directory.resolve(id).toString(),
+              ports.choosePort(old.map(ProcessEntry::rpcPort).orElse(null)),
+              "postgresql://admin:%s@%s:%d/cohash"
+                  .formatted(
+                      password,
+                      HOST,
+                      ports.choosePort(
+                          old.map(ProcessEntry::sqlUrl).map(SqlUrl::getPort).orElse(null))),
+              "http://%s:%d"
+                  .formatted(
+                      HOST,
+                      ports.choosePort(
+                          old.map(ProcessEntry::httpUrl).map(SqlUrl::getPort).orElse(null)))));
+    }
+    for (int index = 0; index < spec.nodeCount(); index++) {
+      String id = Role.NODE.formatId(index);
+      processes.add(
+          new ProcessEntry(
+              id, Role.NODE, null, directory.resolve(id).toString(), null, null, null));
+    }
+    return new ClusterFile(spec, processes);
+  }
+
+  /** Excludes other threads, and other programs, from changing {@code cluster.json}. */
+  private <T> T withLock(IoSupplier<T> action) throws IOException {
+    synchronized (LocalCluster.class) {
+      try (FileChannel channel =
+              FileChannel.open(
+                  directory.resolve("cluster.lock"),
+                  StandardOpenOption.CREATE,
+                  StandardOpenOption.WRITE);
+          FileLock _ = channel.lock()) {
+        return action.get();
+      }
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.cohash.launcher;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process in {@code cluster.json}.
+ *
+ * @param pid of the most recent start; null before the first
+ * @param rpcPort null for a node, which binds any free port and registers it
+ */
+public record ProcessEntry(
+    String id,
+    Role role,
+    @Nullable Long pid,
+    String dataDirectory,
+    @Nullable Integer rpcPort,
+    @Nullable String sqlUrl,
+    @Nullable String httpUrl) {
+  public enum Role {
+    @JsonProperty("coordinator")
+    COORDINATOR,
+    @JsonProperty("node")
+    NODE;
+
+    public String getCommandName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    public String formatId(int index) {
+      return getCommandName() + "-" + index;
+    }
+  }
+
+  /** Returns the node id or coordinator index. */
+  public int getIndex() {
+    return Integer.parseInt(id.substring(id.indexOf('-') + 1));
+  }
+
+  /** Returns the running or paused process, and never another one that has reused its pid. */
+  public Optional<ProcessHandle> findProcess() {
+    return Optional.ofNullable(pid)
+        .flatMap(ProcessHandle::of)
+        .filter(
+            process ->
+                process.info().commandLine().orElse("").contains(getDataDirectoryOption() + " "));
+  }
+
+  String getDataDirectoryOption() {
+    return "--data-directory=" + dataDirectory;
+  }
+
+  ProcessEntry withPid(long newPid) {
+    return new ProcessEntry(id, role, newPid, dataDirectory, rpcPort, sqlUrl, httpUrl);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.cohash.launcher;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Starts one process of a local cluster as a JVM that outlives the caller. */
+final class ProcessLauncher {
+  private static final String MAIN_CLASS = "dev.cohash.cli.Main";
+
+  private final Path directory;
+  private final ClusterFile cluster;
+
+  ProcessLauncher(Path directory, ClusterFile cluster) {
+    this.directory = directory;
+    this.cluster = cluster;
+  }
+
+  static Path getLogFile(Path directory, String processId) {
+    return directory.resolve("logs").resolve(processId + ".log");
+  }
+
+  static Path getPasswordFile(Path directory) {
+    return directory.resolve("admin.password");
+  }
+
+  /** Returns the pid. */
+  long launchProcess(ProcessEntry process) throws IOException {
+    Path logFile = getLogFile(directory, process.id());
+    Files.createDirectories(logFile.getParent());
+    List<String> command =
+        new ArrayList<>(
+            List.of("nohup", Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+    command.addAll(JvmOptions.getOptions(process.role(), cluster.spec()));
+    command.addAll(
+        List.of(
+            MAIN_CLASS,
+            process.role().getCommandName(),
+            process.getDataDirectoryOption(),
+            "--id=" + process.getIndex(),
+            "--coordinators=" + getCoordinatorAddresses()));
+    command.addAll(getRoleOptions(process));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    // Not an option: ProcessHandle reads only the first 4 KiB of a command line.
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder.start().pid();
+  }
+
+  private List<String> getRoleOptions(ProcessEntry process) {
+    ClusterSpec spec = cluster.spec();
+    return switch (process.role()) {
+      case NODE -> spec.faultInjection() ? List.of("--fault-injection") : List.of();
+      case COORDINATOR ->
+          List.of(
+              "--sql-port=" + SqlUrl.getPort(requireNonNull(process.sqlUrl())),
+              "--admin-password-file=" + getPasswordFile(directory),
+              "--nodes=" + spec.nodeCount(),
+              "--partitions=" + spec.partitionCount(),
+              "--replication-factor=" + spec.replicationFactor());
+    };
+  }
+
+  private String getCoordinatorAddresses() {
+    return cluster.processes().stream()
+        .filter(process -> process.role() == ProcessEntry.Role.COORDINATOR)
+        .map(process -> LocalCluster.HOST + ":" + process.rpcPort())
+        .collect(joining(","));
+  }
+}

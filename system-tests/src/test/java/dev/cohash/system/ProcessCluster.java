@@ -1,0 +1,54 @@
+package dev.cohash.system;
+
+import com.google.common.io.MoreFiles;
+import dev.cohash.launcher.ClusterSpec;
+import dev.cohash.launcher.LocalCluster;
+import dev.cohash.launcher.ProcessEntry;
+import dev.cohash.launcher.SqlUrl;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+
+/** A cluster of real processes that a test owns, and that closing kills. */
+public record ProcessCluster(LocalCluster processes) implements AutoCloseable {
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofMinutes(3);
+
+  public static ProcessCluster start(Path directory, ClusterSpec spec) throws IOException {
+    return new ProcessCluster(LocalCluster.startCluster(directory, spec));
+  }
+
+  public Connection openConnection(int coordinatorIndex) throws IOException, SQLException {
+    return SqlUrl.openConnection(processes.getSqlUrls().get(coordinatorIndex));
+  }
+
+  public List<String> getAllIds() throws IOException {
+    return processes.getProcesses().stream().map(ProcessEntry::id).toList();
+  }
+
+  public void killProcesses(String... processIds) throws IOException {
+    processes.killProcesses(List.of(processIds));
+  }
+
+  /** Kills a process and deletes its data directory. */
+  public void wipeProcess(String processId) throws IOException {
+    killProcesses(processId);
+    MoreFiles.deleteRecursively(processes.getDirectory().resolve(processId));
+  }
+
+  /** Starts processes, and returns when they take part in queries. */
+  public void restartProcesses(String... processIds) throws IOException {
+    processes.awaitStarted(processes.startProcesses(List.of(processIds)));
+  }
+
+  public void awaitReplication() throws IOException {
+    processes.awaitReplication(REPLICATION_TIMEOUT);
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.killProcesses(getAllIds());
+  }
+}

@@ -1,0 +1,119 @@
+package dev.cohash.system;
+
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.coordinator.Coordinator;
+import dev.cohash.coordinator.CoordinatorConfig;
+import dev.cohash.launcher.ClusterStatus;
+import dev.cohash.launcher.FreePorts;
+import dev.cohash.launcher.SqlUrl;
+import dev.cohash.metadata.MetadataConfig;
+import dev.cohash.node.DataNode;
+import dev.cohash.node.NodeConfig;
+import dev.cohash.rpc.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+
+/**
+ * One coordinator and its data nodes inside the test's JVM, with real sockets and disks. Tests that
+ * kill or pause processes use {@link ProcessCluster}.
+ */
+public final class TestCluster implements AutoCloseable {
+  private static final String PASSWORD = "test";
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
+  private final Path directory;
+  private final List<Address> coordinatorAddresses;
+  private final Coordinator coordinator;
+  private final Map<Integer, DataNode> nodes = new HashMap<>();
+
+  private TestCluster(Path directory, int nodeCount, int partitionCount) throws IOException {
+    this.directory = directory;
+    coordinatorAddresses = List.of(Address.createLoopback(new FreePorts().choosePort(null)));
+    coordinator =
+        Coordinator.start(
+            new CoordinatorConfig(
+                new MetadataConfig(
+                    0,
+                    coordinatorAddresses,
+                    directory.resolve("coordinator"),
+                    partitionCount,
+                    nodeCount),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                PASSWORD));
+  }
+
+  public static TestCluster start(Path directory, int nodeCount, int partitionCount)
+      throws IOException {
+    TestCluster cluster = new TestCluster(directory, nodeCount, partitionCount);
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      cluster.startNode(nodeId);
+    }
+    cluster.awaitReplication();
+    return cluster;
+  }
+
+  public String getSqlUrl() {
+    return "postgresql://admin:%s@127.0.0.1:%d/cohash"
+        .formatted(PASSWORD, coordinator.getSqlPort());
+  }
+
+  /** Opens a connection whose deadline is long enough for any busy test machine. */
+  public Connection openConnection() throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("options", "-c cohash.deadline=2min");
+    return SqlUrl.openConnection(getSqlUrl(), properties);
+  }
+
+  public void startNode(int nodeId) {
+    nodes.put(
+        nodeId,
+        DataNode.start(
+            new NodeConfig(
+                nodeId,
+                directory.resolve("node-" + nodeId),
+                Address.createLoopback(0),
+                coordinatorAddresses,
+                true)));
+  }
+
+  public void stopNode(int nodeId) {
+    nodes.remove(nodeId).close();
+  }
+
+  /** Returns when every partition has its full count of current replicas. */
+  public void awaitReplication() {
+    String problem = "";
+    for (long startNanos = System.nanoTime();
+        System.nanoTime() - startNanos < START_TIMEOUT.toNanos(); ) {
+      try (Connection connection = openConnection()) {
+        ClusterStatus status = ClusterStatus.readStatus(connection);
+        if (status.isFullyReplicated()) {
+          return;
+        }
+        problem = status.formatSummary();
+      } catch (SQLException e) {
+        problem = e.getMessage();
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    }
+    throw new AssertionError("the cluster is not fully replicated: " + problem);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (Closer closer = Closer.create()) {
+      closer.register(coordinator::close);
+      nodes.values().forEach(node -> closer.register(node::close));
+    }
+  }
+}
