@@ -46,6 +46,7 @@ final class KernelSelector {
               arguments.stream().map(factory::getNode).toList(),
               call.function() == ScalarFunction.OR ? 1 : 0);
       case CASE -> new CaseNode(factory, call);
+      case REQUIRE_SINGLE_ROW -> new SingleRowCheckNode(factory, call);
       case IS_NULL -> new IsNullNode(factory.getNode(arguments.getFirst()));
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           new ComparisonNode(factory, call);

@@ -54,6 +54,14 @@ public final class ScalarFunctions {
       case IS_NOT_DISTINCT ->
           compareValues(arguments.getNullable(0), arguments.getNullable(1)) == 0;
       case IN -> ArrayFunctions.containsValue(arguments.getValuesFrom(1), arguments.getNullable(0));
+      case REQUIRE_SINGLE_ROW -> {
+        if (arguments.getNullable(0) instanceof Long rowCount && rowCount > 1) {
+          throw new SqlException(
+              SqlState.CARDINALITY_VIOLATION,
+              "more than one row returned by a subquery used as an expression");
+        }
+        yield arguments.getNullable(1);
+      }
       case GREATEST -> findExtreme(arguments, 1);
       case LEAST -> findExtreme(arguments, -1);
       case CONCAT -> TextFunctions.joinTexts("", arguments.getValuesFrom(0));
