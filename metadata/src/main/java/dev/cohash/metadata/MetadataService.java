@@ -1,11 +1,32 @@
 package dev.cohash.metadata;
 
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.raft.RatisConsensus;
+import dev.cohash.metadata.repair.BatchCommitter;
+import dev.cohash.metadata.repair.NodeSynchronizer;
+import dev.cohash.metadata.repair.OpenBatches;
+import dev.cohash.metadata.repair.RepairController;
+import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.CommandResult;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.metadata.state.MetadataStore;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One coordinator's access to the replicated metadata. Methods are thread-safe and may block, so
@@ -15,16 +36,46 @@ import java.util.function.Consumer;
  * #commitBatch}, and calls {@link #abortBatch} if it does not commit.
  */
 public final class MetadataService implements AutoCloseable {
-  private MetadataService() {}
+  /** Long enough for several elections. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final RandomGenerator random = new SecureRandom();
+  private final MetadataStore store = new MetadataStore();
+  private final EventLoop eventLoop;
+  private final RatisConsensus consensus;
+  private final NodeSynchronizer synchronizer;
+  private final OpenBatches openBatches;
+  private volatile boolean isClosed;
+
+  // Confined to the event loop.
+  private final List<Consumer<ClusterState>> listeners = new ArrayList<>();
+  private @Nullable ClusterState notifiedState;
+
+  private MetadataService(MetadataConfig config, Transport transport) {
+    eventLoop = transport.getEventLoop();
+    consensus = new RatisConsensus(config, transport, store, this::notifyListeners);
+    synchronizer = new NodeSynchronizer(consensus, transport);
+    openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
+    new RepairController(consensus, synchronizer, eventLoop, config.repairGracePeriod()).start();
+    createCluster(
+        new Command.CreateCluster(
+            random.nextLong(1, Long.MAX_VALUE),
+            config.partitionCount(),
+            config.initialNodeCount(),
+            config.replicationFactor()));
+  }
 
   /** Starts the service and returns without waiting for a quorum or for the nodes. */
   public static MetadataService start(MetadataConfig config, Transport transport) {
-    throw new UnsupportedOperationException();
+    return new MetadataService(config, transport);
   }
 
   /** Waits until partitions are placed and reads are linearizable; returns false on timeout. */
   public boolean awaitReady(Duration timeout) {
-    throw new UnsupportedOperationException();
+    return waitUntil(
+        () -> synchronizer.isLogTrusted() && confirmState(Duration.ofSeconds(1)), timeout);
   }
 
   /**
@@ -32,12 +83,15 @@ public final class MetadataService implements AutoCloseable {
    * timeout}. Fails with 57P03 until partitions are placed.
    */
   public StateRead readState(Duration timeout) {
-    throw new UnsupportedOperationException();
+    boolean isLinearizable = confirmState(timeout);
+    MetadataState state = store.getState();
+    state.checkPlaced();
+    return new StateRead(state.toClusterState(), isLinearizable);
   }
 
   /** Returns the last known state without blocking. Its placement may be unassigned. */
   public ClusterState getLastKnownState() {
-    throw new UnsupportedOperationException();
+    return store.getState().toClusterState();
   }
 
   /**
@@ -45,27 +99,36 @@ public final class MetadataService implements AutoCloseable {
    * placement. Call {@link #readState} first. Fails with 22023 if the version is not retained.
    */
   public ClusterState getStateAtVersion(long loadVersion) {
-    throw new UnsupportedOperationException();
+    ClusterState state = getLastKnownState();
+    return new ClusterState(
+        state.catalog(), store.getManifest(loadVersion), state.placement(), state.nodes());
   }
 
   /** Passes the current state and each later one to {@code listener}, on the event loop. */
   public void addStateListener(Consumer<ClusterState> listener) {
-    throw new UnsupportedOperationException();
+    eventLoop.execute(
+        () -> {
+          listeners.add(listener);
+          listener.accept(getLastKnownState());
+        });
   }
 
   /** Applies {@code change} once, and returns its notices, such as for a skipped IF EXISTS. */
   public List<String> changeCatalog(CatalogChange change) {
-    throw new UnsupportedOperationException();
+    CommandResult result = submitCommand(new Command.ChangeCatalog(random.nextLong(), change));
+    return ((CommandResult.Applied) result).notices();
   }
 
   /** Returns the batch that committed under {@code batchId}, as of a linearizable read. */
   public Optional<CommittedBatch> findBatch(String batchId) {
-    throw new UnsupportedOperationException();
+    checkWritable();
+    return store.findBatch(batchId);
   }
 
   /** Returns a new staging id. Nodes keep what is staged under it until the batch ends. */
   public long beginBatch() {
-    throw new UnsupportedOperationException();
+    checkWritable();
+    return Futures.awaitResult(openBatches.beginBatch(random.nextInt(), WRITE_TIMEOUT));
   }
 
   /**
@@ -76,22 +139,102 @@ public final class MetadataService implements AutoCloseable {
    * was aborted, and with 42P01 if one of its tables was dropped.
    */
   public CommitResult commitBatch(BatchCommit commit) {
-    throw new UnsupportedOperationException();
+    BatchCommitter committer = new BatchCommitter(consensus, synchronizer, openBatches);
+    return Futures.awaitResult(committer.commitBatch(commit, WRITE_TIMEOUT));
   }
 
   /** Ends a batch unless it has committed, without blocking. Nodes then delete its deltas. */
   public void abortBatch(long stagingId) {
-    throw new UnsupportedOperationException();
+    openBatches.abortBatch(stagingId);
   }
 
-  /** Polls every node, waiting at most {@code timeout} for each. */
+  /**
+   * Starts moving a node's replicas to other nodes. The node may be stopped once {@link
+   * #checkHealth} no longer lists it.
+   */
+  public void decommissionNode(int nodeId) {
+    submitCommand(new Command.DecommissionNode(nodeId));
+  }
+
+  /** Polls every node, waiting at most {@code timeout} for the quorum and again for the nodes. */
   public ClusterHealth checkHealth(Duration timeout) {
-    throw new UnsupportedOperationException();
+    boolean isConfirmed = confirmState(timeout);
+    MetadataState state = store.getState();
+    var reports =
+        Futures.awaitResult(
+            CompletableFuture.supplyAsync(() -> synchronizer.pollNodes(state, timeout), eventLoop)
+                .thenCompose(Function.identity()));
+    return new ReplicaCensus(state, reports).computeHealth(isConfirmed);
+  }
+
+  /** Takes a snapshot now, and purges the log that it covers. */
+  public void takeSnapshot() {
+    consensus.takeSnapshot();
   }
 
   /** Stops the service. The caller closes the transport afterwards. */
   @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    isClosed = true;
+    consensus.close();
+  }
+
+  /** Runs at every start, because an emptied Ratis follower is only refilled after a write. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void createCluster(Command.CreateCluster command) {
+    consensus
+        .submitCommand(command, WRITE_TIMEOUT)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && !isClosed) {
+                createCluster(command);
+              }
+            });
+  }
+
+  /** Returns whether the local state now includes everything that was acknowledged. */
+  private boolean confirmState(Duration timeout) {
+    return Futures.awaitResult(
+            consensus.readLatestState(timeout).handle((_, failure) -> failure == null))
+        && synchronizer.isLogTrusted();
+  }
+
+  /** Fails with a retryable error, before anything is written, if no write could succeed. */
+  private void checkWritable() {
+    MetadataState state = Futures.awaitResult(consensus.readLatestState(WRITE_TIMEOUT));
+    state.checkPlaced();
+    BooleanSupplier isTrusted =
+        () -> {
+          store.getState().checkNoRollback();
+          return synchronizer.isLogTrusted();
+        };
+    if (!waitUntil(isTrusted, WRITE_TIMEOUT)) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW, "no data node has confirmed this coordinator's metadata");
+    }
+  }
+
+  private CommandResult submitCommand(Command command) {
+    checkWritable();
+    return Futures.awaitResult(consensus.submitCommand(command, WRITE_TIMEOUT));
+  }
+
+  private void notifyListeners() {
+    ClusterState state = getLastKnownState();
+    if (!state.equals(notifiedState)) {
+      notifiedState = state;
+      listeners.forEach(listener -> listener.accept(state));
+    }
+  }
+
+  private boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    long startNanos = eventLoop.getTimeNanos();
+    while (!condition.getAsBoolean()) {
+      if (isClosed || eventLoop.getTimeNanos() - startNanos > timeout.toNanos()) {
+        return false;
+      }
+      Futures.awaitResult(Futures.createDelay(eventLoop, POLL_INTERVAL));
+    }
+    return true;
   }
 }

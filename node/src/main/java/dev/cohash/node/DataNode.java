@@ -1,5 +1,6 @@
 package dev.cohash.node;
 
+import dev.cohash.node.replication.ReplicationService;
 import com.google.common.io.Closer;
 import dev.cohash.node.load.KeyLookupService;
 import dev.cohash.node.load.StagingService;
@@ -41,11 +42,11 @@ public final class DataNode implements AutoCloseable {
     ReplicaStore store = ReplicaStore.open(config.dataDirectory());
     resources.register(store::close);
     Transport transport = NettyTransport.start(config.address());
-    LongFunction<CompletableFuture<Void>> awaitVersion =
-        _ -> CompletableFuture.completedFuture(null);
+    ReplicationService replication = ReplicationService.start(config.id(), config.coordinators(), config.dataDirectory(), transport, store);
+    resources.register(replication::close);
     StagingService.registerHandler(transport, config.id(), store);
-    KeyLookupService.registerHandler(transport, store, awaitVersion::apply);
-    EngineBackend backend = new EngineBackend(store, awaitVersion::apply);
+    KeyLookupService.registerHandler(transport, store, replication::awaitVersion);
+    EngineBackend backend = new EngineBackend(store, replication::awaitVersion);
     resources.register(backend::close);
     resources.register(transport::close);
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());

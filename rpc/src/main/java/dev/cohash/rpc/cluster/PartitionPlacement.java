@@ -1,6 +1,7 @@
 package dev.cohash.rpc.cluster;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The nodes that store one partition.
@@ -15,9 +16,11 @@ public record PartitionPlacement(List<Integer> nodeIds, List<Integer> targetNode
     targetNodeIds = List.copyOf(targetNodeIds);
   }
 
-  /** Returns whether the node serves the partition or is receiving it. */
-  public boolean isAssignedTo(int nodeId) {
-    return nodeIds.contains(nodeId) || targetNodeIds.contains(nodeId);
+  /** Returns the nodes that serve the partition or are receiving it. */
+  public List<Integer> getAssignedNodeIds() {
+    return isMoving()
+        ? Stream.concat(nodeIds.stream(), targetNodeIds.stream()).distinct().toList()
+        : nodeIds;
   }
 
   public boolean isMoving() {

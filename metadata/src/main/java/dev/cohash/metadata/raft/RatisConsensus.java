@@ -1,0 +1,177 @@
+package dev.cohash.metadata.raft;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.MetadataConfig;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.CommandResult;
+import dev.cohash.metadata.state.Consensus;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.metadata.state.MetadataStore;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.Request;
+import dev.cohash.rpc.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.LoggerFactory;
+
+/** {@link Consensus} on a Ratis group whose members are the configured coordinators. */
+@SuppressWarnings("FutureReturnValueIgnored") // Callbacks complete the futures that callers hold.
+public final class RatisConsensus implements Consensus, AutoCloseable {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+
+  private record AppendEntry(byte[] entry) implements Request<CommandResult> {}
+
+  private final MetadataConfig config;
+  private final Transport transport;
+  private final EventLoop eventLoop;
+  private final MetadataStore store;
+  private final QuorumReader reader;
+  private final RatisLog log;
+  private volatile boolean isClosed;
+
+  /** Opens the log. {@code changeListener} runs on the event loop after each applied entry. */
+  public RatisConsensus(
+      MetadataConfig config, Transport transport, MetadataStore store, Runnable changeListener) {
+    this.config = config;
+    this.transport = transport;
+    this.store = store;
+    eventLoop = transport.getEventLoop();
+    reader = new QuorumReader(transport, config.coordinatorAddresses());
+    RatisStateMachine stateMachine =
+        new RatisStateMachine(
+            store,
+            index ->
+                eventLoop.execute(
+                    () -> {
+                      changeListener.run();
+                      reader.setAppliedIndex(index);
+                    }));
+    try {
+      log = new RatisLog(config, transport, stateMachine);
+    } catch (IOException | RuntimeException exception) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "cannot open the metadata in %s: %s".formatted(config.dataDirectory(), exception),
+          "If it is corrupt and the other coordinators are running, empty the directory.",
+          exception);
+    }
+    transport.registerBlockingHandler(LogStatus.ReadStatus.class, _ -> log.readStatus());
+    transport.registerBlockingHandler(
+        AppendEntry.class, request -> log.appendEntry(request.entry()));
+    eventLoop.execute(() -> probeCoordinators(1));
+    eventLoop.scheduleRepeatedly(Duration.ofSeconds(1), log::requestSnapshotIfDue);
+  }
+
+  @Override
+  public CompletableFuture<CommandResult> submitCommand(Command command, Duration timeout) {
+    byte[] entry = RatisStateMachine.encodeEntry(command);
+    if (entry.length > RatisSettings.MAX_ENTRY_BYTES) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the metadata change takes %d bytes; the limit is %d"
+                  .formatted(entry.length, RatisSettings.MAX_ENTRY_BYTES)));
+    }
+    CompletableFuture<CommandResult> future = new CompletableFuture<>();
+    EventLoop.Timer timer =
+        eventLoop.scheduleTask(
+            timeout,
+            () ->
+                future.completeExceptionally(
+                    new SqlException(
+                        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                        "no majority of the %d coordinators confirmed the change within %d ms"
+                            .formatted(config.coordinatorAddresses().size(), timeout.toMillis()),
+                        "It may still take effect. A batch with a cohash.batch_id is safe to resend.")));
+    future.whenComplete((_, _) -> timer.cancelTimer());
+    eventLoop.execute(() -> sendEntry(new AppendEntry(entry), future));
+    return future;
+  }
+
+  private void sendEntry(AppendEntry request, CompletableFuture<CommandResult> future) {
+    if (future.isDone() || isClosed) {
+      return;
+    }
+    OptionalInt leaderIndex = log.findLeaderIndex();
+    if (leaderIndex.isEmpty()) {
+      eventLoop.scheduleTask(RETRY_INTERVAL, () -> sendEntry(request, future));
+      return;
+    }
+    Address leader = config.coordinatorAddresses().get(leaderIndex.getAsInt());
+    transport
+        .sendRequest(leader, request, ATTEMPT_TIMEOUT)
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                eventLoop.scheduleTask(RETRY_INTERVAL, () -> sendEntry(request, future));
+              } else if (result instanceof CommandResult.Rejected(RemoteError error)) {
+                future.completeExceptionally(error.toException());
+              } else {
+                future.complete(result);
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<MetadataState> readLatestState(Duration timeout) {
+    return CompletableFuture.supplyAsync(() -> reader.awaitCurrentState(timeout), eventLoop)
+        .thenCompose(Function.identity())
+        .thenApply(_ -> store.getState());
+  }
+
+  @Override
+  public MetadataState getLocalState() {
+    return store.getState();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return !isClosed && log.findLeaderIndex().orElse(-1) == config.coordinatorIndex();
+  }
+
+  /** Takes a snapshot and purges the log that it covers. Blocks. */
+  public void takeSnapshot() {
+    log.takeSnapshot();
+  }
+
+  private void probeCoordinators(int attemptCount) {
+    List<Address> others = new ArrayList<>(config.coordinatorAddresses());
+    others.remove(config.coordinatorIndex());
+    Futures.collectSuccesses(
+            others,
+            other -> transport.sendRequest(other, new LogStatus.ReadStatus(), PROBE_TIMEOUT))
+        .thenAccept(
+            statuses -> {
+              if (isClosed || log.getGuard().acceptStatuses(statuses.values())) {
+                return;
+              }
+              if (attemptCount % 200 == 0) {
+                LoggerFactory.getLogger(RatisConsensus.class)
+                    .warn("The disk is empty, and only {} of {} answer", statuses.keySet(), others);
+              }
+              eventLoop.scheduleTask(RETRY_INTERVAL, () -> probeCoordinators(attemptCount + 1));
+            });
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    try {
+      log.close();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

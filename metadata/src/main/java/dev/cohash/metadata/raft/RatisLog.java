@@ -1,0 +1,180 @@
+package dev.cohash.metadata.raft;
+
+import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.MetadataConfig;
+import dev.cohash.metadata.state.CommandResult;
+import dev.cohash.rpc.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.slf4j.LoggerFactory;
+
+/** This coordinator's Ratis server. Methods other than {@link #findLeaderIndex} may block. */
+final class RatisLog implements AutoCloseable {
+  private static final RaftGroupId GROUP_ID =
+      RaftGroupId.valueOf(UUID.fromString("636f6861-7368-4d65-7461-646174610000"));
+  private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
+
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicBoolean isTakingSnapshot = new AtomicBoolean();
+  private final RatisStateMachine stateMachine;
+  private final RecoveryGuard guard;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+
+  RatisLog(MetadataConfig config, Transport transport, RatisStateMachine stateMachine)
+      throws IOException {
+    this.stateMachine = stateMachine;
+    Path logDirectory = config.dataDirectory().resolve("raft");
+    int coordinatorCount = config.coordinatorAddresses().size();
+    RecoveryGuard recoveryGuard =
+        new RecoveryGuard(logDirectory.resolve(GROUP_ID.getUuid().toString()), coordinatorCount);
+    guard = recoveryGuard;
+    List<RaftPeer> peers =
+        IntStream.range(0, coordinatorCount)
+            .mapToObj(index -> RaftPeer.newBuilder().setId(TransportRpc.getPeerId(index)).build())
+            .toList();
+    RaftProperties properties = RatisSettings.createProperties(logDirectory);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(TransportRpc.getPeerId(config.coordinatorIndex()))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(stateMachine)
+            .setProperties(properties)
+            .setParameters(
+                TransportRpcType.configureRpc(
+                    properties,
+                    raftServer ->
+                        new TransportRpc(
+                            raftServer, transport, config.coordinatorAddresses(), recoveryGuard)))
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(GROUP_ID);
+    } catch (IOException | RuntimeException exception) {
+      server.close();
+      throw exception;
+    }
+  }
+
+  RecoveryGuard getGuard() {
+    return guard;
+  }
+
+  OptionalInt findLeaderIndex() {
+    RaftPeerId leaderId = division.getInfo().getLeaderId();
+    return leaderId == null
+        ? OptionalInt.empty()
+        : OptionalInt.of(TransportRpc.getCoordinatorIndex(leaderId));
+  }
+
+  /** Appends an entry and returns its result. Fails with 57P03 unless this is the leader. */
+  CommandResult appendEntry(byte[] entry) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(GROUP_ID)
+            .setCallId(CallId.getAndIncrement())
+            .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      RaftClientReply reply = server.submitClientRequest(request);
+      if (!reply.isSuccess()) {
+        throw reply.getException();
+      }
+      return Cbor.decodeValue(reply.getMessage().getContent().toByteArray(), CommandResult.class);
+    } catch (IOException | CompletionException exception) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
+    }
+  }
+
+  LogStatus readStatus() {
+    try {
+      RaftLog log = division.getRaftLog();
+      long currentTerm = division.getInfo().getCurrentTerm();
+      LogPosition lastEntry = LogPosition.fromTermIndex(log.getLastEntryTermIndex());
+      LogPosition committedEntry =
+          LogPosition.fromTermIndex(log.getTermIndex(log.getLastCommittedIndex()));
+      SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+      LogPosition snapshotEntry =
+          LogPosition.fromTermIndex(snapshot == null ? null : snapshot.getTermIndex());
+      return guard.updateStatus(
+          currentTerm,
+          LogPosition.selectLater(lastEntry, snapshotEntry),
+          LogPosition.selectLater(committedEntry, snapshotEntry),
+          Math.max(skipMetadataEntries(log, lastEntry.index()), snapshotEntry.index()));
+    } catch (IOException | IllegalStateException exception) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
+    }
+  }
+
+  /**
+   * Ratis follows each commit with an entry that records it. A follower learns that this last entry
+   * committed only with the next heartbeat, so reads must not wait for it.
+   */
+  private static long skipMetadataEntries(RaftLog log, long lastIndex) throws IOException {
+    for (long index = lastIndex; ; index--) {
+      LogEntryProto entry = log.get(index);
+      if (entry == null || !entry.hasMetadataEntry()) {
+        return index;
+      }
+    }
+  }
+
+  /** Bounds the log's bytes; Ratis itself only counts entries. */
+  void requestSnapshotIfDue() {
+    if (stateMachine.getBytesSinceSnapshot() >= RatisSettings.SNAPSHOT_INTERVAL_BYTES
+        && isTakingSnapshot.compareAndSet(false, true)) {
+      Thread.startVirtualThread(this::takeSnapshot);
+    }
+  }
+
+  void takeSnapshot() {
+    try {
+      server.snapshotManagement(
+          SnapshotManagementRequest.newCreate(
+              clientId,
+              server.getId(),
+              GROUP_ID,
+              CallId.getAndIncrement(),
+              SNAPSHOT_TIMEOUT_MILLIS,
+              1));
+    } catch (IOException exception) {
+      LoggerFactory.getLogger(RatisLog.class).warn("Cannot take a snapshot", exception);
+    } finally {
+      isTakingSnapshot.set(false);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.cohash.metadata.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.cohash.common.codec.Cbor;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.CommandResult;
+import dev.cohash.metadata.state.MetadataStore;
+import java.io.File;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/** Adapts a {@link MetadataStore} to Ratis. A log entry is a {@link LogEntry} in CBOR. */
+final class RatisStateMachine extends BaseStateMachine {
+  private static final int LOG_FORMAT_VERSION = 1;
+
+  private record LogEntry(int formatVersion, Command command) {}
+
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final MetadataStore store;
+  private final LongConsumer appliedIndexListener;
+  private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
+
+  RatisStateMachine(MetadataStore store, LongConsumer appliedIndexListener) {
+    this.store = store;
+    this.appliedIndexListener = appliedIndexListener;
+  }
+
+  static byte[] encodeEntry(Command command) {
+    return Cbor.encodeValue(new LogEntry(LOG_FORMAT_VERSION, command));
+  }
+
+  long getBytesSinceSnapshot() {
+    return bytesSinceSnapshot.get();
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    reinitialize();
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot != null) {
+      store.loadSnapshot(snapshot.getFile().getPath());
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+      bytesSinceSnapshot.set(0);
+      appliedIndexListener.accept(snapshot.getIndex());
+    }
+    lifeCycleState = LifeCycle.State.RUNNING;
+  }
+
+  @Override
+  public void pause() {
+    lifeCycleState = LifeCycle.State.PAUSED;
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return lifeCycleState;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto proto = transaction.getLogEntry();
+    byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
+    LogEntry entry = Cbor.decodeValue(bytes, LogEntry.class);
+    checkState(
+        entry.formatVersion() == LOG_FORMAT_VERSION,
+        "log entry %s has format version %s, expected %s",
+        proto.getIndex(),
+        entry.formatVersion(),
+        LOG_FORMAT_VERSION);
+    CommandResult result = store.applyCommand(entry.command());
+    bytesSinceSnapshot.addAndGet(bytes.length);
+    notifyTermIndexUpdated(proto.getTerm(), proto.getIndex());
+    return CompletableFuture.completedFuture(
+        Message.valueOf(ByteString.copyFrom(Cbor.encodeValue(result))));
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    updateLastAppliedTermIndex(term, index);
+    appliedIndexListener.accept(index);
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex position = getLastAppliedTermIndex();
+    File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+    store.writeSnapshot(file.toPath());
+    FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, position));
+    bytesSinceSnapshot.set(0);
+    return position.getIndex();
+  }
+}

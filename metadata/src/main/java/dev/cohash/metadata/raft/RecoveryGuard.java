@@ -1,0 +1,91 @@
+package dev.cohash.metadata.raft;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a coordinator whose disk was wiped, or restored from a backup, from contradicting the votes
+ * and acknowledgements that it forgot. A restored disk cannot be recognized, so every start asks
+ * the other coordinators for their terms and logs, and their maximum becomes a floor. The
+ * coordinator follows no leader of an earlier term, votes only in later terms, and supports no
+ * candidate, itself included, whose log is below the floor. See journal/metadata.md. Thread-safe.
+ */
+final class RecoveryGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryGuard.class);
+
+  private final Path caughtUpMarker;
+  private final int coordinatorCount;
+  private boolean isWiped;
+  private boolean isParticipating;
+  private long floorTerm;
+  private LogPosition floorEntry = LogPosition.NONE;
+
+  /** The marker is in the log's directory, so that it does not outlive the log. */
+  RecoveryGuard(Path logDirectory, int coordinatorCount) {
+    this.coordinatorCount = coordinatorCount;
+    caughtUpMarker = logDirectory.resolve("caught-up");
+    isWiped = !Files.exists(caughtUpMarker);
+  }
+
+  /** Sets the floor from the other coordinators' statuses; returns false if they are too few. */
+  synchronized boolean acceptStatuses(Collection<LogStatus> statuses) {
+    long intactCount = statuses.stream().filter(status -> !status.wiped()).count();
+    // Only this many others are certain to include a member of every earlier majority.
+    int requiredCount = coordinatorCount - coordinatorCount / 2;
+    if (isWiped && intactCount < requiredCount && statuses.size() < coordinatorCount - 1) {
+      return false;
+    }
+    for (LogStatus status : statuses) {
+      floorTerm = Math.max(floorTerm, status.currentTerm());
+      // An uncommitted floor would block elections if its only holder died, which an intact disk
+      // need not risk.
+      LogPosition entry = isWiped ? status.lastEntry() : status.lastCommittedEntry();
+      floorEntry = LogPosition.selectLater(floorEntry, entry);
+    }
+    isParticipating = true;
+    LOGGER.info(
+        "Participating from term {} and {}; empty disk: {}", floorTerm, floorEntry, isWiped);
+    return true;
+  }
+
+  /** Records the local log's position, and returns its status. */
+  synchronized LogStatus updateStatus(
+      long currentTerm, LogPosition lastEntry, LogPosition lastCommittedEntry, long readIndex)
+      throws IOException {
+    boolean isCaughtUp = isParticipating && !lastEntry.isBefore(floorEntry);
+    if (isWiped && isCaughtUp && currentTerm >= floorTerm) {
+      Files.write(caughtUpMarker, new byte[0], CREATE, SYNC);
+      isWiped = false;
+    }
+    return new LogStatus(
+        Math.max(currentTerm, floorTerm),
+        lastEntry,
+        lastCommittedEntry,
+        isCaughtUp ? readIndex : Math.max(readIndex, floorEntry.index()),
+        isParticipating,
+        isWiped);
+  }
+
+  synchronized void checkLeader(long leaderTerm) throws IOException {
+    if (!isParticipating || leaderTerm < floorTerm) {
+      throw new IOException("this coordinator does not follow term " + leaderTerm + " yet");
+    }
+  }
+
+  /** A pre-vote changes no state, so its term is not checked. */
+  synchronized void checkCandidate(long term, boolean isPreVote, LogPosition lastEntry)
+      throws IOException {
+    if (!isParticipating || (!isPreVote && term <= floorTerm) || lastEntry.isBefore(floorEntry)) {
+      throw new IOException(
+          "no vote in term %d for a log at %s; the floor is term %d and %s"
+              .formatted(term, lastEntry, floorTerm, floorEntry));
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.cohash.metadata.raft;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.Request;
+import dev.cohash.rpc.Transport;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/**
+ * Carries Raft's messages over the cluster's transport, and through the {@link RecoveryGuard}. A
+ * peer's id is its index in {@code addresses}, so the log contains no address.
+ */
+record TransportRpc(
+    RaftServer server, Transport transport, List<Address> addresses, RecoveryGuard guard)
+    implements RaftServerRpc {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  record RaftCall(Op operation, byte[] protobuf) implements Request<RaftReply> {}
+
+  record RaftReply(byte[] protobuf) {}
+
+  static RaftPeerId getPeerId(int coordinatorIndex) {
+    return RaftPeerId.valueOf(Integer.toString(coordinatorIndex));
+  }
+
+  static int getCoordinatorIndex(RaftPeerId peerId) {
+    return Integer.parseInt(peerId.toString());
+  }
+
+  @Override
+  public void start() {
+    transport.registerBlockingHandler(RaftCall.class, this::handleCall);
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    checkCandidate(request);
+    return RequestVoteReplyProto.parseFrom(
+        sendCall(Op.REQUEST_VOTE, request.getServerRequest(), request));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        sendCall(Op.APPEND_ENTRIES, request.getServerRequest(), request));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        sendCall(Op.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("leadership is never transferred, because peers have equal priority");
+  }
+
+  private byte[] sendCall(Op operation, RaftRpcRequestProto header, MessageLite request)
+      throws IOException {
+    Address destination =
+        addresses.get(getCoordinatorIndex(RaftPeerId.valueOf(header.getReplyId())));
+    RaftCall call = new RaftCall(operation, request.toByteArray());
+    try {
+      return transport.sendRequest(destination, call, CALL_TIMEOUT).get().protobuf();
+    } catch (ExecutionException exception) {
+      throw new CallFailedException(String.valueOf(exception.getMessage()));
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(operation + " to " + destination + " was interrupted");
+    }
+  }
+
+  private RaftReply handleCall(RaftCall call) {
+    try {
+      return new RaftReply(executeCall(call).toByteArray());
+    } catch (IOException exception) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
+    }
+  }
+
+  private MessageLite executeCall(RaftCall call) throws IOException {
+    return switch (call.operation()) {
+      case REQUEST_VOTE -> {
+        RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.protobuf());
+        checkCandidate(request);
+        yield server.requestVote(request);
+      }
+      case APPEND_ENTRIES -> {
+        AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.protobuf());
+        guard.checkLeader(request.getLeaderTerm());
+        yield server.appendEntries(request);
+      }
+      case INSTALL_SNAPSHOT -> {
+        var request = InstallSnapshotRequestProto.parseFrom(call.protobuf());
+        guard.checkLeader(request.getLeaderTerm());
+        yield server.installSnapshot(request);
+      }
+    };
+  }
+
+  private void checkCandidate(RequestVoteRequestProto request) throws IOException {
+    var lastEntry = request.getCandidateLastEntry();
+    guard.checkCandidate(
+        request.getCandidateTerm(),
+        request.getPreVote(),
+        new LogPosition(lastEntry.getTerm(), lastEntry.getIndex()));
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    Address address = transport.getLocalAddress();
+    return InetSocketAddress.createUnresolved(address.host(), address.port());
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new TransportRpcType();
+  }
+
+  // The transport manages the connections.
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+
+  /** Has no stack trace, because Ratis logs it repeatedly while a peer is down. */
+  private static final class CallFailedException extends IOException {
+    CallFailedException(String message) {
+      super(message);
+      setStackTrace(new StackTraceElement[0]);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.cohash.metadata.raft;
+
+import java.util.function.Function;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+
+/** Plugs {@link TransportRpc} into Ratis, which instantiates this class by name. */
+public final class TransportRpcType implements RpcType {
+  private static final String FACTORY_KEY = "cohash.rpc.factory";
+
+  private record Factory(Function<RaftServer, RaftServerRpc> constructor) implements ServerFactory {
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+      return constructor.apply(server);
+    }
+
+    @Override
+    public RpcType getRpcType() {
+      return new TransportRpcType();
+    }
+  }
+
+  /** Selects this type in {@code properties}, and returns the server's parameters. */
+  static Parameters configureRpc(
+      RaftProperties properties, Function<RaftServer, RaftServerRpc> constructor) {
+    RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
+    Parameters parameters = new Parameters();
+    parameters.put(FACTORY_KEY, new Factory(constructor), Factory.class);
+    return parameters;
+  }
+
+  @Override
+  public String name() {
+    return TransportRpcType.class.getName();
+  }
+
+  @Override
+  public RpcFactory newFactory(Parameters parameters) {
+    return parameters.getNonNull(FACTORY_KEY, Factory.class);
+  }
+}

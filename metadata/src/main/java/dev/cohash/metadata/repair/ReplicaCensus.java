@@ -1,0 +1,112 @@
+package dev.cohash.metadata.repair;
+
+import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+
+import dev.cohash.metadata.ClusterHealth;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.replication.NodeReport;
+import dev.cohash.rpc.replication.PendingDelta;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The reports that one poll collected after {@code state} was read, by node id. */
+public record ReplicaCensus(MetadataState state, Map<Integer, NodeReport> reports) {
+  /** Deltas kept for a replica that is down. Beyond them it copies the whole partition. */
+  static final int MAX_DELTA_COUNT_WHILE_DOWN = 32;
+
+  /** Deltas kept for a replica that is up, so that a long copy can finish while loads go on. */
+  static final int MAX_DELTA_COUNT_WHILE_UP = 1_024;
+
+  public ClusterHealth computeHealth(boolean quorumAvailable) {
+    Map<Integer, Integer> replicaCounts = new HashMap<>();
+    Map<Integer, Integer> currentCounts = new HashMap<>();
+    int fullCount =
+        Math.min(
+            state.settings().replicationFactor(), state.membership().getActiveNodeIds().size());
+    int healthyCount = 0;
+    int availableCount = 0;
+    List<PartitionPlacement> partitions = state.placement().partitions();
+    for (int partitionIndex = 0; partitionIndex < partitions.size(); partitionIndex++) {
+      int currentCount = 0;
+      for (int nodeId : partitions.get(partitionIndex).nodeIds()) {
+        replicaCounts.merge(nodeId, 1, Integer::sum);
+        if (isCurrent(nodeId, partitionIndex)) {
+          currentCounts.merge(nodeId, 1, Integer::sum);
+          currentCount++;
+        }
+      }
+      healthyCount += currentCount >= fullCount ? 1 : 0;
+      availableCount += currentCount > 0 ? 1 : 0;
+    }
+    List<ClusterHealth.NodeStatus> nodes =
+        state.membership().nodes().keySet().stream()
+            .map(
+                nodeId ->
+                    new ClusterHealth.NodeStatus(
+                        nodeId,
+                        reports.containsKey(nodeId),
+                        replicaCounts.getOrDefault(nodeId, 0),
+                        currentCounts.getOrDefault(nodeId, 0)))
+            .toList();
+    int partitionCount = state.catalog().partitionCount();
+    return new ClusterHealth(
+        quorumAvailable,
+        state.getLoadVersion(),
+        nodes,
+        partitionCount,
+        healthyCount,
+        partitionCount - availableCount);
+  }
+
+  boolean isCurrent(int nodeId, int partitionIndex) {
+    NodeReport report = reports.get(nodeId);
+    return report != null
+        && report.version().placementVersion() >= state.placement().version()
+        && report.canServe(partitionIndex, state.getLoadVersion());
+  }
+
+  /**
+   * Returns, by partition, the load version up to which staged copies are no longer needed. Safety
+   * rests on this poll alone; {@code lastReports} only tell what nodes that are down would need.
+   */
+  Map<Integer, Long> findReleasableVersions(Map<Integer, NodeReport> lastReports) {
+    Map<Integer, Long> releasableVersions = new TreeMap<>();
+    int requiredCopyCount = state.placement().getRequiredCopyCount();
+    for (var entry : state.staging().pendingDeltas().entrySet()) {
+      int partitionIndex = entry.getKey();
+      List<PendingDelta> deltas = entry.getValue();
+      List<Integer> nodeIds =
+          partitionIndex == REPLICATED_PARTITION_INDEX
+              ? state.placement().getNodeIds()
+              : state.placement().partitions().get(partitionIndex).getAssignedNodeIds();
+      long version = findDurableVersion(partitionIndex, requiredCopyCount);
+      for (int nodeId : nodeIds) {
+        NodeReport report = lastReports.get(nodeId);
+        long nodeVersion = report == null ? 0 : report.getLoadVersion(partitionIndex);
+        int maxCount =
+            reports.containsKey(nodeId) ? MAX_DELTA_COUNT_WHILE_UP : MAX_DELTA_COUNT_WHILE_DOWN;
+        int excessCount = deltas.size() - maxCount;
+        long excessVersion = excessCount > 0 ? deltas.get(excessCount - 1).loadVersion() : 0;
+        version = Math.min(version, Math.max(nodeVersion, excessVersion));
+      }
+      if (version >= deltas.getFirst().loadVersion()) {
+        releasableVersions.put(partitionIndex, version);
+      }
+    }
+    return releasableVersions;
+  }
+
+  /** Returns the highest load version that {@code copyCount} serving replicas have applied. */
+  private long findDurableVersion(int partitionIndex, int copyCount) {
+    long[] versions =
+        state.placement().getReplicaNodeIds(partitionIndex).stream()
+            .map(reports::get)
+            .mapToLong(report -> report == null ? 0 : report.getLoadVersion(partitionIndex))
+            .sorted()
+            .toArray();
+    return versions.length < copyCount ? 0 : versions[versions.length - copyCount];
+  }
+}

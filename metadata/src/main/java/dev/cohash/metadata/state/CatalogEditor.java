@@ -1,0 +1,251 @@
+package dev.cohash.metadata.state;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
+/** Validates one catalog change and applies it to a copy of the catalog. */
+final class CatalogEditor {
+  static final int MAX_RELATION_COUNT = 10_000;
+  static final int MAX_COLUMN_COUNT = 1_600;
+
+  private final Catalog catalog;
+  private final IntPredicate tableHasRows;
+  private final List<Table> tables;
+  private final List<View> views;
+  private final List<String> notices = new ArrayList<>();
+  private int lastTableId;
+
+  CatalogEditor(Catalog catalog, int lastTableId, IntPredicate tableHasRows) {
+    this.catalog = catalog;
+    this.lastTableId = lastTableId;
+    this.tableHasRows = tableHasRows;
+    tables = new ArrayList<>(catalog.tables());
+    views = new ArrayList<>(catalog.views());
+  }
+
+  Catalog applyChange(CatalogChange change) {
+    switch (change) {
+      case CatalogChange.CreateTable(Table table, boolean ifNotExists) ->
+          createTable(table, ifNotExists);
+      case CatalogChange.AddColumn(int tableId, Column column, boolean ifNotExists) ->
+          addColumn(getTable(tableId), column, ifNotExists);
+      case CatalogChange.CreateView(View view, boolean orReplace) -> createView(view, orReplace);
+      case CatalogChange.DropTables(List<String> names, boolean ifExists, boolean cascade) ->
+          dropRelations(resolveNames("table", names, ifExists), cascade);
+      case CatalogChange.DropViews(List<String> names, boolean ifExists, boolean cascade) ->
+          dropRelations(resolveNames("view", names, ifExists), cascade);
+    }
+    if (tables.size() + views.size() > MAX_RELATION_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a cluster can have at most %d tables and views".formatted(MAX_RELATION_COUNT));
+    }
+    return new Catalog(catalog.partitionCount(), List.copyOf(tables), List.copyOf(views));
+  }
+
+  int getLastTableId() {
+    return lastTableId;
+  }
+
+  List<String> getNotices() {
+    return List.copyOf(notices);
+  }
+
+  private void createTable(Table table, boolean ifNotExists) {
+    if (findKind(table.name()).isPresent()) {
+      skipOrFail(ifNotExists, SqlState.DUPLICATE_TABLE, describeDuplicate(table.name()));
+      return;
+    }
+    checkColumnCount(table.columns().size());
+    table.foreignKeys().forEach(foreignKey -> getTable(foreignKey.referencedTableId()));
+    lastTableId++;
+    tables.add(copyTable(table, lastTableId, table.columns(), table.foreignKeys()));
+  }
+
+  private void addColumn(Table table, Column column, boolean ifNotExists) {
+    String subject = "column \"%s\" of relation \"%s\"".formatted(column.name(), table.name());
+    if (table.findColumnIndex(column.name()).isPresent()) {
+      skipOrFail(ifNotExists, SqlState.DUPLICATE_COLUMN, subject + " already exists");
+      return;
+    }
+    if (!column.nullable() && tableHasRows.test(table.id())) {
+      throw new SqlException(SqlState.NOT_NULL_VIOLATION, subject + " contains null values");
+    }
+    checkColumnCount(table.columns().size() + 1);
+    List<Column> columns = new ArrayList<>(table.columns());
+    columns.add(column);
+    tables.set(tables.indexOf(table), copyTable(table, table.id(), columns, table.foreignKeys()));
+  }
+
+  private void createView(View view, boolean orReplace) {
+    if (!orReplace && findKind(view.name()).isPresent()) {
+      throw new SqlException(SqlState.DUPLICATE_TABLE, describeDuplicate(view.name()));
+    }
+    checkKind("view", view.name());
+    Set<String> dependents = findDependents(Set.of(view.name()));
+    for (String dependency : view.dependencies()) {
+      if (findKind(dependency).isEmpty()) {
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(dependency));
+      }
+      if (dependency.equals(view.name()) || dependents.contains(dependency)) {
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "view \"%s\" would depend on itself".formatted(view.name()));
+      }
+    }
+    Optional<View> replacedView = catalog.findView(view.name());
+    if (replacedView.isEmpty()) {
+      views.add(view);
+      return;
+    }
+    List<String> oldNames = replacedView.get().columnNames();
+    List<String> newNames = view.columnNames();
+    if (!newNames.subList(0, Math.min(oldNames.size(), newNames.size())).equals(oldNames)) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot drop or rename the columns %s of view \"%s\"".formatted(oldNames, view.name()));
+    }
+    views.set(views.indexOf(replacedView.get()), view);
+  }
+
+  private Set<String> resolveNames(String kind, List<String> names, boolean ifExists) {
+    Set<String> existingNames = new LinkedHashSet<>();
+    for (String name : names) {
+      checkKind(kind, name);
+      if (findKind(name).isPresent()) {
+        existingNames.add(name);
+      } else {
+        skipOrFail(
+            ifExists, SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist".formatted(kind, name));
+      }
+    }
+    return existingNames;
+  }
+
+  /** Cascades to views and colocated tables. Any other table only loses its foreign key. */
+  private void dropRelations(Set<String> names, boolean cascade) {
+    Set<String> droppedNames = new LinkedHashSet<>(names);
+    List<String> dependents = new ArrayList<>();
+    for (String name : findDependents(names)) {
+      droppedNames.add(name);
+      dependents.add(findKind(name).orElseThrow() + " " + name);
+    }
+    views.removeIf(view -> droppedNames.contains(view.name()));
+    tables.removeIf(table -> droppedNames.contains(table.name()));
+    for (int index = 0; index < tables.size(); index++) {
+      Table table = tables.get(index);
+      List<ForeignKey> remainingKeys =
+          table.foreignKeys().stream()
+              .filter(key -> !droppedNames.contains(getTable(key.referencedTableId()).name()))
+              .toList();
+      if (remainingKeys.size() < table.foreignKeys().size()) {
+        dependents.add("a foreign key on table " + table.name());
+        tables.set(index, copyTable(table, table.id(), table.columns(), remainingKeys));
+      }
+    }
+    if (!cascade && !dependents.isEmpty()) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop %s because other objects depend on it: %s"
+              .formatted(String.join(", ", names), String.join(", ", dependents)),
+          "Use DROP ... CASCADE to drop the dependent objects too.");
+    }
+    dependents.forEach(dependent -> notices.add("drop cascades to " + dependent));
+  }
+
+  /** Returns the other relations that cannot exist without {@code names}, transitively. */
+  private Set<String> findDependents(Set<String> names) {
+    Set<String> closure = new LinkedHashSet<>(names);
+    for (Table table : catalog.tables()) {
+      if (table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
+          && closure.contains(getTable(parentKey.referencedTableId()).name())) {
+        closure.add(table.name());
+      }
+    }
+    int previousSize;
+    do {
+      previousSize = closure.size();
+      for (View view : catalog.views()) {
+        if (view.dependencies().stream().anyMatch(closure::contains)) {
+          closure.add(view.name());
+        }
+      }
+    } while (closure.size() > previousSize);
+    closure.removeAll(names);
+    return closure;
+  }
+
+  private Optional<String> findKind(String name) {
+    return catalog
+        .findTable(name)
+        .map(_ -> "table")
+        .or(() -> catalog.findView(name).map(_ -> "view"));
+  }
+
+  private void checkKind(String expectedKind, String name) {
+    if (!findKind(name).orElse(expectedKind).equals(expectedKind)) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(name, expectedKind));
+    }
+  }
+
+  private Table getTable(int tableId) {
+    return getExistingTable(catalog, tableId);
+  }
+
+  /** Returns a table that a statement resolved earlier, or fails with 42P01. */
+  static Table getExistingTable(Catalog catalog, int tableId) {
+    return catalog.tables().stream()
+        .filter(table -> table.id() == tableId)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE,
+                    "the table with id %d was dropped concurrently".formatted(tableId)));
+  }
+
+  private void skipOrFail(boolean skip, SqlState sqlState, String message) {
+    if (!skip) {
+      throw new SqlException(sqlState, message);
+    }
+    notices.add(message + ", skipping");
+  }
+
+  private static String describeDuplicate(String name) {
+    return "relation \"%s\" already exists".formatted(name);
+  }
+
+  private static void checkColumnCount(int columnCount) {
+    if (columnCount > MAX_COLUMN_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "tables can have at most %d columns, not %d".formatted(MAX_COLUMN_COUNT, columnCount));
+    }
+  }
+
+  private static Table copyTable(
+      Table table, int id, List<Column> columns, List<ForeignKey> foreignKeys) {
+    return new Table(
+        id,
+        table.name(),
+        List.copyOf(columns),
+        table.primaryKey(),
+        foreignKeys,
+        table.distribution());
+  }
+}

@@ -1,0 +1,50 @@
+package dev.cohash.metadata.state;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.replication.MetadataVersion;
+import java.util.List;
+import java.util.Map;
+
+/** An entry of the replicated log. Each is safe to apply twice, or late, after a retry. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Command {
+  /** Creates the cluster unless it exists. */
+  record CreateCluster(
+      long clusterId, int partitionCount, int initialNodeCount, int replicationFactor)
+      implements Command {}
+
+  record RegisterNode(NodeInfo node) implements Command {}
+
+  /** Starts moving a node's replicas away, and forgets the node once it has nothing. */
+  record DecommissionNode(int nodeId) implements Command {}
+
+  record RemoveNode(int nodeId) implements Command {}
+
+  record ChangeCatalog(long requestId, CatalogChange change) implements Command {}
+
+  /** Opens a batch. {@code randomBits} keep its id unique even among diverged copies of the log. */
+  record BeginBatch(int randomBits) implements Command {}
+
+  record AbortBatch(long stagingId) implements Command {}
+
+  /** One part of an encoded commit; {@code payloadHash} identifies the whole. */
+  record UploadChunk(long stagingId, long payloadHash, int chunkIndex, byte[] bytes)
+      implements Command {}
+
+  /** Commits the batch whose encoding ends with {@code lastChunk}. */
+  record CommitBatch(UploadChunk lastChunk) implements Command {}
+
+  /** Releases the staged copies of each partition's deltas up to a load version. */
+  record ReleaseDeltas(Map<Integer, Long> loadVersions) implements Command {}
+
+  /** Replaces the cells and some partitions' nodes, if the placement is still at that version. */
+  record ChangePlacement(
+      long expectedVersion, List<List<Integer>> cells, Map<Integer, PartitionPlacement> partitions)
+      implements Command {}
+
+  /** Records that a node has acted on a version which this log never reached. */
+  record RecordRollback(int nodeId, MetadataVersion version) implements Command {}
+}

@@ -1,0 +1,93 @@
+package dev.cohash.metadata.state;
+
+import com.google.common.hash.Hashing;
+import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.BatchCommit;
+import dev.cohash.metadata.BatchIdentity;
+import dev.cohash.metadata.PartitionDelta;
+import dev.cohash.metadata.TableWrite;
+import dev.cohash.metadata.state.Command.UploadChunk;
+import dev.cohash.metadata.state.StatisticsCodec.FlatStatistics;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Splits a commit into log entries. Only the last one changes what queries see. */
+public final class CommitCodec {
+  static final int CHUNK_BYTES = 1 << 20;
+  static final int MAX_PAYLOAD_BYTES = 256 * CHUNK_BYTES;
+
+  private record FlatDelta(
+      int partitionIndex, FlatStatistics statistics, List<Integer> holderNodeIds) {}
+
+  private record Payload(
+      @Nullable BatchIdentity identity,
+      long checkedVersion,
+      List<TableWrite> tableWrites,
+      List<FlatDelta> deltas) {}
+
+  private CommitCodec() {}
+
+  /** Returns the commands to submit, in order. */
+  public static List<Command> encodeCommit(BatchCommit commit) {
+    List<FlatDelta> deltas = new ArrayList<>();
+    for (PartitionDelta delta : commit.deltas()) {
+      FlatStatistics statistics = StatisticsCodec.flattenStatistics(delta.statistics());
+      deltas.add(new FlatDelta(delta.partitionIndex(), statistics, delta.holderNodeIds()));
+    }
+    byte[] bytes =
+        Cbor.encodeValue(
+            new Payload(commit.identity(), commit.checkedVersion(), commit.tableWrites(), deltas));
+    if (bytes.length > MAX_PAYLOAD_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the statistics of the batch take %d bytes; the limit is %d"
+              .formatted(bytes.length, MAX_PAYLOAD_BYTES),
+          "Load fewer tables in one batch.");
+    }
+    long payloadHash = computeHash(bytes);
+    List<Command> commands = new ArrayList<>();
+    for (int offset = 0; offset < bytes.length; offset += CHUNK_BYTES) {
+      int end = Math.min(bytes.length, offset + CHUNK_BYTES);
+      UploadChunk chunk =
+          new UploadChunk(
+              commit.stagingId(),
+              payloadHash,
+              commands.size(),
+              Arrays.copyOfRange(bytes, offset, end));
+      commands.add(end == bytes.length ? new Command.CommitBatch(chunk) : chunk);
+    }
+    return commands;
+  }
+
+  static BatchCommit decodeCommit(UploadChunk lastChunk, byte[] bytes) {
+    if (computeHash(bytes) != lastChunk.payloadHash()) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the commit of staging id %d is incomplete".formatted(lastChunk.stagingId()),
+          "Send the batch again.");
+    }
+    Payload payload = Cbor.decodeValue(bytes, Payload.class);
+    List<PartitionDelta> deltas = new ArrayList<>();
+    for (FlatDelta delta : payload.deltas()) {
+      deltas.add(
+          new PartitionDelta(
+              delta.partitionIndex(),
+              StatisticsCodec.restoreStatistics(delta.statistics()),
+              delta.holderNodeIds()));
+    }
+    return new BatchCommit(
+        lastChunk.stagingId(),
+        payload.identity(),
+        payload.checkedVersion(),
+        payload.tableWrites(),
+        deltas);
+  }
+
+  private static long computeHash(byte[] bytes) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
+  }
+}

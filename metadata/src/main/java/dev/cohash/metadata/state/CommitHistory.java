@@ -1,0 +1,167 @@
+package dev.cohash.metadata.state;
+
+import com.google.common.primitives.Bytes;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.metadata.BatchCommit;
+import dev.cohash.metadata.BatchIdentity;
+import dev.cohash.metadata.CommitResult;
+import dev.cohash.metadata.CommittedBatch;
+import dev.cohash.metadata.TableWrite;
+import dev.cohash.metadata.state.Command.UploadChunk;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+
+/** The bounded records of earlier commands that make commands idempotent and detect conflicts. */
+final class CommitHistory {
+  /** About a year of one batch every 30 seconds. */
+  static final int MAX_BATCH_ID_COUNT = 1_000_000;
+
+  private static final int MAX_OUTCOME_COUNT = 10_000;
+  private static final int MAX_FOOTPRINT_COUNT = 1_024;
+  private static final int MAX_FOOTPRINT_BOUND_COUNT = 2 << 20;
+
+  /** The contents, for a snapshot. Maps are in insertion order. */
+  record Contents(
+      Map<String, CommittedBatch> batches,
+      Map<Long, CommitResult> outcomes,
+      Map<Long, List<TableWrite>> footprints,
+      Map<Long, List<String>> catalogNotices,
+      List<UploadChunk> chunks) {
+    static final Contents EMPTY = new Contents(Map.of(), Map.of(), Map.of(), Map.of(), List.of());
+  }
+
+  private final SequencedMap<String, CommittedBatch> batches;
+  private final NavigableMap<Long, CommitResult> outcomes;
+  private final NavigableMap<Long, List<TableWrite>> footprints;
+  private final SequencedMap<Long, List<String>> catalogNotices;
+  private final List<UploadChunk> chunks;
+
+  CommitHistory(Contents contents) {
+    batches = new LinkedHashMap<>(contents.batches());
+    outcomes = new TreeMap<>(contents.outcomes());
+    footprints = new TreeMap<>(contents.footprints());
+    catalogNotices = new LinkedHashMap<>(contents.catalogNotices());
+    chunks = new ArrayList<>(contents.chunks());
+  }
+
+  /** Returns a view that is valid until the next change. */
+  Contents getContents() {
+    return new Contents(batches, outcomes, footprints, catalogNotices, chunks);
+  }
+
+  Optional<CommittedBatch> findBatch(String batchId) {
+    return Optional.ofNullable(batches.get(batchId));
+  }
+
+  Optional<CommitResult> findOutcome(long stagingId) {
+    return Optional.ofNullable(outcomes.get(stagingId));
+  }
+
+  /** Returns whether a batch without a recorded outcome is known not to have committed. */
+  boolean coversStagingId(long stagingId) {
+    return outcomes.size() < MAX_OUTCOME_COUNT || stagingId > outcomes.firstKey();
+  }
+
+  void recordOutcome(BatchCommit commit, CommitResult result) {
+    outcomes.put(commit.stagingId(), result);
+    evictOldest(outcomes, MAX_OUTCOME_COUNT);
+    if (!(result instanceof CommitResult.Committed(long loadVersion))) {
+      return;
+    }
+    BatchIdentity identity = commit.identity();
+    if (identity != null) {
+      batches.put(identity.batchId(), new CommittedBatch(loadVersion, identity.contentDigest()));
+      evictOldest(batches, MAX_BATCH_ID_COUNT);
+    }
+    footprints.put(loadVersion, commit.tableWrites());
+    evictOldest(footprints, MAX_FOOTPRINT_COUNT);
+    while (footprints.size() > 1 && countFootprintBounds() > MAX_FOOTPRINT_BOUND_COUNT) {
+      footprints.pollFirstEntry();
+    }
+  }
+
+  /** Returns whether a batch after the checked version may invalidate the commit's key checks. */
+  boolean hasConflict(BatchCommit commit, Catalog catalog) {
+    if (!footprints.isEmpty() && commit.checkedVersion() + 1 < footprints.firstKey()) {
+      return true;
+    }
+    for (List<TableWrite> footprint : footprints.tailMap(commit.checkedVersion(), false).values()) {
+      for (TableWrite committed : footprint) {
+        for (TableWrite proposed : commit.tableWrites()) {
+          if ((committed.tableId() == proposed.tableId()
+                  && committed.keys().overlapsWith(proposed.keys()))
+              || isAffectedByRemoval(committed, proposed, catalog)
+              || isAffectedByRemoval(proposed, committed, catalog)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  Optional<List<String>> findCatalogNotices(long requestId) {
+    return Optional.ofNullable(catalogNotices.get(requestId));
+  }
+
+  void recordCatalogNotices(long requestId, List<String> notices) {
+    catalogNotices.put(requestId, notices);
+    evictOldest(catalogNotices, MAX_OUTCOME_COUNT);
+  }
+
+  void addChunk(UploadChunk chunk) {
+    chunks.removeIf(
+        other -> isSamePayload(other, chunk) && other.chunkIndex() == chunk.chunkIndex());
+    chunks.add(chunk);
+  }
+
+  /** Concatenates a commit's chunks. They stay until the batch ends, as a command may repeat. */
+  byte[] joinChunks(UploadChunk lastChunk) {
+    addChunk(lastChunk);
+    byte[][] parts =
+        chunks.stream()
+            .filter(chunk -> isSamePayload(chunk, lastChunk))
+            .sorted(Comparator.comparingInt(UploadChunk::chunkIndex))
+            .map(UploadChunk::bytes)
+            .toArray(byte[][]::new);
+
+    return Bytes.concat(parts);
+  }
+
+  void discardChunks(long stagingId) {
+    chunks.removeIf(chunk -> chunk.stagingId() == stagingId);
+  }
+
+  private static boolean isSamePayload(UploadChunk first, UploadChunk second) {
+    return first.stagingId() == second.stagingId() && first.payloadHash() == second.payloadHash();
+  }
+
+  private static boolean isAffectedByRemoval(TableWrite write, TableWrite other, Catalog catalog) {
+    return other.removesRows()
+        && (write.tableId() == other.tableId()
+            || catalog.tables().stream()
+                .filter(table -> table.id() == write.tableId())
+                .flatMap(table -> table.foreignKeys().stream())
+                .anyMatch(key -> key.referencedTableId() == other.tableId()));
+  }
+
+  private long countFootprintBounds() {
+    return footprints.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(write -> write.keys().bounds().length)
+        .sum();
+  }
+
+  private static void evictOldest(SequencedMap<?, ?> map, int maxSize) {
+    while (map.size() > maxSize) {
+      map.pollFirstEntry();
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package dev.cohash.metadata.state;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Replicates a {@link MetadataStore}. Methods do not block; futures complete on the event loop. */
+public interface Consensus {
+  /**
+   * Appends {@code command} to the log, retrying until {@code timeout}. Fails with the command's
+   * error if it is rejected, and with 08007 if its outcome is unknown.
+   */
+  CompletableFuture<CommandResult> submitCommand(Command command, Duration timeout);
+
+  /**
+   * Returns a state that includes every command which completed before this call. Fails if no
+   * quorum confirms one within {@code timeout}.
+   */
+  CompletableFuture<MetadataState> readLatestState(Duration timeout);
+
+  /** Returns the state that this coordinator has applied. */
+  MetadataState getLocalState();
+
+  /** Returns whether this coordinator believes that it leads. Only efficiency depends on it. */
+  boolean isLeader();
+}

@@ -1,0 +1,82 @@
+package dev.cohash.metadata.state;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.metadata.ClusterState;
+import dev.cohash.rpc.cluster.Placement;
+import dev.cohash.rpc.replication.MetadataVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable part of the replicated state.
+ *
+ * @param revision increases with every change
+ * @param settings its cluster id is 0 until the cluster is created
+ * @param lastTableId the highest table id ever assigned
+ * @param rollback the evidence that this log lacks acknowledged commands, or null
+ */
+public record MetadataState(
+    long revision,
+    Command.CreateCluster settings,
+    Catalog catalog,
+    long catalogVersion,
+    int lastTableId,
+    Manifest manifest,
+    Placement placement,
+    Membership membership,
+    Staging staging,
+    Command.@Nullable RecordRollback rollback) {
+
+  public long getClusterId() {
+    return settings.clusterId();
+  }
+
+  public long getLoadVersion() {
+    return manifest.loadVersion();
+  }
+
+  public MetadataVersion getVersion() {
+    return new MetadataVersion(
+        getClusterId(), placement.version(), catalogVersion, getLoadVersion());
+  }
+
+  /** Fails with 57P03 until the partitions are placed. */
+  public void checkPlaced() {
+    if (!placement.isAssigned()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the cluster is starting: %d nodes have registered".formatted(membership.nodes().size()));
+    }
+  }
+
+  public ClusterState toClusterState() {
+    return new ClusterState(catalog, manifest, placement, membership.nodes());
+  }
+
+  /** Fails with 55000 if this log is known to lack acknowledged commands. */
+  public void checkNoRollback() {
+    if (rollback != null) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the coordinators have lost metadata: they have %s, but node %d has seen %s"
+              .formatted(getVersion(), rollback.nodeId(), rollback.version()),
+          "Restore the newest coordinator disk; see docs/operations.md.");
+    }
+  }
+
+  MetadataState withManifest(Manifest otherManifest) {
+    return new MetadataState(
+        revision,
+        settings,
+        catalog,
+        catalogVersion,
+        lastTableId,
+        otherManifest,
+        placement,
+        membership,
+        staging,
+        rollback);
+  }
+}

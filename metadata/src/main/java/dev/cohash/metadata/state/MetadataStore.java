@@ -1,0 +1,191 @@
+package dev.cohash.metadata.state;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.metadata.BatchCommit;
+import dev.cohash.metadata.BatchIdentity;
+import dev.cohash.metadata.CommitResult;
+import dev.cohash.metadata.CommittedBatch;
+import dev.cohash.metadata.state.Command.UploadChunk;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.cluster.Placement;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state machine: the same commands in the same order give the same state. It reads
+ * no clock and no random source. Thread-safe; {@link #getState} and {@link #getManifest} never wait
+ * for a command.
+ */
+public final class MetadataStore {
+  static final int MAX_BATCH_ID_LENGTH = 256;
+
+  private static final MetadataState INITIAL_STATE =
+      new MetadataState(
+          0,
+          new Command.CreateCluster(0, 0, Integer.MAX_VALUE, 0),
+          new Catalog(0, List.of(), List.of()),
+          0,
+          0,
+          new Manifest(0, List.of(), PartitionEntry.EMPTY),
+          Placement.UNASSIGNED,
+          Membership.EMPTY,
+          Staging.EMPTY,
+          null);
+
+  private final RecentManifests recentManifests = new RecentManifests();
+  private volatile MetadataState state = INITIAL_STATE;
+  private CommitHistory history = new CommitHistory(CommitHistory.Contents.EMPTY);
+
+  public MetadataState getState() {
+    return state;
+  }
+
+  /** Returns the manifest of a recent load version, or fails with 22023. */
+  public Manifest getManifest(long loadVersion) {
+    return recentManifests.getManifest(loadVersion);
+  }
+
+  public synchronized Optional<CommittedBatch> findBatch(String batchId) {
+    return history.findBatch(batchId);
+  }
+
+  /** Applies {@code command}. An invalid one is rejected, and leaves the state as it was. */
+  public synchronized CommandResult applyCommand(Command command) {
+    try {
+      StateEditor editor = new StateEditor(state);
+      CommandResult result = executeCommand(command, editor);
+      publishState(editor.buildState());
+      return result;
+    } catch (RuntimeException exception) {
+      return new CommandResult.Rejected(RemoteError.fromThrowable(exception));
+    }
+  }
+
+  public synchronized void writeSnapshot(Path file) throws IOException {
+    MetadataSnapshot.createSnapshot(state, history.getContents()).writeFile(file);
+  }
+
+  public synchronized void loadSnapshot(Path file) throws IOException {
+    MetadataSnapshot snapshot = MetadataSnapshot.readFile(file);
+    history = new CommitHistory(snapshot.history());
+    publishState(snapshot.restoreState());
+  }
+
+  private void publishState(MetadataState nextState) {
+    recentManifests.addManifest(nextState.manifest());
+    state = nextState;
+  }
+
+  private CommandResult executeCommand(Command command, StateEditor editor) {
+    switch (command) {
+      case Command.CreateCluster create -> editor.createCluster(create);
+      case Command.RecordRollback rollback -> editor.recordRollback(rollback);
+      case Command.RegisterNode register -> editor.registerNode(register.node());
+      case Command.DecommissionNode(int nodeId) -> editor.decommissionNode(nodeId);
+      case Command.RemoveNode(int nodeId) -> editor.removeNode(nodeId);
+      case Command.ChangePlacement change -> editor.changePlacement(change);
+      case Command.ReleaseDeltas release -> editor.releaseDeltas(release.loadVersions());
+      case Command.AbortBatch(long stagingId) -> closeBatch(stagingId, editor);
+      case UploadChunk chunk -> {
+        if (isOpen(chunk.stagingId())) {
+          history.addChunk(chunk);
+        }
+      }
+      case Command.ChangeCatalog change -> {
+        return changeCatalog(change, editor);
+      }
+      case Command.BeginBatch(int randomBits) -> {
+        state.checkNoRollback();
+        return new CommandResult.BatchOpened(editor.openBatch(randomBits));
+      }
+      case Command.CommitBatch(UploadChunk lastChunk) -> {
+        CommitResult result =
+            isOpen(lastChunk.stagingId())
+                ? decideCommit(lastChunk, editor)
+                : getOutcome(lastChunk.stagingId());
+        return new CommandResult.CommitDecided(result);
+      }
+    }
+    return CommandResult.APPLIED;
+  }
+
+  private CommandResult changeCatalog(Command.ChangeCatalog command, StateEditor editor) {
+    Optional<List<String>> earlierNotices = history.findCatalogNotices(command.requestId());
+    if (earlierNotices.isPresent()) {
+      return new CommandResult.Applied(earlierNotices.get());
+    }
+    state.checkNoRollback();
+    List<String> notices = editor.changeCatalog(command.change());
+    history.recordCatalogNotices(command.requestId(), notices);
+    return new CommandResult.Applied(notices);
+  }
+
+  private CommitResult decideCommit(UploadChunk lastChunk, StateEditor editor) {
+    state.checkNoRollback();
+    BatchCommit commit = CommitCodec.decodeCommit(lastChunk, history.joinChunks(lastChunk));
+    CommitResult result = findDuplicate(commit.identity()).orElse(null);
+    if (result == null) {
+      commit
+          .tableWrites()
+          .forEach(write -> CatalogEditor.getExistingTable(state.catalog(), write.tableId()));
+      if (history.hasConflict(commit, state.catalog())) {
+        return new CommitResult.Conflict(state.getLoadVersion());
+      }
+      result = new CommitResult.Committed(editor.appendBatch(commit));
+    }
+    closeBatch(commit.stagingId(), editor);
+    history.recordOutcome(commit, result);
+    return result;
+  }
+
+  private Optional<CommitResult> findDuplicate(@Nullable BatchIdentity identity) {
+    if (identity == null) {
+      return Optional.empty();
+    }
+    if (identity.batchId().length() > MAX_BATCH_ID_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the batch id has %d characters; the limit is %d"
+              .formatted(identity.batchId().length(), MAX_BATCH_ID_LENGTH));
+    }
+    return history
+        .findBatch(identity.batchId())
+        .map(
+            batch ->
+                batch.contentDigest().equals(identity.contentDigest())
+                    ? new CommitResult.Duplicate(batch.loadVersion())
+                    : new CommitResult.DigestMismatch(batch.loadVersion()));
+  }
+
+  private CommitResult getOutcome(long stagingId) {
+    Optional<CommitResult> outcome = history.findOutcome(stagingId);
+    if (outcome.isPresent()) {
+      return outcome.get();
+    }
+    if (history.coversStagingId(stagingId)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the batch with staging id %d was aborted".formatted(stagingId),
+          "Send the batch again.");
+    }
+    throw new SqlException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "the outcome of the batch with staging id %d is no longer recorded".formatted(stagingId));
+  }
+
+  private void closeBatch(long stagingId, StateEditor editor) {
+    editor.closeBatch(stagingId);
+    history.discardChunks(stagingId);
+  }
+
+  private boolean isOpen(long stagingId) {
+    return state.staging().openStagingIds().contains(stagingId);
+  }
+}

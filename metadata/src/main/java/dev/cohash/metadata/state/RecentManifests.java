@@ -1,0 +1,60 @@
+package dev.cohash.metadata.state;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The manifests of the latest load versions, within a heap budget. Snapshots omit them. */
+final class RecentManifests {
+  private static final int MAX_VERSION_COUNT = 64;
+
+  /** About 110 MiB, at 56 bytes for the statistics of one column of one partition. */
+  private static final long MAX_COLUMN_COUNT = 2_000_000;
+
+  /** {@code columnCount} counts only the entries that the previous manifest does not share. */
+  private record RetainedManifest(Manifest manifest, long columnCount) {}
+
+  private final NavigableMap<Long, RetainedManifest> manifests = new TreeMap<>();
+
+  @SuppressWarnings("ReferenceEquality") // Only identical entries share memory.
+  synchronized void addManifest(Manifest manifest) {
+    if (!manifests.isEmpty() && manifests.lastEntry().getValue().manifest() == manifest) {
+      return;
+    }
+    RetainedManifest previous = manifests.get(manifest.loadVersion() - 1);
+    if (previous == null) {
+      manifests.clear();
+    }
+    long columnCount = 0;
+    for (int index = 0; index < manifest.partitions().size(); index++) {
+      PartitionEntry entry = manifest.getEntry(index);
+      if (previous == null || previous.manifest().getEntry(index) != entry) {
+        columnCount += StatisticsCodec.countColumns(entry.statistics());
+      }
+    }
+    manifests.put(manifest.loadVersion(), new RetainedManifest(manifest, columnCount));
+    while (manifests.size() > MAX_VERSION_COUNT
+        || (manifests.size() > 2 && countColumns() > MAX_COLUMN_COUNT)) {
+      manifests.pollFirstEntry();
+    }
+  }
+
+  synchronized Manifest getManifest(long loadVersion) {
+    RetainedManifest retained = manifests.get(loadVersion);
+    if (retained == null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "load version %d is not available; versions %d to %d are"
+              .formatted(loadVersion, manifests.firstKey(), manifests.lastKey()),
+          "Use RESET cohash.load_version to read the latest version.");
+    }
+    return retained.manifest();
+  }
+
+  private long countColumns() {
+    return manifests.values().stream().mapToLong(RetainedManifest::columnCount).sum();
+  }
+}

@@ -1,0 +1,269 @@
+package dev.cohash.metadata.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.metadata.BatchCommit;
+import dev.cohash.metadata.PartitionDelta;
+import dev.cohash.metadata.placement.InitialPlacement;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.cluster.Placement;
+import dev.cohash.rpc.replication.PendingDelta;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the next {@link MetadataState}. An editor that has thrown is discarded. */
+final class StateEditor {
+  static final int MAX_OPEN_BATCH_COUNT = 1_024;
+  private static final int STAGING_ID_RANDOM_BITS = 24;
+
+  /** Every node may stage the replicated tables; recording this many is enough to find a copy. */
+  private static final int MAX_HOLDER_COUNT = 8;
+
+  private final MetadataState original;
+  private Command.CreateCluster settings;
+  private Catalog catalog;
+  private long catalogVersion;
+  private int lastTableId;
+  private Manifest manifest;
+  private Placement placement;
+  private Membership membership;
+  private Staging staging;
+  private Command.@Nullable RecordRollback rollback;
+
+  StateEditor(MetadataState state) {
+    original = state;
+    settings = state.settings();
+    catalog = state.catalog();
+    catalogVersion = state.catalogVersion();
+    lastTableId = state.lastTableId();
+    manifest = state.manifest();
+    placement = state.placement();
+    membership = state.membership();
+    staging = state.staging();
+    rollback = state.rollback();
+  }
+
+  /** Returns the edited state at the next revision, or the original if nothing changed. */
+  MetadataState buildState() {
+    return buildState(original.revision()).equals(original)
+        ? original
+        : buildState(original.revision() + 1);
+  }
+
+  private MetadataState buildState(long revision) {
+    return new MetadataState(
+        revision,
+        settings,
+        catalog,
+        catalogVersion,
+        lastTableId,
+        manifest,
+        placement,
+        membership,
+        staging,
+        rollback);
+  }
+
+  void createCluster(Command.CreateCluster command) {
+    if (settings.clusterId() == 0) {
+      settings = command;
+      catalog = new Catalog(command.partitionCount(), List.of(), List.of());
+      List<PartitionEntry> entries =
+          Collections.nCopies(command.partitionCount(), PartitionEntry.EMPTY);
+      manifest = new Manifest(0, entries, PartitionEntry.EMPTY);
+    }
+  }
+
+  void recordRollback(Command.RecordRollback command) {
+    if (rollback == null) {
+      rollback = command;
+    }
+  }
+
+  void registerNode(NodeInfo node) {
+    if (!membership.nodes().containsKey(node.id())
+        && membership.decommissionedNodeIds().contains(node.id())) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "node %d was decommissioned".formatted(node.id()),
+          "Start the node with an empty data directory and an unused id.");
+    }
+    Map<Integer, NodeInfo> nodes = new HashMap<>(membership.nodes());
+    nodes.put(node.id(), node);
+    membership = new Membership(nodes, membership.decommissionedNodeIds());
+    if (!placement.isAssigned() && nodes.size() >= settings.initialNodeCount()) {
+      placement =
+          InitialPlacement.computePlacement(
+              membership.nodes().values(), catalog.partitionCount(), settings.replicationFactor());
+    }
+  }
+
+  void decommissionNode(int nodeId) {
+    Set<Integer> decommissionedIds = new HashSet<>(membership.decommissionedNodeIds());
+    if (!decommissionedIds.add(nodeId)) {
+      return;
+    }
+    if (!membership.nodes().containsKey(nodeId)) {
+      throw new SqlException(SqlState.UNDEFINED_OBJECT, "node %d does not exist".formatted(nodeId));
+    }
+    long remainingCount =
+        membership.nodes().keySet().stream().filter(id -> !decommissionedIds.contains(id)).count();
+    if (remainingCount < settings.replicationFactor()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "without node %d, %d nodes would remain for a replication factor of %d"
+              .formatted(nodeId, remainingCount, settings.replicationFactor()),
+          "Add a node first.");
+    }
+    membership = new Membership(membership.nodes(), decommissionedIds);
+  }
+
+  /** Forgets a decommissioned node, unless a cell or a pending delta still names it. */
+  void removeNode(int nodeId) {
+    if (membership.decommissionedNodeIds().contains(nodeId)
+        && placement.findCellIndex(nodeId) < 0
+        && !staging.isHolder(nodeId)) {
+      Map<Integer, NodeInfo> nodes = Maps.filterKeys(membership.nodes(), id -> id != nodeId);
+      membership = new Membership(nodes, membership.decommissionedNodeIds());
+    }
+  }
+
+  void changePlacement(Command.ChangePlacement command) {
+    if (command.expectedVersion() == placement.version()) {
+      List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
+      command.partitions().forEach(partitions::set);
+      placement =
+          new Placement(
+              placement.version() + 1, placement.replicationFactor(), command.cells(), partitions);
+    }
+  }
+
+  List<String> changeCatalog(CatalogChange change) {
+    CatalogEditor editor = new CatalogEditor(catalog, lastTableId, this::hasRows);
+    int previousTableCount = catalog.tables().size();
+    catalog = editor.applyChange(change);
+    catalogVersion++;
+    lastTableId = editor.getLastTableId();
+    if (catalog.tables().size() < previousTableCount) {
+      Set<Integer> tableIds = catalog.tables().stream().map(Table::id).collect(Collectors.toSet());
+      manifest =
+          new Manifest(
+              manifest.loadVersion(),
+              manifest.partitions().stream().map(entry -> retainTables(entry, tableIds)).toList(),
+              retainTables(manifest.replicated(), tableIds));
+    }
+    return editor.getNotices();
+  }
+
+  long openBatch(int randomBits) {
+    if (staging.openStagingIds().size() >= MAX_OPEN_BATCH_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "%d batches are being loaded, which is the limit".formatted(MAX_OPEN_BATCH_COUNT));
+    }
+    long sequenceNumber = (staging.lastStagingId() >>> STAGING_ID_RANDOM_BITS) + 1;
+    long stagingId =
+        sequenceNumber << STAGING_ID_RANDOM_BITS
+            | randomBits >>> (Integer.SIZE - STAGING_ID_RANDOM_BITS);
+    Set<Long> openStagingIds = new HashSet<>(staging.openStagingIds());
+    openStagingIds.add(stagingId);
+    staging = new Staging(stagingId, openStagingIds, staging.pendingDeltas());
+    return stagingId;
+  }
+
+  void closeBatch(long stagingId) {
+    staging = staging.closeBatch(stagingId);
+  }
+
+  /** Makes the batch the next load version, and returns that version. */
+  long appendBatch(BatchCommit commit) {
+    long loadVersion = manifest.loadVersion() + 1;
+    List<PartitionEntry> entries = new ArrayList<>(manifest.partitions());
+    PartitionEntry replicatedEntry = manifest.replicated();
+    Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
+    Set<Integer> partitionIndexes = new HashSet<>();
+    int requiredCopyCount = placement.getRequiredCopyCount();
+    for (PartitionDelta delta : commit.deltas()) {
+      int partitionIndex = delta.partitionIndex();
+      checkArgument(partitionIndexes.add(partitionIndex), "partition %s repeats", partitionIndex);
+      PartitionEntry previous = manifest.getEntry(partitionIndex);
+      PartitionEntry entry =
+          new PartitionEntry(
+              PartitionEntry.computeContentId(previous.contentId(), commit.stagingId()),
+              previous.statistics().merge(delta.statistics()));
+      if (partitionIndex == PartitionEntry.REPLICATED_PARTITION_INDEX) {
+        replicatedEntry = entry;
+      } else {
+        entries.set(partitionIndex, entry);
+      }
+      List<Integer> holderIds = selectHolders(delta, requiredCopyCount);
+      List<PendingDelta> deltas = new ArrayList<>(staging.getPendingDeltas(partitionIndex));
+      deltas.add(
+          new PendingDelta(loadVersion, commit.stagingId(), previous.contentId(), holderIds));
+      pendingDeltas.put(partitionIndex, List.copyOf(deltas));
+    }
+    manifest = new Manifest(loadVersion, List.copyOf(entries), replicatedEntry);
+    staging = new Staging(staging.lastStagingId(), staging.openStagingIds(), pendingDeltas);
+    return loadVersion;
+  }
+
+  void releaseDeltas(Map<Integer, Long> loadVersions) {
+    Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
+    loadVersions.forEach(
+        (partitionIndex, loadVersion) ->
+            pendingDeltas.put(
+                partitionIndex,
+                staging.getPendingDeltas(partitionIndex).stream()
+                    .filter(delta -> delta.loadVersion() > loadVersion)
+                    .toList()));
+    pendingDeltas.values().removeIf(List::isEmpty);
+    staging = new Staging(staging.lastStagingId(), staging.openStagingIds(), pendingDeltas);
+  }
+
+  private List<Integer> selectHolders(PartitionDelta delta, int requiredCopyCount) {
+    List<Integer> holderIds =
+        delta.holderNodeIds().stream().distinct().filter(membership.nodes()::containsKey).toList();
+    if (holderIds.size() < requiredCopyCount) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "partition %d is staged on the registered nodes %s, but %d are required"
+              .formatted(delta.partitionIndex(), holderIds, requiredCopyCount),
+          "Send the batch again.");
+    }
+    int selectedCount = Math.min(MAX_HOLDER_COUNT, holderIds.size());
+    return IntStream.range(0, selectedCount)
+        .mapToObj(index -> holderIds.get(index * holderIds.size() / selectedCount))
+        .toList();
+  }
+
+  private boolean hasRows(int tableId) {
+    return IntStream.range(PartitionEntry.REPLICATED_PARTITION_INDEX, catalog.partitionCount())
+        .anyMatch(index -> manifest.getEntry(index).statistics().getTable(tableId).rowCount() > 0);
+  }
+
+  private static PartitionEntry retainTables(PartitionEntry entry, Set<Integer> tableIds) {
+    return new PartitionEntry(
+        entry.contentId(),
+        new PartitionStatistics(
+            ImmutableMap.copyOf(Maps.filterKeys(entry.statistics().tables(), tableIds::contains))));
+  }
+}

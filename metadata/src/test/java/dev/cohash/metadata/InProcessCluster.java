@@ -1,0 +1,203 @@
+package dev.cohash.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.node.replication.ReplicationContext;
+import dev.cohash.node.replication.ReplicationService;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.NettyTransport;
+import dev.cohash.rpc.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Coordinators with Ratis and real disks, and nodes with disks in memory, on loopback sockets. */
+final class InProcessCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final Path directory;
+  private final int nodeCount;
+  private final int partitionCount;
+  private final List<Address> addresses = new ArrayList<>();
+  private final Map<Integer, Transport> coordinatorTransports = new ConcurrentHashMap<>();
+  private final Map<Integer, MetadataService> coordinators = new ConcurrentHashMap<>();
+  private final Map<Integer, Transport> nodeTransports = new ConcurrentHashMap<>();
+  private final Map<Integer, MemoryReplicaStorage> disks = new ConcurrentHashMap<>();
+  private volatile Set<Integer> isolatedIndexes = Set.of();
+
+  InProcessCluster(Path directory, int coordinatorCount, int nodeCount, int partitionCount) {
+    this.directory = directory;
+    this.nodeCount = nodeCount;
+    this.partitionCount = partitionCount;
+    for (int index = 0; index < coordinatorCount; index++) {
+      Transport transport = NettyTransport.start(Address.createLoopback(0));
+      coordinatorTransports.put(index, transport);
+      addresses.add(transport.getLocalAddress());
+    }
+    IntStream.range(0, coordinatorCount).forEach(this::startCoordinator);
+    IntStream.range(0, nodeCount).forEach(this::startNode);
+    awaitReady();
+    getCoordinator(0).changeCatalog(Fixtures.createRootTable("customers"));
+  }
+
+  MetadataService getCoordinator(int index) {
+    return coordinators.get(index);
+  }
+
+  MemoryReplicaStorage getDisk(int nodeId) {
+    return disks.computeIfAbsent(nodeId, _ -> new MemoryReplicaStorage());
+  }
+
+  void replaceDisk(int nodeId, MemoryReplicaStorage disk) {
+    disks.put(nodeId, disk);
+  }
+
+  void startCoordinator(int index) {
+    Transport transport =
+        coordinatorTransports.computeIfAbsent(
+            index, _ -> NettyTransport.start(addresses.get(index)));
+    MetadataConfig config =
+        new MetadataConfig(index, addresses, getDirectory(index), partitionCount, nodeCount);
+    Transport filtered =
+        new PartitionableTransport(
+            transport,
+            destination ->
+                addresses.contains(destination)
+                    && isolatedIndexes.contains(index)
+                        != isolatedIndexes.contains(addresses.indexOf(destination)));
+    coordinators.put(index, MetadataService.start(config, filtered));
+  }
+
+  void stopCoordinator(int index) {
+    coordinators.remove(index).close();
+    coordinatorTransports.remove(index).close();
+  }
+
+  /** Cuts the given coordinators off from the other coordinators. */
+  void isolateCoordinators(Integer... indexes) {
+    isolatedIndexes = Set.of(indexes);
+  }
+
+  void wipeCoordinator(int index) throws IOException {
+    MoreFiles.deleteRecursively(getDirectory(index), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  void backUpCoordinator(int index) throws IOException {
+    Path source = getDirectory(index);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve("backup-" + index).resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  void restoreCoordinator(int index) throws IOException {
+    wipeCoordinator(index);
+    Files.move(directory.resolve("backup-" + index), getDirectory(index));
+  }
+
+  Path getDirectory(int coordinatorIndex) {
+    return directory.resolve("coordinator-" + coordinatorIndex);
+  }
+
+  /** Starts a node on a new port. */
+  void startNode(int nodeId) {
+    Transport transport = NettyTransport.start(Address.createLoopback(0));
+    nodeTransports.put(nodeId, transport);
+    ReplicationService.start(
+        new ReplicationContext(
+            nodeId, transport, getDisk(nodeId), Runnable::run, new SplittableRandom(nodeId)),
+        addresses);
+  }
+
+  void stopNode(int nodeId) {
+    nodeTransports.remove(nodeId).close();
+  }
+
+  void awaitReady() {
+    coordinators.values().forEach(service -> assertThat(service.awaitReady(TIMEOUT)).isTrue());
+  }
+
+  void awaitFullReplication(int coordinatorIndex) {
+    waitUntil(
+        () ->
+            getCoordinator(coordinatorIndex)
+                .checkHealth(Duration.ofSeconds(5))
+                .isFullyReplicated());
+  }
+
+  /** Stages one row in every partition and in the replicated tables, on two running nodes. */
+  BatchCommit stageBatch(int coordinatorIndex, String batchId, int columnCount) {
+    MetadataService service = getCoordinator(coordinatorIndex);
+    long stagingId = service.beginBatch();
+    ClusterState state = service.readState(TIMEOUT).state();
+    List<PartitionDelta> deltas = new ArrayList<>();
+    for (int index = PartitionEntry.REPLICATED_PARTITION_INDEX; index < partitionCount; index++) {
+      List<Integer> holderIds =
+          Stream.concat(
+                  state.placement().getReplicaNodeIds(index).stream(),
+                  state.placement().getNodeIds().stream())
+              .distinct()
+              .filter(nodeTransports::containsKey)
+              .limit(2)
+              .toList();
+      for (int nodeId : holderIds) {
+        getDisk(nodeId).stageDeltas(stagingId, index, List.of(batchId));
+      }
+      deltas.add(
+          new PartitionDelta(index, Fixtures.createRowStatistics(columnCount, index), holderIds));
+    }
+    return new BatchCommit(
+        stagingId,
+        new BatchIdentity(batchId, "digest"),
+        state.getLoadVersion(),
+        List.of(new TableWrite(Fixtures.TABLE_ID, KeyRanges.EMPTY, false)),
+        deltas);
+  }
+
+  CommitResult loadBatch(int coordinatorIndex, String batchId) {
+    return getCoordinator(coordinatorIndex).commitBatch(stageBatch(coordinatorIndex, batchId, 1));
+  }
+
+  /** Asserts that every replica consists of exactly these batches. */
+  void assertReplicas(int coordinatorIndex, String... batchIds) {
+    awaitFullReplication(coordinatorIndex);
+    ClusterState state = getCoordinator(coordinatorIndex).getLastKnownState();
+    for (int index = PartitionEntry.REPLICATED_PARTITION_INDEX; index < partitionCount; index++) {
+      for (int nodeId : state.placement().getReplicaNodeIds(index)) {
+        assertThat(getDisk(nodeId).getReplica(index))
+            .isEqualTo(
+                new MemoryReplicaStorage.Replica(
+                    state.manifest().getEntry(index).contentId(), List.of(batchIds)));
+      }
+    }
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
+      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    }
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(nodeTransports.keySet()).forEach(this::stopNode);
+    List.copyOf(coordinators.keySet()).forEach(this::stopCoordinator);
+  }
+}

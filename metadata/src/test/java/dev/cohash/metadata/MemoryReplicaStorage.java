@@ -1,0 +1,205 @@
+package dev.cohash.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.node.replication.ReplicaStorage;
+import dev.cohash.rpc.replication.MetadataVersion;
+import dev.cohash.rpc.replication.ReadDeltas;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** A node's disk in memory. A delta is a string, and a replica is the list of its deltas. */
+public final class MemoryReplicaStorage implements ReplicaStorage {
+  /** Small, so that an export takes several chunks. */
+  private static final int MAX_CHUNK_BYTES = 200;
+
+  public record Replica(long contentId, List<String> deltas) {
+    static final Replica EMPTY = new Replica(0, List.of());
+  }
+
+  private final Map<Integer, Replica> replicas = new TreeMap<>();
+  private final Map<Long, Map<Integer, List<String>>> stagedBatches = new TreeMap<>();
+  private MetadataVersion version = MetadataVersion.NONE;
+  private int importCount;
+
+  /** Returns a backup of this disk. */
+  public synchronized MemoryReplicaStorage copyDisk() {
+    MemoryReplicaStorage copy = new MemoryReplicaStorage();
+    copy.replicas.putAll(replicas);
+    stagedBatches.forEach((id, deltas) -> copy.stagedBatches.put(id, new TreeMap<>(deltas)));
+    copy.version = version;
+    return copy;
+  }
+
+  public synchronized Replica getReplica(int partitionIndex) {
+    return replicas.getOrDefault(partitionIndex, Replica.EMPTY);
+  }
+
+  public synchronized int getImportCount() {
+    return importCount;
+  }
+
+  public synchronized void stageDeltas(long stagingId, int partitionIndex, List<String> deltas) {
+    stagedBatches.computeIfAbsent(stagingId, _ -> new TreeMap<>()).put(partitionIndex, deltas);
+  }
+
+  @Override
+  public synchronized MetadataVersion readVersion() {
+    return version;
+  }
+
+  @Override
+  public synchronized void writeVersion(MetadataVersion version) {
+    this.version = version;
+  }
+
+  @Override
+  public synchronized Map<Integer, Long> getContentIds() {
+    Map<Integer, Long> contentIds = new TreeMap<>();
+    replicas.forEach((index, replica) -> contentIds.put(index, replica.contentId()));
+    return contentIds;
+  }
+
+  @Override
+  public synchronized Set<Integer> applyBatch(
+      long stagingId, long loadVersion, Map<Integer, Long> newContentIds) {
+    Set<Integer> missingIndexes = new TreeSet<>();
+    newContentIds.forEach(
+        (partitionIndex, contentId) -> {
+          Replica replica = getReplica(partitionIndex);
+          List<String> staged = getStagedDeltas(stagingId, partitionIndex);
+          if (staged.isEmpty()) {
+            missingIndexes.add(partitionIndex);
+          } else if (PartitionEntry.computeContentId(replica.contentId(), stagingId) == contentId) {
+            List<String> deltas = new ArrayList<>(replica.deltas());
+            deltas.addAll(staged);
+            replicas.put(partitionIndex, new Replica(contentId, List.copyOf(deltas)));
+          }
+        });
+    return missingIndexes;
+  }
+
+  @Override
+  public synchronized List<Long> listStagingIds() {
+    return List.copyOf(stagedBatches.keySet());
+  }
+
+  @Override
+  public int getDeltaCount(long stagingId, int partitionIndex) {
+    return getStagedDeltas(stagingId, partitionIndex).size();
+  }
+
+  @Override
+  public Optional<byte[]> readDelta(long stagingId, int partitionIndex, int deltaIndex) {
+    return getStagedDeltas(stagingId, partitionIndex).stream()
+        .skip(deltaIndex)
+        .findFirst()
+        .map(delta -> delta.getBytes(UTF_8));
+  }
+
+  @Override
+  public Writer<ReadDeltas.Delta> beginStaging(long stagingId) {
+    return new BufferingWriter<>(
+        parts -> {
+          Map<Integer, List<String>> deltas = new TreeMap<>();
+          for (ReadDeltas.Delta part : parts) {
+            deltas
+                .computeIfAbsent(part.partitionIndex(), _ -> new ArrayList<>())
+                .add(new String(part.bytes(), UTF_8));
+          }
+          deltas.forEach((index, list) -> stageDeltas(stagingId, index, list));
+        });
+  }
+
+  @Override
+  public synchronized void dropStagedBatch(long stagingId) {
+    stagedBatches.remove(stagingId);
+  }
+
+  @Override
+  public synchronized Optional<Export> exportPartition(int partitionIndex) {
+    return Optional.ofNullable(replicas.get(partitionIndex))
+        .map(replica -> new MemoryExport(replica.contentId(), Cbor.encodeValue(replica)));
+  }
+
+  @Override
+  public Writer<byte[]> beginImport(int partitionIndex) {
+    return new BufferingWriter<>(
+        parts -> {
+          byte[] bytes = Bytes.concat(parts.toArray(byte[][]::new));
+          synchronized (this) {
+            replicas.put(partitionIndex, Cbor.decodeValue(bytes, Replica.class));
+            importCount++;
+          }
+        });
+  }
+
+  @Override
+  public synchronized void dropPartitions(Set<Integer> partitionIndexes) {
+    replicas.keySet().removeAll(partitionIndexes);
+  }
+
+  @Override
+  public Set<Integer> getTableIds() {
+    return Set.of();
+  }
+
+  @Override
+  public void dropTables(Set<Integer> tableIds) {
+    throw new AssertionError("this disk has no tables, but was asked to drop " + tableIds);
+  }
+
+  private synchronized List<String> getStagedDeltas(long stagingId, int partitionIndex) {
+    return stagedBatches.getOrDefault(stagingId, Map.of()).getOrDefault(partitionIndex, List.of());
+  }
+
+  private record MemoryExport(long contentId, byte[] bytes) implements Export {
+    @Override
+    public long getContentId() {
+      return contentId;
+    }
+
+    @Override
+    public long getByteCount() {
+      return bytes.length;
+    }
+
+    @Override
+    public byte[] readBytes(long offset, int maxByteCount) {
+      int end = (int) Math.min(bytes.length, offset + Math.min(maxByteCount, MAX_CHUNK_BYTES));
+      return Arrays.copyOfRange(bytes, (int) offset, end);
+    }
+  }
+
+  private static final class BufferingWriter<T> implements Writer<T> {
+    private final List<T> parts = new ArrayList<>();
+    private final Consumer<List<T>> finisher;
+
+    BufferingWriter(Consumer<List<T>> finisher) {
+      this.finisher = finisher;
+    }
+
+    @Override
+    public void appendPart(T part) {
+      parts.add(part);
+    }
+
+    @Override
+    public void finishWrite() {
+      finisher.accept(parts);
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,60 @@
+package dev.cohash.node.replication;
+
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.rpc.replication.NodeAssignment;
+import dev.cohash.rpc.replication.PendingDelta;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Brings the disk as close to an assignment as local data allows. Blocks. */
+record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
+  private record Batch(long stagingId, Map<Integer, Long> newContentIds) {}
+
+  /** Applies the staged deltas in commit order, except to {@code skippedPartitionIndexes}. */
+  void applyStagedDeltas(Set<Integer> skippedPartitionIndexes) {
+    NavigableMap<Long, Batch> batches = new TreeMap<>();
+    for (ReplicaProgress progress :
+        ReplicaProgress.compareReplicas(assignment, storage.getContentIds())) {
+      for (PendingDelta delta : progress.remainingDeltas()) {
+        batches
+            .computeIfAbsent(
+                delta.loadVersion(), _ -> new Batch(delta.stagingId(), new TreeMap<>()))
+            .newContentIds()
+            .put(
+                progress.getPartitionIndex(),
+                PartitionEntry.computeContentId(delta.previousContentId(), delta.stagingId()));
+      }
+    }
+    Set<Integer> blockedIndexes = new HashSet<>(skippedPartitionIndexes);
+    batches.forEach(
+        (loadVersion, batch) -> {
+          batch.newContentIds().keySet().removeAll(blockedIndexes);
+          if (!batch.newContentIds().isEmpty()) {
+            blockedIndexes.addAll(
+                storage.applyBatch(batch.stagingId(), loadVersion, batch.newContentIds()));
+          }
+        });
+  }
+
+  /** Deletes released batches, dropped tables, and the given replicas. */
+  void collectGarbage(Set<Integer> retiredPartitionIndexes) {
+    storage.listStagingIds().stream()
+        .filter(assignment::isBatchReleased)
+        .forEach(storage::dropStagedBatch);
+    Set<Integer> droppedTableIds =
+        storage.getTableIds().stream()
+            .filter(assignment::isTableDropped)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (!droppedTableIds.isEmpty()) {
+      storage.dropTables(droppedTableIds);
+    }
+    if (!retiredPartitionIndexes.isEmpty()) {
+      storage.dropPartitions(retiredPartitionIndexes);
+    }
+  }
+}

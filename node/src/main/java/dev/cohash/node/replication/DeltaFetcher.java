@@ -1,0 +1,121 @@
+package dev.cohash.node.replication;
+
+import dev.cohash.rpc.TransportException;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.NodeAssignment;
+import dev.cohash.rpc.replication.PendingDelta;
+import dev.cohash.rpc.replication.ReadDeltas;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to stage the deltas that this node missed, from their holders or its peers. It asks
+ * each source at most once per delta. Confined to the event loop.
+ */
+final class DeltaFetcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeltaFetcher.class);
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
+
+  private record MissingDelta(int partitionIndex, PendingDelta delta, Deque<NodeInfo> sources) {}
+
+  private final ReplicationContext context;
+  private final Runnable progressListener;
+  private final List<MissingDelta> missingDeltas = new ArrayList<>();
+  private final Set<Integer> unobtainableIndexes = new TreeSet<>();
+  private final Set<NodeInfo> unreachableSources = new HashSet<>();
+
+  /** {@code progressListener} runs whenever further deltas are staged. */
+  DeltaFetcher(
+      ReplicationContext context,
+      NodeAssignment assignment,
+      List<ReplicaProgress> replicas,
+      Runnable progressListener) {
+    this.context = context;
+    this.progressListener = progressListener;
+    for (ReplicaProgress progress : replicas) {
+      for (PendingDelta delta : progress.remainingDeltas()) {
+        Deque<NodeInfo> sources = new ArrayDeque<>();
+        Stream.concat(delta.holderNodeIds().stream(), progress.replica().peerNodeIds().stream())
+            .distinct()
+            .filter(nodeId -> nodeId != context.nodeId())
+            .map(assignment::findNode)
+            .flatMap(Optional::stream)
+            .forEach(sources::add);
+        missingDeltas.add(new MissingDelta(progress.getPartitionIndex(), delta, sources));
+      }
+    }
+    missingDeltas.sort(Comparator.comparingLong(missing -> missing.delta().loadVersion()));
+  }
+
+  /** Returns the partitions for which no source could supply a delta. */
+  CompletableFuture<Set<Integer>> fetchDeltas() {
+    for (MissingDelta missing : missingDeltas) {
+      missing.sources().removeAll(unreachableSources);
+    }
+    missingDeltas.removeIf(
+        missing ->
+            context.storage().getDeltaCount(missing.delta().stagingId(), missing.partitionIndex())
+                > 0);
+    missingDeltas.stream()
+        .filter(missing -> missing.sources().isEmpty())
+        .forEach(missing -> unobtainableIndexes.add(missing.partitionIndex()));
+    missingDeltas.removeIf(missing -> unobtainableIndexes.contains(missing.partitionIndex()));
+    if (missingDeltas.isEmpty()) {
+      return CompletableFuture.completedFuture(unobtainableIndexes);
+    }
+    long stagingId = missingDeltas.getFirst().delta().stagingId();
+    NodeInfo source = missingDeltas.getFirst().sources().getFirst();
+    List<Integer> partitionIndexes = new ArrayList<>();
+    for (MissingDelta missing : missingDeltas) {
+      if (missing.delta().stagingId() == stagingId && missing.sources().remove(source)) {
+        partitionIndexes.add(missing.partitionIndex());
+      }
+    }
+    return context
+        .writeToDisk(
+            () -> context.storage().beginStaging(stagingId),
+            writer -> fetchPages(source, new ReadDeltas(stagingId, partitionIndexes, 0), writer))
+        .handle((_, failure) -> recordOutcome(source, failure))
+        .thenCompose(_ -> fetchDeltas());
+  }
+
+  private boolean recordOutcome(NodeInfo source, @Nullable Throwable failure) {
+    if (failure == null) {
+      progressListener.run();
+      return true;
+    }
+    LOGGER.debug("Cannot fetch deltas from node {}", source.id(), failure);
+    if (failure.getCause() instanceof TransportException) {
+      unreachableSources.add(source);
+    }
+    return false;
+  }
+
+  private CompletableFuture<Void> fetchPages(
+      NodeInfo source, ReadDeltas request, ReplicaStorage.Writer<ReadDeltas.Delta> writer) {
+    if (request.partitionIndexes().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return context
+        .transport()
+        .sendRequest(source.getAddress(), request, PAGE_TIMEOUT)
+        .thenCompose(
+            page ->
+                context
+                    .runOnDisk(() -> page.deltas().forEach(writer::appendPart))
+                    .thenCompose(_ -> fetchPages(source, page.remainder(), writer)));
+  }
+}

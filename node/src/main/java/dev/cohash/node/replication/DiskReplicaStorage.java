@@ -1,0 +1,178 @@
+package dev.cohash.node.replication;
+
+import com.google.common.collect.Maps;
+import dev.cohash.common.codec.RecordFile;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.replication.MetadataVersion;
+import dev.cohash.rpc.replication.ReadDeltas;
+import dev.cohash.storage.ApplyOutcome;
+import dev.cohash.storage.PartitionExport;
+import dev.cohash.storage.PartitionImport;
+import dev.cohash.storage.ReplicaState;
+import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.StagedBatch;
+import dev.cohash.storage.StagingWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link ReplicaStore}, and beside it the file that binds the directory to a node and cluster.
+ */
+record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
+    implements ReplicaStorage {
+  private static final RecordFile<NodeIdentity> IDENTITY_FORMAT =
+      new RecordFile<>(0x43484e49, 1, NodeIdentity.class);
+
+  private record NodeIdentity(int nodeId, MetadataVersion version) {}
+
+  @Override
+  public MetadataVersion readVersion() {
+    if (!Files.exists(identityFile)) {
+      return MetadataVersion.NONE;
+    }
+    NodeIdentity identity;
+    try {
+      identity = IDENTITY_FORMAT.readRecord(identityFile);
+    } catch (IOException exception) {
+      throw createIoException(exception);
+    } catch (SqlException exception) {
+      if (exception.getSqlState() != SqlState.DATA_CORRUPTED) {
+        throw exception;
+      }
+      // Content ids, not this file, prove that a replica is current.
+      LoggerFactory.getLogger(DiskReplicaStorage.class).warn("Registering again", exception);
+      return MetadataVersion.NONE;
+    }
+    if (identity.nodeId() != nodeId) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s belongs to node %d, not to node %d"
+              .formatted(identityFile.getParent(), identity.nodeId(), nodeId));
+    }
+    return identity.version();
+  }
+
+  @Override
+  public void writeVersion(MetadataVersion version) {
+    try {
+      IDENTITY_FORMAT.writeRecord(identityFile, new NodeIdentity(nodeId, version));
+    } catch (IOException exception) {
+      throw createIoException(exception);
+    }
+  }
+
+  private SqlException createIoException(IOException cause) {
+    return new SqlException(
+        SqlState.IO_ERROR, "cannot access %s: %s".formatted(identityFile, cause), null, cause);
+  }
+
+  @Override
+  public Map<Integer, Long> getContentIds() {
+    return Maps.transformValues(store.getReplicaStates(), ReplicaState::contentId);
+  }
+
+  @Override
+  public Set<Integer> applyBatch(
+      long stagingId, long loadVersion, Map<Integer, Long> newContentIds) {
+    Map<Integer, ApplyOutcome> outcomes = store.applyBatch(stagingId, loadVersion, newContentIds);
+    return Maps.filterValues(outcomes, ApplyOutcome.DELTA_MISSING::equals).keySet();
+  }
+
+  @Override
+  public List<Long> listStagingIds() {
+    return store.listStagedBatches().stream().map(StagedBatch::stagingId).toList();
+  }
+
+  @Override
+  public int getDeltaCount(long stagingId, int partitionIndex) {
+    return store.getDeltaCount(stagingId, partitionIndex);
+  }
+
+  @Override
+  public Optional<byte[]> readDelta(long stagingId, int partitionIndex, int deltaIndex) {
+    return store.readDelta(stagingId, partitionIndex, deltaIndex);
+  }
+
+  @Override
+  public Writer<ReadDeltas.Delta> beginStaging(long stagingId) {
+    StagingWriter writer = store.beginStaging(stagingId);
+    return new DelegatingWriter<>(
+        delta -> writer.appendDelta(delta.partitionIndex(), delta.bytes()),
+        writer::finishStaging,
+        writer::close);
+  }
+
+  @Override
+  public void dropStagedBatch(long stagingId) {
+    store.dropStagedBatch(stagingId);
+  }
+
+  @Override
+  public Optional<Export> exportPartition(int partitionIndex) {
+    return store.exportPartition(partitionIndex).map(DiskExport::new);
+  }
+
+  @Override
+  public Writer<byte[]> beginImport(int partitionIndex) {
+    PartitionImport writer = store.beginImport(partitionIndex);
+    return new DelegatingWriter<>(writer::appendBytes, writer::finishImport, writer::close);
+  }
+
+  @Override
+  public void dropPartitions(Set<Integer> partitionIndexes) {
+    store.dropPartitions(partitionIndexes);
+  }
+
+  @Override
+  public Set<Integer> getTableIds() {
+    return store.getTableIds();
+  }
+
+  @Override
+  public void dropTables(Set<Integer> tableIds) {
+    store.dropTables(tableIds);
+  }
+
+  private record DiskExport(PartitionExport export) implements Export {
+    @Override
+    public long getContentId() {
+      return export.getState().contentId();
+    }
+
+    @Override
+    public long getByteCount() {
+      return export.getByteCount();
+    }
+
+    @Override
+    public byte[] readBytes(long offset, int maxByteCount) {
+      return export.readBytes(offset, maxByteCount);
+    }
+  }
+
+  private record DelegatingWriter<T>(Consumer<T> appender, Runnable finisher, Runnable closer)
+      implements Writer<T> {
+    @Override
+    public void appendPart(T part) {
+      appender.accept(part);
+    }
+
+    @Override
+    public void finishWrite() {
+      finisher.run();
+    }
+
+    @Override
+    public void close() {
+      closer.run();
+    }
+  }
+}

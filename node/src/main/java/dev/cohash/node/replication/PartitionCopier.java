@@ -1,0 +1,169 @@
+package dev.cohash.node.replication;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.TransportException;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.NodeAssignment;
+import dev.cohash.rpc.replication.ReadPartition;
+import dev.cohash.rpc.replication.ReplicaAssignment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies whole replicas from peers, a few at a time and rate-limited. Confined to the event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed copy is retried after the next pass.
+final class PartitionCopier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionCopier.class);
+  private static final int MAX_CONCURRENT_COPY_COUNT = 4;
+  private static final long MAX_BYTES_PER_SECOND = 100L << 20;
+  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final ReplicationContext context;
+  private final Supplier<NodeAssignment> latestAssignment;
+  private final Runnable completionListener;
+  private final Set<Integer> activeIndexes = new TreeSet<>();
+  private final Set<Integer> delayedIndexes = new TreeSet<>();
+  private final Map<NodeInfo, Long> unreachableUntilNanos = new HashMap<>();
+  private long nextChunkNanos;
+
+  PartitionCopier(
+      ReplicationContext context,
+      Supplier<NodeAssignment> latestAssignment,
+      Runnable completionListener) {
+    this.context = context;
+    this.latestAssignment = latestAssignment;
+    this.completionListener = completionListener;
+    nextChunkNanos = context.getEventLoop().getTimeNanos();
+  }
+
+  /** Returns the partitions that a copy may replace at any moment. */
+  Set<Integer> getActiveIndexes() {
+    return Set.copyOf(activeIndexes);
+  }
+
+  /** Starts copying as many of {@code replicas} as the limit allows. */
+  void startCopies(List<ReplicaAssignment> replicas) {
+    long nowNanos = context.getEventLoop().getTimeNanos();
+    unreachableUntilNanos.values().removeIf(untilNanos -> untilNanos - nowNanos <= 0);
+    for (ReplicaAssignment replica : replicas) {
+      int partitionIndex = replica.partitionIndex();
+      if (activeIndexes.size() >= MAX_CONCURRENT_COPY_COUNT) {
+        return;
+      }
+      if (activeIndexes.contains(partitionIndex) || delayedIndexes.contains(partitionIndex)) {
+        continue;
+      }
+      List<NodeInfo> sources =
+          replica.peerNodeIds().stream()
+              .map(latestAssignment.get()::findNode)
+              .flatMap(Optional::stream)
+              .filter(source -> !unreachableUntilNanos.containsKey(source))
+              .toList();
+      if (!sources.isEmpty()) {
+        activeIndexes.add(partitionIndex);
+        copyFromAny(partitionIndex, sources)
+            .thenAccept(isCopied -> endCopy(partitionIndex, isCopied));
+      }
+    }
+  }
+
+  private void endCopy(int partitionIndex, boolean isCopied) {
+    activeIndexes.remove(partitionIndex);
+    if (!isCopied) {
+      delayedIndexes.add(partitionIndex);
+      context.getEventLoop().scheduleTask(RETRY_DELAY, () -> delayedIndexes.remove(partitionIndex));
+    }
+    completionListener.run();
+  }
+
+  private CompletableFuture<Boolean> copyFromAny(int partitionIndex, List<NodeInfo> sources) {
+    if (sources.isEmpty()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    NodeInfo source = sources.getFirst();
+    ReadPartition request = new ReadPartition(context.random().nextLong(), partitionIndex, 0);
+    return readChunk(source, request)
+        .thenCompose(
+            chunk -> {
+              checkContent(partitionIndex, chunk.contentId());
+              return context.writeToDisk(
+                  () -> context.storage().beginImport(partitionIndex),
+                  writer -> copyChunks(source, request, chunk, writer));
+            })
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure -> {
+              LOGGER.debug("Cannot copy partition {} from {}", partitionIndex, source, failure);
+              if (failure.getCause() instanceof TransportException) {
+                long nowNanos = context.getEventLoop().getTimeNanos();
+                unreachableUntilNanos.put(source, nowNanos + RETRY_DELAY.toNanos());
+              }
+              return copyFromAny(partitionIndex, sources.subList(1, sources.size()));
+            });
+  }
+
+  /** Accepts only committed content that is newer than the local replica. */
+  private void checkContent(int partitionIndex, long contentId) {
+    NodeAssignment assignment = latestAssignment.get();
+    long latestVersion = assignment.version().loadVersion();
+    long localContentId = context.storage().getContentIds().getOrDefault(partitionIndex, 0L);
+    boolean isNewer =
+        assignment.replicas().stream()
+            .filter(replica -> replica.partitionIndex() == partitionIndex)
+            .anyMatch(
+                replica ->
+                    ReplicaProgress.compareReplica(replica, contentId, latestVersion).loadVersion()
+                        > ReplicaProgress.compareReplica(replica, localContentId, latestVersion)
+                            .loadVersion());
+    if (!isNewer) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "content id %016x of partition %d is not a newer version"
+              .formatted(contentId, partitionIndex));
+    }
+  }
+
+  private CompletableFuture<Void> copyChunks(
+      NodeInfo source,
+      ReadPartition request,
+      ReadPartition.Chunk chunk,
+      ReplicaStorage.Writer<byte[]> writer) {
+    CompletableFuture<Void> written = context.runOnDisk(() -> writer.appendPart(chunk.bytes()));
+    long nextOffset = request.offset() + chunk.bytes().length;
+    if (nextOffset == chunk.totalByteCount()) {
+      return written;
+    }
+    ReadPartition nextRequest =
+        new ReadPartition(request.exportId(), request.partitionIndex(), nextOffset);
+    return written
+        .thenCompose(_ -> readChunk(source, nextRequest))
+        .thenCompose(nextChunk -> copyChunks(source, nextRequest, nextChunk, writer));
+  }
+
+  private CompletableFuture<ReadPartition.Chunk> readChunk(NodeInfo source, ReadPartition request) {
+    return context
+        .transport()
+        .sendRequest(source.getAddress(), request, CHUNK_TIMEOUT)
+        .thenCompose(chunk -> limitRate(chunk.bytes().length).thenApply(_ -> chunk));
+  }
+
+  private CompletableFuture<Void> limitRate(int byteCount) {
+    long nowNanos = context.getEventLoop().getTimeNanos();
+    long delayNanos = Math.max(0, nextChunkNanos - nowNanos);
+    nextChunkNanos = nowNanos + delayNanos + byteCount * 1_000_000_000L / MAX_BYTES_PER_SECOND;
+    return Futures.createDelay(context.getEventLoop(), Duration.ofNanos(delayNanos));
+  }
+}

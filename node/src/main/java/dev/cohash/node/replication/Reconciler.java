@@ -1,0 +1,182 @@
+package dev.cohash.node.replication;
+
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.replication.MetadataVersion;
+import dev.cohash.rpc.replication.NodeAssignment;
+import dev.cohash.rpc.replication.NodeReport;
+import dev.cohash.rpc.replication.ReplicaAssignment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the disk toward the latest assignment, in passes. A pass applies what is staged locally,
+ * deletes what is released, and then starts fetching what is still missing; each completed fetch
+ * causes another pass. Every decision derives from the assignment and the disk, so a crash at any
+ * point needs no recovery. Confined to the event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The next pass repeats whatever failed.
+final class Reconciler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** A replica that moved away stays this long, for queries that use the previous placement. */
+  private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(30);
+
+  private final ReplicationContext context;
+  private final EventLoop eventLoop;
+  private final PartitionCopier copier;
+  private final Runnable refreshRequester;
+  private final CoalescedTask pass;
+  private final Map<Integer, Long> unassignedSinceNanos = new HashMap<>();
+  private NodeAssignment assignment;
+  private MetadataVersion storedVersion;
+  private Set<Integer> unobtainableIndexes = Set.of();
+  private boolean isFetching;
+  private boolean isRetryScheduled;
+
+  /** {@code refreshRequester} fetches the assignment again, which causes a pass. */
+  Reconciler(ReplicationContext context, Runnable refreshRequester) {
+    this.context = context;
+    this.refreshRequester = refreshRequester;
+    eventLoop = context.getEventLoop();
+    storedVersion = context.storage().readVersion();
+    assignment = NodeAssignment.createEmpty(storedVersion);
+    pass = new CoalescedTask(this::runPass);
+    copier = new PartitionCopier(context, this::getAssignment, pass::requestRun);
+  }
+
+  NodeAssignment getAssignment() {
+    return assignment;
+  }
+
+  /** Adopts {@code next} unless it is older than the current assignment. */
+  void offerAssignment(NodeAssignment next) {
+    if (next.version().includesVersion(assignment.version())) {
+      assignment = next;
+    }
+  }
+
+  /** Completes when a pass that started after this call has applied what it could. */
+  CompletableFuture<Void> requestPass() {
+    return pass.requestRun();
+  }
+
+  NodeReport createReport() {
+    List<ReplicaProgress> replicas = compareReplicas();
+    return new NodeReport(
+        assignment.version(),
+        replicas.stream().mapToInt(ReplicaProgress::getPartitionIndex).toArray(),
+        replicas.stream().mapToLong(ReplicaProgress::loadVersion).toArray());
+  }
+
+  /** Returns a load version that every replica has reached. */
+  long getAppliedVersion() {
+    return Math.max(
+        0, compareReplicas().stream().mapToLong(ReplicaProgress::loadVersion).min().orElse(0));
+  }
+
+  private List<ReplicaProgress> compareReplicas() {
+    return ReplicaProgress.compareReplicas(assignment, context.storage().getContentIds());
+  }
+
+  private CompletableFuture<Void> runPass() {
+    if (assignment.revision() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    NodeAssignment passAssignment = assignment;
+    MetadataVersion version = passAssignment.version();
+    boolean isVersionStored = version.equals(storedVersion);
+    Set<Integer> copyingIndexes = copier.getActiveIndexes();
+    Set<Integer> retiredIndexes = findRetiredPartitions();
+    AssignmentApplier applier = new AssignmentApplier(context.storage(), passAssignment);
+    return context
+        .runOnDisk(
+            () -> {
+              // After a restart, this keeps a lagging coordinator from undoing the pass.
+              if (!isVersionStored) {
+                context.storage().writeVersion(version);
+              }
+              try {
+                applier.applyStagedDeltas(copyingIndexes);
+              } finally {
+                // Also when the disk is too full to apply.
+                applier.collectGarbage(retiredIndexes);
+              }
+            })
+        .handle(
+            (_, failure) -> {
+              if (failure == null) {
+                storedVersion = version;
+                startCatchUp(passAssignment, copyingIndexes);
+              } else {
+                LOGGER.warn("Cannot apply {}: {}", version, failure.toString());
+              }
+              return null;
+            });
+  }
+
+  /** Runs between passes, so a copy never starts while a pass writes to its partition. */
+  private void startCatchUp(NodeAssignment passAssignment, Set<Integer> skippedIndexes) {
+    List<ReplicaProgress> laggingReplicas =
+        ReplicaProgress.compareReplicas(passAssignment, context.storage().getContentIds()).stream()
+            .filter(replica -> replica.loadVersion() < passAssignment.version().loadVersion())
+            .filter(replica -> !skippedIndexes.contains(replica.getPartitionIndex()))
+            .toList();
+    if (laggingReplicas.isEmpty()) {
+      unobtainableIndexes = Set.of();
+      return;
+    }
+    scheduleRetry();
+    copier.startCopies(
+        laggingReplicas.stream()
+            .filter(
+                replica ->
+                    replica.needsCopy()
+                        || unobtainableIndexes.contains(replica.getPartitionIndex()))
+            .map(ReplicaProgress::replica)
+            .toList());
+    if (!isFetching) {
+      isFetching = true;
+      new DeltaFetcher(context, passAssignment, laggingReplicas, pass::requestRun)
+          .fetchDeltas()
+          .whenComplete(
+              (indexes, failure) -> {
+                isFetching = false;
+                unobtainableIndexes = failure == null ? indexes : Set.of();
+              });
+    }
+  }
+
+  private void scheduleRetry() {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      eventLoop.scheduleTask(
+          RETRY_DELAY,
+          () -> {
+            isRetryScheduled = false;
+            refreshRequester.run();
+          });
+    }
+  }
+
+  private Set<Integer> findRetiredPartitions() {
+    Set<Integer> unassignedIndexes = new TreeSet<>(context.storage().getContentIds().keySet());
+    assignment.replicas().stream()
+        .map(ReplicaAssignment::partitionIndex)
+        .forEach(unassignedIndexes::remove);
+    unassignedSinceNanos.keySet().retainAll(unassignedIndexes);
+    long nowNanos = eventLoop.getTimeNanos();
+    unassignedIndexes.removeIf(
+        index ->
+            nowNanos - unassignedSinceNanos.computeIfAbsent(index, _ -> nowNanos)
+                < RETIREMENT_DELAY.toNanos());
+    return unassignedIndexes;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.cohash.node.replication;
+
+import dev.cohash.rpc.replication.NodeAssignment;
+import dev.cohash.rpc.replication.NodeReport;
+import dev.cohash.rpc.replication.PendingDelta;
+import dev.cohash.rpc.replication.ReplicaAssignment;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares a stored replica with its assignment.
+ *
+ * @param loadVersion the version up to which the replica has every batch, or {@link
+ *     NodeReport#UNKNOWN} if no deltas lead from its content to the assigned one
+ * @param remainingDeltas the deltas that it must still apply
+ */
+record ReplicaProgress(
+    ReplicaAssignment replica, long loadVersion, List<PendingDelta> remainingDeltas) {
+
+  static List<ReplicaProgress> compareReplicas(
+      NodeAssignment assignment, Map<Integer, Long> contentIds) {
+    return assignment.replicas().stream()
+        .map(
+            replica ->
+                compareReplica(
+                    replica,
+                    contentIds.getOrDefault(replica.partitionIndex(), 0L),
+                    assignment.version().loadVersion()))
+        .toList();
+  }
+
+  static ReplicaProgress compareReplica(
+      ReplicaAssignment replica, long contentId, long latestVersion) {
+    if (contentId == replica.contentId()) {
+      return new ReplicaProgress(replica, latestVersion, List.of());
+    }
+    List<PendingDelta> deltas = replica.deltas();
+    for (int index = 0; index < deltas.size(); index++) {
+      PendingDelta delta = deltas.get(index);
+      if (delta.previousContentId() == contentId) {
+        return new ReplicaProgress(
+            replica, delta.loadVersion() - 1, deltas.subList(index, deltas.size()));
+      }
+    }
+    return new ReplicaProgress(replica, NodeReport.UNKNOWN, List.of());
+  }
+
+  int getPartitionIndex() {
+    return replica.partitionIndex();
+  }
+
+  boolean needsCopy() {
+    return loadVersion == NodeReport.UNKNOWN;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.cohash.node.replication;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.replication.ReadDeltas;
+import dev.cohash.rpc.replication.ReadPartition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Serves staged deltas and whole replicas to other nodes. Thread-safe; reads block. */
+final class ReplicaSource {
+  static final int PAGE_BYTES = 1 << 20;
+  private static final int MAX_EXPORT_COUNT = 256;
+
+  private final ReplicaStorage storage;
+  private final Cache<Long, ReplicaStorage.Export> exports =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(MAX_EXPORT_COUNT)
+          .expireAfterAccess(Duration.ofMinutes(2))
+          .build();
+
+  ReplicaSource(ReplicaStorage storage) {
+    this.storage = storage;
+  }
+
+  ReadDeltas.Page readDeltas(ReadDeltas request) {
+    long stagingId = request.stagingId();
+    List<Integer> partitionIndexes = request.partitionIndexes();
+    List<ReadDeltas.Delta> deltas = new ArrayList<>();
+    int position = 0;
+    int deltaIndex = request.firstDeltaIndex();
+    long byteCount = 0;
+    while (position < partitionIndexes.size() && byteCount < PAGE_BYTES) {
+      int partitionIndex = partitionIndexes.get(position);
+      int deltaCount = storage.getDeltaCount(stagingId, partitionIndex);
+      if (deltaCount > 0 || deltaIndex > 0) {
+        byte[] bytes =
+            storage
+                .readDelta(stagingId, partitionIndex, deltaIndex++)
+                .orElseThrow(() -> createMissingException("staged delta", partitionIndex));
+        deltas.add(new ReadDeltas.Delta(partitionIndex, bytes));
+        byteCount += bytes.length;
+      }
+      if (deltaIndex == deltaCount) {
+        position++;
+        deltaIndex = 0;
+      }
+    }
+    List<Integer> remainingIndexes = partitionIndexes.subList(position, partitionIndexes.size());
+    return new ReadDeltas.Page(deltas, new ReadDeltas(stagingId, remainingIndexes, deltaIndex));
+  }
+
+  ReadPartition.Chunk readPartition(ReadPartition request) {
+    int partitionIndex = request.partitionIndex();
+    if (request.offset() == 0) {
+      storage
+          .exportPartition(partitionIndex)
+          .ifPresent(export -> exports.asMap().putIfAbsent(request.exportId(), export));
+    }
+    ReplicaStorage.Export export =
+        Optional.ofNullable(exports.getIfPresent(request.exportId()))
+            .orElseThrow(() -> createMissingException("replica", partitionIndex));
+    byte[] bytes = export.readBytes(request.offset(), PAGE_BYTES);
+    if (request.offset() + bytes.length == export.getByteCount()) {
+      exports.invalidate(request.exportId());
+    }
+    return new ReadPartition.Chunk(export.getContentId(), export.getByteCount(), bytes);
+  }
+
+  /** Lets the files of abandoned exports be unmapped. */
+  void evictExpiredExports() {
+    exports.cleanUp();
+  }
+
+  private static SqlException createMissingException(String subject, int partitionIndex) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "this node has no %s of partition %d".formatted(subject, partitionIndex));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.cohash.node.replication;
+
+import dev.cohash.rpc.replication.MetadataVersion;
+import dev.cohash.rpc.replication.ReadDeltas;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What replication needs of a node's disk, so that a simulation can supply one. Thread-safe. A
+ * method that writes blocks until the change is on stable storage.
+ */
+public interface ReplicaStorage {
+  /** One version of a replica, as bytes. */
+  interface Export {
+    long getContentId();
+
+    long getByteCount();
+
+    byte[] readBytes(long offset, int maxByteCount);
+  }
+
+  /** Data that becomes visible only when it is finished. Closing it earlier discards it. */
+  interface Writer<T> extends AutoCloseable {
+    void appendPart(T part);
+
+    void finishWrite();
+
+    @Override
+    void close();
+  }
+
+  /** Returns the version last written, or {@link MetadataVersion#NONE}. */
+  MetadataVersion readVersion();
+
+  void writeVersion(MetadataVersion version);
+
+  /** Returns the content id of each replica that is not empty. Does not block. */
+  Map<Integer, Long> getContentIds();
+
+  /** Applies a batch's staged deltas, and returns the partitions of which none is staged. */
+  Set<Integer> applyBatch(long stagingId, long loadVersion, Map<Integer, Long> newContentIds);
+
+  List<Long> listStagingIds();
+
+  /** Returns how many deltas of a batch are staged for a partition: all of them or 0. */
+  int getDeltaCount(long stagingId, int partitionIndex);
+
+  Optional<byte[]> readDelta(long stagingId, int partitionIndex, int deltaIndex);
+
+  Writer<ReadDeltas.Delta> beginStaging(long stagingId);
+
+  void dropStagedBatch(long stagingId);
+
+  Optional<Export> exportPartition(int partitionIndex);
+
+  /** Replaces a replica with the bytes of an {@link Export}. */
+  Writer<byte[]> beginImport(int partitionIndex);
+
+  void dropPartitions(Set<Integer> partitionIndexes);
+
+  Set<Integer> getTableIds();
+
+  void dropTables(Set<Integer> tableIds);
+}

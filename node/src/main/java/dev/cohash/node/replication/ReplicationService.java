@@ -1,0 +1,230 @@
+package dev.cohash.node.replication;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.NodeAssignment;
+import dev.cohash.rpc.replication.NodeReport;
+import dev.cohash.rpc.replication.ReadDeltas;
+import dev.cohash.rpc.replication.ReadPartition;
+import dev.cohash.rpc.replication.SyncRequest;
+import dev.cohash.storage.ReplicaStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's side of replication. It registers the node, fetches its assignment whenever a
+ * coordinator or a query reveals a newer one, and has the {@link Reconciler} act on it. Public
+ * methods are thread-safe and do not block.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Refreshes and passes never fail.
+public final class ReplicationService implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationService.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration MAX_VERSION_WAIT = Duration.ofSeconds(3);
+
+  /** A node that no coordinator has polled for this long registers again. */
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(15);
+
+  private final ReplicationContext context;
+  private final List<Address> coordinatorAddresses;
+  private final Reconciler reconciler;
+  private final ReplicaSource source;
+  private final CoalescedTask refresh = new CoalescedTask(this::fetchAssignment);
+  private final Runnable diskCloser;
+
+  private volatile long processedVersion = -1;
+
+  // Confined to the event loop.
+  private int coordinatorIndex;
+  private long minRevision;
+  private long minLoadVersion;
+  private boolean wasPolled;
+  private boolean isRetryScheduled;
+  private Duration retryDelay = MIN_RETRY_DELAY;
+
+  private ReplicationService(
+      ReplicationContext context, List<Address> coordinatorAddresses, Runnable diskCloser) {
+    this.context = context;
+    this.coordinatorAddresses = List.copyOf(coordinatorAddresses);
+    this.diskCloser = diskCloser;
+    coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
+    reconciler = new Reconciler(context, this::refreshAndApply);
+    source = new ReplicaSource(context.storage());
+    Transport transport = context.transport();
+    transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);
+    transport.registerRequestHandler(
+        ReadDeltas.class, request -> context.callOnDisk(() -> source.readDeltas(request)));
+    transport.registerRequestHandler(
+        ReadPartition.class, request -> context.callOnDisk(() -> source.readPartition(request)));
+    context.getEventLoop().execute(this::refreshAndApply);
+    context.getEventLoop().scheduleRepeatedly(IDLE_INTERVAL, this::checkIdle);
+  }
+
+  /**
+   * Starts replicating into {@code store}, and returns without waiting for a coordinator. Fails
+   * with 55000 if {@code dataDirectory} belongs to a node with another id.
+   */
+  public static ReplicationService start(
+      int nodeId,
+      List<Address> coordinatorAddresses,
+      Path dataDirectory,
+      Transport transport,
+      ReplicaStore store) {
+    ExecutorService diskExecutor =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("replication-", 0).factory());
+    ReplicaStorage storage =
+        new DiskReplicaStorage(nodeId, dataDirectory.resolve("identity"), store);
+    ReplicationContext context =
+        new ReplicationContext(nodeId, transport, storage, diskExecutor, new SplittableRandom());
+    return new ReplicationService(context, coordinatorAddresses, diskExecutor::close);
+  }
+
+  /** Starts replicating in an environment that the caller owns. */
+  public static ReplicationService start(
+      ReplicationContext context, List<Address> coordinatorAddresses) {
+    return new ReplicationService(context, coordinatorAddresses, () -> {});
+  }
+
+  /**
+   * Completes, always normally, once the node has applied what it has staged up to {@code
+   * loadVersion}, or after a few seconds. It is already complete if there is nothing to wait for;
+   * otherwise it completes on the event loop.
+   */
+  public CompletableFuture<Void> awaitVersion(long loadVersion) {
+    if (loadVersion <= processedVersion) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.supplyAsync(
+            () -> limitWait(applyVersion(loadVersion), MAX_VERSION_WAIT), context.getEventLoop())
+        .thenCompose(Function.identity());
+  }
+
+  /** Waits for the disk writes in progress. The caller closes the transport first. */
+  @Override
+  public void close() {
+    diskCloser.run();
+  }
+
+  private CompletableFuture<Void> applyVersion(long loadVersion) {
+    NodeAssignment assignment = reconciler.getAssignment();
+    if (assignment.revision() > 0 && assignment.version().loadVersion() >= loadVersion) {
+      return applyAssignment();
+    }
+    minLoadVersion = Math.max(minLoadVersion, loadVersion);
+    return refreshAndApply();
+  }
+
+  private CompletableFuture<NodeReport> handleSyncRequest(SyncRequest request) {
+    if (request.nodeId() != context.nodeId()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "this is node %d, not node %d".formatted(context.nodeId(), request.nodeId()));
+    }
+    wasPolled = true;
+    CompletableFuture<Void> synced;
+    if (request.revision() == reconciler.getAssignment().revision()) {
+      synced = applyAssignment();
+    } else {
+      // The sender is known to be up and to have the revision.
+      int senderIndex = coordinatorAddresses.indexOf(request.coordinator());
+      coordinatorIndex = senderIndex < 0 ? coordinatorIndex : senderIndex;
+      minRevision = request.revision();
+      synced = refreshAndApply();
+    }
+    return limitWait(synced, Duration.ofMillis(request.maxWaitMillis()))
+        .thenApply(_ -> reconciler.createReport());
+  }
+
+  private CompletableFuture<Void> refreshAndApply() {
+    return refresh.requestRun().thenCompose(_ -> applyAssignment());
+  }
+
+  private CompletableFuture<Void> applyAssignment() {
+    NodeAssignment assignment = reconciler.getAssignment();
+    long loadVersion = assignment.revision() > 0 ? assignment.version().loadVersion() : -1;
+    return reconciler.requestPass().thenRun(() -> processedVersion = loadVersion);
+  }
+
+  private CompletableFuture<Void> fetchAssignment() {
+    Address address = context.transport().getLocalAddress();
+    AssignmentRequest request =
+        new AssignmentRequest(
+            new NodeInfo(context.nodeId(), address.host(), address.port()),
+            reconciler.getAssignment().version(),
+            minRevision,
+            minLoadVersion,
+            reconciler.getAppliedVersion());
+    int askedIndex = coordinatorIndex;
+    return context
+        .transport()
+        .sendRequest(coordinatorAddresses.get(askedIndex), request, REQUEST_TIMEOUT)
+        .thenAccept(this::acceptAssignment)
+        .exceptionally(
+            failure -> {
+              handleFetchFailure(askedIndex, failure);
+              return null;
+            });
+  }
+
+  private void acceptAssignment(NodeAssignment assignment) {
+    retryDelay = MIN_RETRY_DELAY;
+    reconciler.offerAssignment(assignment);
+  }
+
+  private void handleFetchFailure(int askedIndex, Throwable failure) {
+    if (failure.getCause() instanceof SqlException refusal
+        && refusal.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+      LOGGER.error("A coordinator refused this node: {}", refusal.getMessage());
+      retryDelay = IDLE_INTERVAL;
+    }
+    if (coordinatorIndex == askedIndex) {
+      coordinatorIndex = (askedIndex + 1) % coordinatorAddresses.size();
+    }
+    if (isRetryScheduled) {
+      return;
+    }
+    isRetryScheduled = true;
+    long delayNanos = context.random().nextLong(retryDelay.toNanos() / 2, retryDelay.toNanos());
+    context
+        .getEventLoop()
+        .scheduleTask(
+            Duration.ofNanos(delayNanos),
+            () -> {
+              isRetryScheduled = false;
+              refreshAndApply();
+            });
+    retryDelay =
+        Duration.ofNanos(Math.min(MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos() * 3 / 2));
+  }
+
+  private void checkIdle() {
+    source.evictExpiredExports();
+    if (!wasPolled && !isRetryScheduled) {
+      refreshAndApply();
+    }
+    wasPolled = false;
+  }
+
+  private CompletableFuture<Void> limitWait(CompletableFuture<Void> future, Duration maxWait) {
+    CompletableFuture<Void> limited = future.copy();
+    EventLoop.Timer timer =
+        context.getEventLoop().scheduleTask(maxWait, () -> limited.complete(null));
+    return limited.whenComplete((_, _) -> timer.cancelTimer());
+  }
+}

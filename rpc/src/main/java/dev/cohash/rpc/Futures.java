@@ -1,0 +1,50 @@
+package dev.cohash.rpc;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+
+/** Combines and awaits the futures of a {@link Transport}. */
+public final class Futures {
+  private Futures() {}
+
+  /** Blocks until {@code future} completes, and throws its failure as a {@link SqlException}. */
+  public static <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof SqlException cause) {
+        throw cause;
+      }
+      throw new SqlException(SqlState.INTERNAL_ERROR, exception.toString(), null, exception);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new SqlException(SqlState.QUERY_CANCELED, "the wait was interrupted", null, exception);
+    }
+  }
+
+  /** Starts an operation per key. Completes when all have ended, with those that succeeded. */
+  public static <K, V> CompletableFuture<Map<K, V>> collectSuccesses(
+      Collection<K> keys, Function<K, CompletableFuture<V>> operation) {
+    Map<K, V> results = Collections.synchronizedMap(new LinkedHashMap<>());
+    CompletableFuture<?>[] futures =
+        keys.stream()
+            .map(key -> operation.apply(key).thenAccept(value -> results.put(key, value)))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(futures).handle((_, _) -> results);
+  }
+
+  /** Returns a future that completes on {@code eventLoop} after {@code delay}. */
+  public static CompletableFuture<Void> createDelay(EventLoop eventLoop, Duration delay) {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    eventLoop.scheduleTask(delay, () -> future.complete(null));
+    return future;
+  }
+}

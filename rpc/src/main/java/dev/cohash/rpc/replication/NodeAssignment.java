@@ -1,0 +1,47 @@
+package dev.cohash.rpc.replication;
+
+import dev.cohash.rpc.cluster.NodeInfo;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Everything that one node must know, as of one revision of the metadata. It describes a state, not
+ * a change, so a node may miss or receive any number of them.
+ *
+ * @param revision increases with every change of the metadata
+ * @param replicas in ascending order of partition index, so the replicated tables come first
+ * @param nodes the addresses of all peers and holders
+ * @param lastTableId the highest table id ever assigned
+ * @param lastStagingId the highest staging id ever assigned
+ * @param retainedStagingIds batches that are open, or committed and possibly still needed
+ */
+public record NodeAssignment(
+    MetadataVersion version,
+    long revision,
+    List<ReplicaAssignment> replicas,
+    List<NodeInfo> nodes,
+    Set<Integer> tableIds,
+    int lastTableId,
+    long lastStagingId,
+    Set<Long> retainedStagingIds) {
+
+  /** Returns the assignment, at revision 0, of a node that has yet to hear from a coordinator. */
+  public static NodeAssignment createEmpty(MetadataVersion version) {
+    return new NodeAssignment(version, 0, List.of(), List.of(), Set.of(), 0, 0, Set.of());
+  }
+
+  public Optional<NodeInfo> findNode(int nodeId) {
+    return nodes.stream().filter(node -> node.id() == nodeId).findFirst();
+  }
+
+  /** Returns whether a batch has ended and its deltas are unneeded. */
+  public boolean isBatchReleased(long stagingId) {
+    return stagingId <= lastStagingId && !retainedStagingIds.contains(stagingId);
+  }
+
+  /** Returns whether a table was dropped, as opposed to created after this revision. */
+  public boolean isTableDropped(int tableId) {
+    return tableId <= lastTableId && !tableIds.contains(tableId);
+  }
+}

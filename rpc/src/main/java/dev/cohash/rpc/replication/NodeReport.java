@@ -1,0 +1,27 @@
+package dev.cohash.rpc.replication;
+
+import dev.cohash.common.manifest.PartitionEntry;
+import java.util.Arrays;
+
+/**
+ * The state of a node's replicas on stable storage.
+ *
+ * @param version the newest on which the node has acted
+ * @param partitionIndexes the assigned replicas, in ascending order
+ * @param loadVersions for each, a load version up to which it has every batch, or {@link #UNKNOWN}
+ */
+public record NodeReport(MetadataVersion version, int[] partitionIndexes, long[] loadVersions) {
+  public static final long UNKNOWN = -1;
+
+  /** Returns the load version of a replica, or {@link #UNKNOWN}. */
+  public long getLoadVersion(int partitionIndex) {
+    int index = Arrays.binarySearch(partitionIndexes, partitionIndex);
+    return index < 0 ? UNKNOWN : loadVersions[index];
+  }
+
+  /** Returns whether a replica and the replicated tables have every batch up to a load version. */
+  public boolean canServe(int partitionIndex, long loadVersion) {
+    return getLoadVersion(partitionIndex) >= loadVersion
+        && getLoadVersion(PartitionEntry.REPLICATED_PARTITION_INDEX) >= loadVersion;
+  }
+}

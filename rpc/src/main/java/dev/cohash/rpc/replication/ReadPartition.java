@@ -1,0 +1,15 @@
+package dev.cohash.rpc.replication;
+
+import dev.cohash.rpc.Bulk;
+import dev.cohash.rpc.Request;
+
+/**
+ * Reads part of a whole replica. Offset 0 starts an export of the source's current content.
+ *
+ * @param exportId random, chosen by the reader, and the same for all chunks
+ */
+public record ReadPartition(long exportId, int partitionIndex, long offset)
+    implements Request<ReadPartition.Chunk>, Bulk {
+
+  public record Chunk(long contentId, long totalByteCount, byte[] bytes) {}
+}
