@@ -1,11 +1,11 @@
 package dev.cohash.node;
 
-import dev.cohash.node.replication.ReplicationService;
 import com.google.common.io.Closer;
 import dev.cohash.node.load.KeyLookupService;
 import dev.cohash.node.load.StagingService;
 import dev.cohash.node.query.EngineBackend;
 import dev.cohash.node.query.QueryService;
+import dev.cohash.node.replication.ReplicationService;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
@@ -14,8 +14,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 
 /** The services of a data node process. All of its threads are daemon threads. */
 public final class DataNode implements AutoCloseable {
@@ -42,7 +40,9 @@ public final class DataNode implements AutoCloseable {
     ReplicaStore store = ReplicaStore.open(config.dataDirectory());
     resources.register(store::close);
     Transport transport = NettyTransport.start(config.address());
-    ReplicationService replication = ReplicationService.start(config.id(), config.coordinators(), config.dataDirectory(), transport, store);
+    ReplicationService replication =
+        ReplicationService.start(
+            config.id(), config.coordinators(), config.dataDirectory(), transport, store);
     resources.register(replication::close);
     StagingService.registerHandler(transport, config.id(), store);
     KeyLookupService.registerHandler(transport, store, replication::awaitVersion);
