@@ -1,19 +1,107 @@
 package dev.cohash.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.FileFormat;
+import dev.cohash.storage.segment.RunWriter;
+import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.storage.segment.TableLayout;
+import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Encodes one partition's share of a load batch. A large batch may give a partition any number of
  * deltas; they take effect together, so a child may be in an earlier delta than its parent. The
  * caller has checked the keys. Not thread-safe; reuse an instance for many partitions.
+ *
+ * <pre>
+ * delta = header run frame(statistics)
+ * </pre>
+ *
+ * <p>The rows keep their order and their parent keys; each replica sorts and joins them.
  */
 public final class DeltaEncoder {
-  public DeltaEncoder(Catalog catalog) {}
+  private final Catalog catalog;
+  private final Map<Integer, TableLayout> layouts = new HashMap<>();
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final ByteOutput output = new ByteOutput(bytes, "a delta");
+
+  public DeltaEncoder(Catalog catalog) {
+    this.catalog = catalog;
+  }
 
   /** Encodes new rows. {@code rowsByTableId} holds all columns of each table, in any row order. */
   public Delta encodeDelta(Map<Integer, Batch> rowsByTableId) {
-    throw new UnsupportedOperationException();
+    return encodeDelta(rowsByTableId, Set.of(), Map.of());
+  }
+
+  /**
+   * Encodes rows and deletions. The statistics of the result describe only the added rows; {@link
+   * ReplicaStore#computeRemovedStatistics} describes the others.
+   *
+   * @param upsertedTableIds the tables whose rows replace any row of an earlier batch that has the
+   *     same primary key; the new row inherits its children, and must have the same parent
+   * @param deletedKeysByTableId the primary keys of rows of earlier batches to delete with all
+   *     their descendants; absent keys are ignored, and no row of the batch may be a child of one
+   */
+  public Delta encodeDelta(
+      Map<Integer, Batch> rowsByTableId,
+      Set<Integer> upsertedTableIds,
+      Map<Integer, Batch> deletedKeysByTableId) {
+    Map<Integer, Batch> addedRows = new TreeMap<>(rowsByTableId);
+    addedRows.values().removeIf(rows -> rows.rowCount() == 0);
+    PartitionStatistics statistics = new DeltaFamilies(catalog, addedRows).computeStatistics();
+    output.flushBuffer();
+    bytes.reset();
+    FileFormat.DELTA.writeHeader(output);
+    RunWriter run = new RunWriter(output);
+    addedRows.forEach(
+        (tableId, rows) -> {
+          SegmentKind kind =
+              upsertedTableIds.contains(tableId) ? SegmentKind.UPSERTED : SegmentKind.INSERTED;
+          writeSegment(run, kind, getLayout(tableId), rows);
+        });
+    new TreeMap<>(deletedKeysByTableId)
+        .forEach(
+            (tableId, keys) ->
+                writeSegment(
+                    run, SegmentKind.DELETED_KEYS, getLayout(tableId).selectPrimaryKey(), keys));
+    run.finishRun();
+    output.beginChecksum();
+    StatisticsCodec.writeStatistics(output, statistics);
+    output.finishFrame();
+    output.flushBuffer();
+    return new Delta(bytes.toByteArray(), statistics);
+  }
+
+  private TableLayout getLayout(int tableId) {
+    return layouts.computeIfAbsent(
+        tableId, _ -> TableLayout.chooseLayout(catalog, catalog.getTable(tableId)));
+  }
+
+  private static void writeSegment(
+      RunWriter run, SegmentKind kind, TableLayout layout, Batch rows) {
+    checkArgument(
+        rows.columns().size() == layout.types().size(),
+        "table %s needs %s columns, not %s",
+        layout.tableId(),
+        layout.types().size(),
+        rows.columns().size());
+    checkArgument(
+        kind == SegmentKind.INSERTED || !layout.primaryKey().isEmpty(),
+        "table %s has no primary key",
+        layout.tableId());
+    run.writeSegment(
+        kind,
+        layout,
+        rows.rowCount(),
+        index -> ColumnSources.wrapVector(rows.columns().get(index)));
   }
 }

@@ -1,19 +1,50 @@
 package dev.cohash.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cohash.storage.file.DataFile;
+import dev.cohash.storage.file.DataFileWriter;
+import java.lang.foreign.MemorySegment;
+
 /** Receives the bytes of one {@link PartitionExport}, in order. Not thread-safe. */
 public final class PartitionImport implements AutoCloseable {
-  private PartitionImport() {}
+  private final int partitionIndex;
+  private final ReplicaSet replicas;
+  private final DataFileWriter writer;
+
+  PartitionImport(int partitionIndex, ReplicaSet replicas) {
+    this.partitionIndex = partitionIndex;
+    this.replicas = replicas;
+    this.writer = replicas.createFile();
+  }
 
   public void appendBytes(byte[] bytes) {
-    throw new UnsupportedOperationException();
+    writer.appendBytes(MemorySegment.ofArray(bytes));
   }
 
   /** Verifies every checksum, then durably replaces the replica. */
   public ReplicaState finishImport() {
-    throw new UnsupportedOperationException();
+    writer.syncFile();
+    DataFile file = writer.finishFile();
+    StoreManifest manifest = StoreManifest.readManifest(file.getMemory(), file, _ -> file);
+    PartitionVersion version = manifest.versions().getFirst();
+    checkArgument(
+        version.partitionIndex() == partitionIndex,
+        "expected partition %s, received %s",
+        partitionIndex,
+        version.partitionIndex());
+    PartitionSnapshot snapshot = new PartitionSnapshot(version, replicas.getContext(), null);
+    snapshot.verifyChecksums();
+    replicas.dropTables(manifest.droppedTableIds());
+    replicas.raiseCommittedVersion(manifest.highestCommittedVersion());
+    replicas.publishImport(writer, file, snapshot);
+    replicas.saveManifest();
+    return version.state();
   }
 
   /** Discards the bytes unless the import was finished. */
   @Override
-  public void close() {}
+  public void close() {
+    writer.close();
+  }
 }

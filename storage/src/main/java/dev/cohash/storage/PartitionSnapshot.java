@@ -1,33 +1,171 @@
 package dev.cohash.storage;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.CorruptDataException;
+import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.segment.Run;
+import dev.cohash.storage.segment.Segment;
+import dev.cohash.storage.segment.SharedDictionaries;
+import dev.cohash.storage.segment.TableLayout;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition at one content id. Immutable and thread-safe. It needs no closing: its files stay
  * mapped while it is reachable, whatever is applied, compacted or dropped meanwhile.
  */
 public final class PartitionSnapshot {
-  private PartitionSnapshot() {}
+  private static final SnapshotContext EMPTY_CONTEXT =
+      new SnapshotContext(new SharedDictionaries(0), Set.of(), (_, _, _) -> {});
+
+  private final PartitionVersion version;
+  private final SnapshotContext context;
+  private final List<Run> runs = new ArrayList<>();
+  private final Map<Integer, TableSnapshot> tables = new HashMap<>();
+  private volatile @Nullable PartitionStatistics statistics;
+
+  /** Opens {@code version}, reusing the runs that {@code related} has already opened. */
+  PartitionSnapshot(
+      PartitionVersion version, SnapshotContext context, @Nullable PartitionSnapshot related) {
+    this.version = version;
+    this.context = context;
+    Map<Integer, List<Segment>> segmentsByTableId = new HashMap<>();
+    for (Extent extent : version.runs()) {
+      int runIndex = runs.size();
+      boolean isOpen =
+          related != null
+              && runIndex < related.runs.size()
+              && related.version.runs().get(runIndex).equals(extent);
+      Run run =
+          related != null && isOpen
+              ? related.runs.get(runIndex)
+              : openRun(version.partitionIndex(), extent, context);
+      runs.add(run);
+      for (Segment segment : run.getSegments()) {
+        segmentsByTableId
+            .computeIfAbsent(segment.getTableId(), _ -> new ArrayList<>())
+            .add(segment);
+      }
+    }
+    segmentsByTableId.keySet().forEach(tableId -> openTable(tableId, segmentsByTableId));
+  }
 
   /** Returns a partition without rows, whose content id is 0. */
   public static PartitionSnapshot createEmpty(int partitionIndex) {
-    throw new UnsupportedOperationException();
+    return createEmpty(partitionIndex, EMPTY_CONTEXT);
+  }
+
+  static PartitionSnapshot createEmpty(int partitionIndex, SnapshotContext context) {
+    return new PartitionSnapshot(
+        new PartitionVersion(partitionIndex, new ReplicaState(0, 0), List.of(), Map.of(), null),
+        context,
+        null);
   }
 
   public int getPartitionIndex() {
-    throw new UnsupportedOperationException();
+    return version.partitionIndex();
   }
 
   public long getContentId() {
-    throw new UnsupportedOperationException();
+    return version.state().contentId();
   }
 
   public PartitionStatistics getStatistics() {
-    throw new UnsupportedOperationException();
+    PartitionStatistics result = statistics;
+    if (result == null) {
+      Extent extent = version.statistics();
+      result =
+          extent == null
+              ? PartitionStatistics.EMPTY
+              : StatisticsCodec.readStatistics(readFrame(extent));
+      statistics = result;
+    }
+    return result;
   }
 
   /** Returns a table, which is empty if this partition has none of its rows. */
   public TableSnapshot getTable(int tableId) {
-    throw new UnsupportedOperationException();
+    // Compaction removes such rows without changing the content id, so they must not read as
+    // absent.
+    if (isTableDropped(tableId)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE, "the table with id %d was dropped".formatted(tableId));
+    }
+    return tables.getOrDefault(tableId, TableSnapshot.EMPTY);
+  }
+
+  boolean isTableDropped(int tableId) {
+    return context.droppedTableIds().contains(tableId);
+  }
+
+  /** Returns the tables that have rows and are not dropped, by id. */
+  Map<Integer, TableSnapshot> getTables() {
+    Map<Integer, TableSnapshot> result = new TreeMap<>(tables);
+    result.keySet().removeIf(this::isTableDropped);
+    return result;
+  }
+
+  /** Returns the layouts of {@link #getTables}, parents first. */
+  List<TableLayout> readLayouts() {
+    return getTables().values().stream()
+        .map(TableSnapshot::readLayout)
+        .sorted(Comparator.comparingInt(TableLayout::depth))
+        .toList();
+  }
+
+  PartitionVersion getVersion() {
+    return version;
+  }
+
+  List<Run> getRuns() {
+    return runs;
+  }
+
+  /** Reads every byte, and throws {@link CorruptDataException} if any is damaged. */
+  void verifyChecksums() {
+    runs.forEach(Run::verifyChecksums);
+    List<Extent> extents = version.listExtents();
+    extents.subList(runs.size(), extents.size()).forEach(this::readFrame);
+  }
+
+  /** Static, so that the listener of a run does not keep its first snapshot reachable. */
+  private static Run openRun(int partitionIndex, Extent extent, SnapshotContext context) {
+    return new Run(
+        extent.getMemory(),
+        extent,
+        context.dictionaries(),
+        exception ->
+            context.corruptionListener().handleCorruption(partitionIndex, extent, exception));
+  }
+
+  private @Nullable TableSnapshot openTable(
+      int tableId, Map<Integer, List<Segment>> segmentsByTableId) {
+    List<Segment> segments = segmentsByTableId.get(tableId);
+    if (segments != null && !tables.containsKey(tableId)) {
+      Extent deletions = version.deletions().get(tableId);
+      Bitmap deletedRows = deletions == null ? Bitmap.EMPTY : new Bitmap(readFrame(deletions));
+      TableSnapshot parent = openTable(segments.getFirst().getParentTableId(), segmentsByTableId);
+      tables.put(tableId, new TableSnapshot(segments, deletedRows, parent));
+    }
+    return tables.get(tableId);
+  }
+
+  private MemorySegment readFrame(Extent extent) {
+    try {
+      return extent.readFrame();
+    } catch (CorruptDataException exception) {
+      context.corruptionListener().handleCorruption(version.partitionIndex(), extent, exception);
+      throw exception;
+    }
   }
 }

@@ -1,48 +1,78 @@
 package dev.cohash.storage;
 
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.storage.file.Disk;
+import dev.cohash.storage.file.Scratch;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
- * The partition replicas and staged deltas of one node. Thread-safe. {@link #findSnapshot} and the
- * getters never wait for a writer; methods that write block on the disk. I/O failures are {@code
- * SqlException}s with {@code DISK_FULL}, {@code IO_ERROR} or {@code DATA_CORRUPTED}.
+ * The partition replicas and staged deltas of one node. Thread-safe. {@link #findSnapshot} and
+ * {@link #getReplicaStates} never wait for a writer; methods that write block on the disk. I/O
+ * failures are {@code SqlException}s with {@code DISK_FULL}, {@code IO_ERROR} or {@code
+ * DATA_CORRUPTED}.
  *
  * <p>A replica that fails a checksum is dropped, so it is absent from {@link #getReplicaStates} and
  * repair refills it like any other missing replica.
  */
 public final class ReplicaStore implements AutoCloseable {
-  private ReplicaStore() {}
+  private final ReplicaSet replicas;
+  private final StagingArea stagingArea;
+  private final Supplier<Scratch> scratchFactory;
+  private final Compactor compactor;
+  private final Maintenance maintenance;
 
-  /** Opens or creates a store, and starts its background compaction. */
+  ReplicaStore(Path directory, Disk disk) {
+    Path scratchDirectory = directory.resolve("scratch");
+    disk.openDirectory(directory);
+    disk.openDirectory(scratchDirectory).forEach(disk::deleteFile);
+    this.scratchFactory = () -> new Scratch(disk, scratchDirectory);
+    this.replicas = new ReplicaSet(new DataDirectory(disk, directory.resolve("data")));
+    this.stagingArea = new StagingArea(disk, directory.resolve("staged"));
+    this.compactor = new Compactor(replicas, scratchFactory);
+    this.maintenance = new Maintenance(replicas, compactor);
+  }
+
+  /** Opens or creates a store, and starts its background compaction and scrubbing. */
   public static ReplicaStore open(Path directory) {
-    throw new UnsupportedOperationException();
+    ReplicaStore store = new ReplicaStore(directory, new Disk());
+    store.maintenance.startTasks();
+    return store;
   }
 
   /**
-   * Returns the current or a recent version of a partition. Content id 0 always gives the empty
-   * partition.
+   * Returns the current or a recent version of a partition: one of the last 64, for 15 minutes
+   * after it was superseded and until a restart. Content id 0 always gives the empty partition.
    */
   public Optional<PartitionSnapshot> findSnapshot(int partitionIndex, long contentId) {
-    throw new UnsupportedOperationException();
+    return replicas.findSnapshot(partitionIndex, contentId);
   }
 
   /** Returns the state of every replica that has content, by partition index. */
   public Map<Integer, ReplicaState> getReplicaStates() {
-    throw new UnsupportedOperationException();
+    Map<Integer, ReplicaState> states = new TreeMap<>();
+    replicas
+        .listCurrent()
+        .forEach(
+            snapshot -> states.put(snapshot.getPartitionIndex(), snapshot.getVersion().state()));
+    return states;
   }
 
   /** Returns the highest load version ever applied, imported or recorded. */
   public long getHighestCommittedVersion() {
-    throw new UnsupportedOperationException();
+    return replicas.getHighestCommittedVersion();
   }
 
   /** Durably raises the highest committed version. */
   public void recordCommittedVersion(long loadVersion) {
-    throw new UnsupportedOperationException();
+    replicas.raiseCommittedVersion(loadVersion);
+    replicas.saveManifest();
   }
 
   /**
@@ -50,60 +80,120 @@ public final class ReplicaStore implements AutoCloseable {
    * further partitions, as a substitute or during catch-up.
    */
   public StagingWriter beginStaging(long stagingId) {
-    throw new UnsupportedOperationException();
+    return stagingArea.beginStaging(stagingId);
+  }
+
+  /**
+   * Returns the negative counts and sums of the rows that a staged batch would delete or replace in
+   * one version of a partition, to be merged with the statistics of its deltas. Empty if the store
+   * lacks that version or those deltas.
+   */
+  public Optional<PartitionStatistics> computeRemovedStatistics(
+      long stagingId, int partitionIndex, long contentId) {
+    try (StagingArea.BatchReader batch = stagingArea.openBatch(stagingId);
+        Scratch scratch = scratchFactory.get()) {
+      return findSnapshot(partitionIndex, contentId)
+          .flatMap(
+              base ->
+                  batch
+                      .readDeltas(partitionIndex, replicas.getContext())
+                      .map(deltas -> new RowRemoval(base, deltas, scratch).computeStatistics()));
+    }
   }
 
   /**
    * Durably applies a committed batch to each partition in {@code contentIds}, which maps it to its
-   * content id after the batch. Idempotent. The deltas stay until {@link #dropStagedBatch}.
+   * content id after the batch. Idempotent. The deltas stay until {@link #dropStagedBatch}. Queries
+   * see the new versions before they are durable, since the staged deltas already are.
    */
   public Map<Integer, ApplyOutcome> applyBatch(
       long stagingId, long loadVersion, Map<Integer, Long> contentIds) {
-    throw new UnsupportedOperationException();
+    replicas.raiseCommittedVersion(loadVersion);
+    BatchApplier applier =
+        new BatchApplier(replicas, stagingArea, scratchFactory, stagingId, loadVersion);
+    Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
+    replicas.updateReplicas(() -> outcomes.putAll(applier.applyBatch(contentIds)));
+    replicas.saveManifest();
+    maintenance.requestCompaction();
+    return outcomes;
   }
 
   public List<StagedBatch> listStagedBatches() {
-    throw new UnsupportedOperationException();
+    return stagingArea.listBatches();
   }
 
   /** Returns how many deltas of a batch this store holds for a partition: all of them or 0. */
   public int getDeltaCount(long stagingId, int partitionIndex) {
-    throw new UnsupportedOperationException();
+    try (StagingArea.BatchReader batch = stagingArea.openBatch(stagingId)) {
+      return batch.getDeltas(partitionIndex).size();
+    }
   }
 
   /** Returns a delta for another store's {@link StagingWriter}, unless it was dropped. */
   public Optional<byte[]> readDelta(long stagingId, int partitionIndex, int deltaIndex) {
-    throw new UnsupportedOperationException();
+    try (StagingArea.BatchReader batch = stagingArea.openBatch(stagingId)) {
+      return batch.copyDelta(partitionIndex, deltaIndex);
+    }
   }
 
   /** Deletes the deltas of a batch that was abandoned or that no replica needs any more. */
   public void dropStagedBatch(long stagingId) {
-    throw new UnsupportedOperationException();
+    // Until its application is durable, the deltas are the only durable copy of a batch.
+    replicas.saveManifest();
+    stagingArea.dropBatch(stagingId);
   }
 
   /** Returns the current version of a partition, for another store's {@link #beginImport}. */
   public Optional<PartitionExport> exportPartition(int partitionIndex) {
-    throw new UnsupportedOperationException();
+    PartitionSnapshot snapshot = replicas.getCurrent(partitionIndex);
+    return snapshot.getContentId() == 0
+        ? Optional.empty()
+        : Optional.of(
+            new PartitionExport(snapshot, Set.copyOf(replicas.getContext().droppedTableIds())));
   }
 
   public PartitionImport beginImport(int partitionIndex) {
-    throw new UnsupportedOperationException();
+    return new PartitionImport(partitionIndex, replicas);
   }
 
   public void dropPartitions(Set<Integer> partitionIndexes) {
-    throw new UnsupportedOperationException();
+    replicas.dropPartitions(partitionIndexes);
+    replicas.saveManifest();
+    maintenance.requestCompaction();
   }
 
-  /** Returns the ids of the tables that have stored rows. */
+  /** Returns the ids of the tables that have stored rows and are not dropped. */
   public Set<Integer> getTableIds() {
-    throw new UnsupportedOperationException();
+    Set<Integer> tableIds = new TreeSet<>();
+    replicas.listCurrent().forEach(snapshot -> tableIds.addAll(snapshot.getTables().keySet()));
+    return tableIds;
   }
 
-  /** Deletes the rows of dropped tables. Content ids do not change. */
+  /**
+   * Drops tables, which must include any colocated below them. Reading one then fails with {@code
+   * UNDEFINED_TABLE}, and compaction treats its rows as deleted. Content ids do not change.
+   */
   public void dropTables(Set<Integer> tableIds) {
-    throw new UnsupportedOperationException();
+    replicas.dropTables(tableIds);
+    replicas.saveManifest();
+    maintenance.requestCompaction();
+  }
+
+  /** Does at once all the compaction that would happen in the background. */
+  public void compactReplicas() {
+    while (compactor.compactReplicas() && !Thread.currentThread().isInterrupted()) {
+      replicas.saveManifest();
+    }
+  }
+
+  /** Verifies every replica at once, and drops those that are corrupt. */
+  public void scrubReplicas() {
+    replicas.listCurrent().forEach(Scrubber::scrubReplica);
+    replicas.saveManifest();
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    maintenance.close();
+  }
 }

@@ -1,27 +1,51 @@
 package dev.cohash.storage;
 
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.segment.PackedLongs;
+import dev.cohash.storage.segment.Segment;
+import dev.cohash.storage.segment.TableLayout;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows of one table in a {@link PartitionSnapshot}, numbered by ordinals from 0. The rows are
  * stored in consecutive segments; readers accept ranges and ordinals that span segments.
  */
 public final class TableSnapshot {
   /** Bounds are kept per block of this many rows, counted from the start of each segment. */
-  public static final int BLOCK_ROW_COUNT = 1024;
+  public static final int BLOCK_ROW_COUNT = PackedLongs.BLOCK_ROW_COUNT;
 
-  private TableSnapshot() {}
+  static final TableSnapshot EMPTY = new TableSnapshot(List.of(), Bitmap.EMPTY, null);
+
+  private final Segment[] segments;
+  private final int[] segmentStarts;
+  private final Bitmap deletedRows;
+  private final @Nullable TableSnapshot parent;
+
+  TableSnapshot(List<Segment> segments, Bitmap deletedRows, @Nullable TableSnapshot parent) {
+    this.segments = segments.toArray(new Segment[0]);
+    this.segmentStarts = new int[segments.size() + 1];
+    for (int index = 0; index < segments.size(); index++) {
+      segmentStarts[index + 1] =
+          Math.addExact(segmentStarts[index], segments.get(index).getRowCount());
+    }
+    this.deletedRows = deletedRows;
+    this.parent = parent;
+  }
 
   /** Returns the size of the ordinal space, which includes deleted rows. */
   public int getOrdinalCount() {
-    throw new UnsupportedOperationException();
+    return segmentStarts[segments.length];
   }
 
   public int getSegmentCount() {
-    throw new UnsupportedOperationException();
+    return segments.length;
   }
 
   /** Returns the first ordinal of a segment, or the ordinal count for the segment count. */
   public int getSegmentStart(int segmentIndex) {
-    throw new UnsupportedOperationException();
+    return segmentStarts[segmentIndex];
   }
 
   /**
@@ -29,16 +53,16 @@ public final class TableSnapshot {
    * its own date or timestamp column, or has no parent.
    */
   public boolean isSortedByParent() {
-    throw new UnsupportedOperationException();
+    return segments.length > 0 && segments[0].getSortColumn() == TableLayout.PARENT_COLUMN;
   }
 
   public boolean hasDeletedRows() {
-    throw new UnsupportedOperationException();
+    return deletedRows.memory().byteSize() > 0;
   }
 
   /** Returns whether a scan must skip a row. The parent of a live row is never deleted. */
   public boolean isDeleted(int ordinal) {
-    throw new UnsupportedOperationException();
+    return deletedRows.isSet(ordinal);
   }
 
   /**
@@ -46,6 +70,67 @@ public final class TableSnapshot {
    * count.
    */
   public int selectLiveRows(int start, int count, int[] ordinals) {
-    throw new UnsupportedOperationException();
+    int liveCount = 0;
+    for (int ordinal = start; ordinal < start + count; ordinal++) {
+      int deletedOrdinal = deletedRows.findSetBit(ordinal, start + count);
+      for (int end = deletedOrdinal < 0 ? start + count : deletedOrdinal;
+          ordinal < end;
+          ordinal++) {
+        ordinals[liveCount++] = ordinal;
+      }
+    }
+    return liveCount;
+  }
+
+  Segment getSegment(int segmentIndex) {
+    return segments[segmentIndex];
+  }
+
+  /** Returns the index of the segment that holds {@code ordinal}. */
+  int findSegment(int ordinal) {
+    int index = Arrays.binarySearch(segmentStarts, ordinal);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  /** Returns the first ordinal of the block that holds {@code ordinal}. */
+  int getBlockStart(int ordinal) {
+    return ordinal - (ordinal - segmentStarts[findSegment(ordinal)]) % BLOCK_ROW_COUNT;
+  }
+
+  Bitmap getDeletedRows() {
+    return deletedRows;
+  }
+
+  TableSnapshot replaceDeletedRows(Bitmap newDeletedRows) {
+    return new TableSnapshot(List.of(segments), newDeletedRows, parent);
+  }
+
+  TableSnapshot getParent() {
+    return parent == null ? EMPTY : parent;
+  }
+
+  /** Returns the parent's column from which a column is read, or {@link TableLayout#NONE}. */
+  int findOmittedKeySource(int columnIndex) {
+    return segments.length == 0 ? TableLayout.NONE : segments[0].findOmittedKeySource(columnIndex);
+  }
+
+  boolean hasWideValues(int columnIndex) {
+    for (Segment segment : segments) {
+      if (segment.hasWideValues(columnIndex)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the sort order of the first segment, which all share, with the columns of any. */
+  TableLayout readLayout() {
+    TableLayout layout = segments[0].readLayout();
+    for (Segment segment : segments) {
+      if (segment.getColumnCount() > layout.types().size()) {
+        layout = layout.addColumns(segment.readLayout());
+      }
+    }
+    return layout;
   }
 }

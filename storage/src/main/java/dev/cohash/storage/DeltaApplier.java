@@ -1,0 +1,133 @@
+package dev.cohash.storage;
+
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.DataFileWriter;
+import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.file.IntArray;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.segment.RunWriter;
+import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.storage.segment.TableLayout;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Turns the deltas of one batch into the next version of one partition, which has one more run. */
+final class DeltaApplier {
+  /** The deltas reference a parent that the replica lacks. */
+  static final class MissingParentException extends RuntimeException {
+    MissingParentException(String message) {
+      super(message);
+    }
+  }
+
+  private final PartitionSnapshot base;
+  private final DeltaSet deltas;
+  private final Scratch scratch;
+  private final Map<Integer, Bitmap> deletedRows = new TreeMap<>();
+
+  /** The new rows of each table written so far, with their final ordinals. */
+  private final Map<Integer, KeyJoin.Target> writtenTables = new HashMap<>();
+
+  DeltaApplier(PartitionSnapshot base, DeltaSet deltas, Scratch scratch) {
+    this.base = base;
+    this.deltas = deltas;
+    this.scratch = scratch;
+  }
+
+  PartitionVersion writeVersion(ReplicaState state, DataFileWriter file) {
+    RowRemoval removal = new RowRemoval(base, deltas, scratch);
+    PartitionStatistics statistics =
+        base.getStatistics().merge(deltas.getStatistics().merge(removal.computeStatistics()));
+    deletedRows.putAll(removal.computeDeletedRows());
+    if (removal.hasDisplacedRows()) {
+      deltas.addRun(scratch.writeTemporaryFile(removal::writeDisplacedRows), "a temporary file");
+    }
+    List<Extent> runs = new ArrayList<>(base.getVersion().runs());
+    List<TableLayout> layouts = chooseLayouts();
+    if (!layouts.isEmpty()) {
+      runs.add(file.writeExtent(output -> writeRun(layouts, output)));
+    }
+    Map<Integer, Extent> deletions = new TreeMap<>(base.getVersion().deletions());
+    deletedRows.forEach(
+        (tableId, rows) ->
+            deletions.put(tableId, file.writeFrame(output -> output.writeMemory(rows.memory()))));
+    Extent statisticsExtent =
+        file.writeFrame(output -> StatisticsCodec.writeStatistics(output, statistics));
+    return new PartitionVersion(base.getPartitionIndex(), state, runs, deletions, statisticsExtent);
+  }
+
+  /**
+   * Returns the layouts of the tables with new rows, parents first. A stored sort order prevails.
+   */
+  private List<TableLayout> chooseLayouts() {
+    List<TableLayout> layouts = new ArrayList<>();
+    for (int tableId : deltas.getTableIds()) {
+      TableSnapshot newRows = selectNewRows(tableId);
+      if (newRows.getOrdinalCount() > 0 && !base.isTableDropped(tableId)) {
+        TableSnapshot stored = base.getTable(tableId);
+        layouts.add(
+            stored.getOrdinalCount() == 0
+                ? newRows.readLayout()
+                : stored.readLayout().addColumns(newRows.readLayout()));
+      }
+    }
+    layouts.sort(Comparator.comparingInt(TableLayout::depth));
+    return layouts;
+  }
+
+  private void writeRun(List<TableLayout> layouts, ByteOutput output) {
+    RunWriter run = new RunWriter(output);
+    for (TableLayout layout : layouts) {
+      TableSnapshot newRows = selectNewRows(layout.tableId());
+      OrdinalMap map = new OrdinalMap(0, newRows.getOrdinalCount(), scratch);
+      try (Scratch tableScratch = scratch.openNested()) {
+        IntArray ordinals = tableScratch.allocateInts(newRows.getOrdinalCount());
+        for (int ordinal = 0; ordinal < newRows.getOrdinalCount(); ordinal++) {
+          ordinals.setValue(ordinal, ordinal);
+        }
+        IntArray parents =
+            layout.hasParent()
+                ? resolveParents(layout, newRows, tableScratch)
+                : tableScratch.allocateInts(0);
+        new SegmentSorter(layout, newRows, ordinals, parents)
+            .writeSegment(
+                run, base.getTable(layout.tableId()).getOrdinalCount(), map, tableScratch);
+      }
+      writtenTables.put(layout.tableId(), new KeyJoin.Target(newRows, map::getTarget));
+    }
+    run.finishRun();
+  }
+
+  private IntArray resolveParents(TableLayout layout, TableSnapshot newRows, Scratch tableScratch) {
+    List<KeyJoin.Target> targets = new ArrayList<>();
+    KeyJoin.Target newParents = writtenTables.get(layout.parentTableId());
+    if (newParents != null) {
+      targets.add(newParents);
+    }
+    TableSnapshot oldParents = base.getTable(layout.parentTableId());
+    Bitmap deletedParents =
+        deletedRows.getOrDefault(layout.parentTableId(), oldParents.getDeletedRows());
+    targets.add(
+        new KeyJoin.Target(oldParents.replaceDeletedRows(deletedParents), ordinal -> ordinal));
+    IntArray parents = KeyJoin.findOrdinals(newRows, layout.parentKey(), targets, tableScratch);
+    for (int ordinal = 0; ordinal < parents.getLength(); ordinal++) {
+      if (parents.getValue(ordinal) == KeySet.ABSENT) {
+        throw new MissingParentException(
+            "new row %d of table %d has no parent in table %d of partition %d"
+                .formatted(
+                    ordinal, layout.tableId(), layout.parentTableId(), base.getPartitionIndex()));
+      }
+    }
+    return parents;
+  }
+
+  private TableSnapshot selectNewRows(int tableId) {
+    return deltas.selectRows(tableId, SegmentKind.INSERTED, SegmentKind.UPSERTED);
+  }
+}

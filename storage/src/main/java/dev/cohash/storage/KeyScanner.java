@@ -1,0 +1,112 @@
+package dev.cohash.storage;
+
+import static dev.cohash.storage.TableSnapshot.BLOCK_ROW_COUNT;
+
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.storage.segment.RunWriter.ColumnSource;
+import dev.cohash.storage.segment.TableLayout;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Finds the rows whose primary key is in a {@link KeySet}. A coarse bitmap over the first key
+ * column rejects whole blocks by their bounds, and most other rows before their key is hashed.
+ */
+final class KeyScanner {
+  interface MatchConsumer {
+    void acceptMatch(int keyId, int ordinal);
+  }
+
+  private static final int BUCKETS_PER_KEY = 16;
+
+  private final KeySet keys;
+  private final BitSet buckets = new BitSet();
+  private final long min;
+  private final long max;
+  private final int bucketShift;
+
+  /** Requires that {@code keys} no longer changes. */
+  KeyScanner(KeySet keys) {
+    this.keys = keys;
+    long[] values = keys.getLeadingValues();
+    long minValue = Long.MAX_VALUE;
+    long maxValue = Long.MIN_VALUE;
+    for (int id = 0; id < keys.getKeyCount(); id++) {
+      minValue = Math.min(minValue, values[id]);
+      maxValue = Math.max(maxValue, values[id]);
+    }
+    this.min = minValue;
+    this.max = maxValue;
+    long bucketCount = Math.clamp((long) keys.getKeyCount() * BUCKETS_PER_KEY, 1 << 10, 1 << 24);
+    this.bucketShift =
+        Math.max(0, Long.numberOfLeadingZeros(bucketCount) - Long.numberOfLeadingZeros(max - min));
+    for (int id = 0; id < keys.getKeyCount(); id++) {
+      buckets.set(getBucket(values[id]));
+    }
+  }
+
+  /** Reports each live row of {@code table} that has one of the keys. */
+  void scanTable(TableSnapshot table, MatchConsumer consumer) {
+    if (table.getOrdinalCount() == 0 || keys.getKeyCount() == 0) {
+      return;
+    }
+    TableLayout layout = table.readLayout();
+    int[] ordinals = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
+    List<ColumnSource> columns = new ArrayList<>();
+    for (int columnIndex : layout.primaryKey()) {
+      ColumnReader reader = new ColumnReader(columnIndex, layout.types().get(columnIndex));
+      columns.add((_, count) -> reader.gatherRows(table, ordinals, count));
+    }
+    int leadingColumn = layout.primaryKey().getFirst();
+    ColumnReader leadingReader = new ColumnReader(leadingColumn, layout.types().get(leadingColumn));
+    boolean hasLeadingValues = KeyBlock.isPlainLong(layout.types().get(leadingColumn));
+    KeyBlock block = new KeyBlock(layout.getTypes(layout.primaryKey()));
+    int matchCount = 0;
+    // Recent rows are referenced most, and the scan ends when every key is found.
+    for (int end = table.getOrdinalCount(); end > 0 && matchCount < keys.getKeyCount(); ) {
+      int start = table.getBlockStart(end - 1);
+      int count =
+          hasLeadingValues
+              ? selectCandidates(table, leadingReader, start, end - start, ordinals)
+              : table.selectLiveRows(start, end - start, ordinals);
+      if (count > 0) {
+        block.encodeKeys(columns, 0, count);
+      }
+      for (int index = 0; index < count; index++) {
+        int keyId = keys.findKey(block, index);
+        if (keyId >= 0) {
+          consumer.acceptMatch(keyId, ordinals[index]);
+          matchCount++;
+        }
+      }
+      end = start;
+    }
+  }
+
+  private int selectCandidates(
+      TableSnapshot table, ColumnReader reader, int start, int count, int[] ordinals) {
+    ValueBounds bounds = reader.readBounds(table, start, count);
+    long low = Math.max(min, bounds.min());
+    long high = Math.min(max, bounds.max());
+    if (low > high || buckets.nextSetBit(getBucket(low)) > getBucket(high)) {
+      return 0;
+    }
+    long[] values = ((LongVector) reader.readRange(table, start, count)).values();
+    int candidateCount = 0;
+    for (int index = 0; index < count; index++) {
+      long value = values[index];
+      if (value >= min
+          && value <= max
+          && buckets.get(getBucket(value))
+          && !table.isDeleted(start + index)) {
+        ordinals[candidateCount++] = start + index;
+      }
+    }
+    return candidateCount;
+  }
+
+  private int getBucket(long value) {
+    return (int) ((value - min) >>> bucketShift);
+  }
+}

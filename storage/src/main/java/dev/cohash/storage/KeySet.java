@@ -1,0 +1,91 @@
+package dev.cohash.storage;
+
+import static dev.cohash.storage.TableSnapshot.BLOCK_ROW_COUNT;
+
+import dev.cohash.common.type.DataType;
+import dev.cohash.storage.segment.RunWriter.ColumnSource;
+import java.util.Arrays;
+import java.util.List;
+
+/** Numbers distinct keys from 0, in order of first appearance. Not thread-safe. */
+final class KeySet {
+  static final int ABSENT = -1;
+  static final int NULL_KEY = -2;
+
+  private final KeyBlock block;
+  private long[] highs = new long[8];
+  private long[] lows = new long[8];
+  private long[] leadingValues = new long[8];
+
+  /** An open-addressing table of each id plus one, at most half full. */
+  private int[] slots = new int[16];
+
+  private int keyCount;
+
+  KeySet(List<DataType> types) {
+    this.block = new KeyBlock(types);
+  }
+
+  int getKeyCount() {
+    return keyCount;
+  }
+
+  /** Returns the array of each key's {@link KeyBlock#getLeadingValue}, by id. */
+  long[] getLeadingValues() {
+    return leadingValues;
+  }
+
+  /**
+   * Adds the keys of rows {@code [start, start + count)}, and stores the id of each, or {@link
+   * #NULL_KEY}, from {@code ids[offset]}.
+   */
+  void addKeys(List<ColumnSource> columns, int start, int count, int[] ids, int offset) {
+    for (int first = 0; first < count; first += BLOCK_ROW_COUNT) {
+      int length = Math.min(BLOCK_ROW_COUNT, count - first);
+      block.encodeKeys(columns, start + first, length);
+      for (int index = 0; index < length; index++) {
+        ids[offset + first + index] = block.isNull(index) ? NULL_KEY : addKey(index);
+      }
+    }
+  }
+
+  /** Returns the id of a key of {@code keys}, {@link #ABSENT} or {@link #NULL_KEY}. */
+  int findKey(KeyBlock keys, int index) {
+    return keys.isNull(index)
+        ? NULL_KEY
+        : slots[findSlot(keys.getHigh(index), keys.getLow(index))] - 1;
+  }
+
+  private int addKey(int index) {
+    if (keyCount == highs.length) {
+      growTable();
+    }
+    int slot = findSlot(block.getHigh(index), block.getLow(index));
+    if (slots[slot] == 0) {
+      highs[keyCount] = block.getHigh(index);
+      lows[keyCount] = block.getLow(index);
+      leadingValues[keyCount] = block.getLeadingValue(index);
+      slots[slot] = ++keyCount;
+    }
+    return slots[slot] - 1;
+  }
+
+  private int findSlot(long high, long low) {
+    long hash = (high ^ high >>> 29 ^ low * 0xc2b2ae3d27d4eb4fL) * 0x9e3779b97f4a7c15L;
+    int slot = (int) (hash >>> Long.numberOfLeadingZeros(slots.length - 1L));
+    while (slots[slot] != 0 && (highs[slots[slot] - 1] != high || lows[slots[slot] - 1] != low)) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
+  }
+
+  private void growTable() {
+    highs = Arrays.copyOf(highs, 2 * keyCount);
+    lows = Arrays.copyOf(lows, 2 * keyCount);
+    leadingValues = Arrays.copyOf(leadingValues, 2 * keyCount);
+    slots = new int[4 * keyCount];
+    for (int id = 0; id < keyCount; id++) {
+      slots[findSlot(highs[id], lows[id])] = id + 1;
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.cohash.storage;
+
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one background thread of a store: it compacts, expires old versions and scrubs. */
+final class Maintenance implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
+
+  /** Lets the queries that wait for a batch run first, and one pass serve a burst of batches. */
+  private static final Duration COMPACTION_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration TICK_INTERVAL = Duration.ofMinutes(1);
+
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("storage-maintenance").daemon().factory());
+  private final AtomicBoolean isCompactionScheduled = new AtomicBoolean();
+  private final ReplicaSet replicas;
+  private final Compactor compactor;
+  private final Scrubber scrubber;
+  private volatile boolean isStarted;
+
+  Maintenance(ReplicaSet replicas, Compactor compactor) {
+    this.replicas = replicas;
+    this.compactor = compactor;
+    this.scrubber = new Scrubber(replicas);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // runTask logs every failure.
+  void startTasks() {
+    isStarted = true;
+    long intervalMillis = TICK_INTERVAL.toMillis();
+    executor.scheduleWithFixedDelay(
+        () -> runTask(this::runTick), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    requestCompaction();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // runTask logs every failure.
+  void requestCompaction() {
+    if (isStarted && !executor.isShutdown() && !isCompactionScheduled.getAndSet(true)) {
+      executor.schedule(
+          () -> runTask(this::runCompaction), COMPACTION_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Abandons any running task, and returns when it has stopped writing. */
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
+  private void runCompaction() {
+    isCompactionScheduled.set(false);
+    if (compactor.compactReplicas()) {
+      requestCompaction();
+    }
+  }
+
+  private void runTick() {
+    replicas.releaseOldVersions();
+    scrubber.scrubNextReplicas();
+    replicas.saveManifest();
+    requestCompaction();
+  }
+
+  private void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException exception) {
+      if (!executor.isShutdown()) {
+        LOGGER.warn("Storage maintenance failed and will be retried", exception);
+      }
+    }
+  }
+}

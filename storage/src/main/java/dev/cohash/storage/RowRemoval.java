@@ -1,0 +1,188 @@
+package dev.cohash.storage;
+
+import static dev.cohash.storage.TableSnapshot.BLOCK_ROW_COUNT;
+
+import com.google.common.collect.ImmutableMap;
+import dev.cohash.common.manifest.ColumnStatistics;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.IntArray;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.segment.RunWriter;
+import dev.cohash.storage.segment.RunWriter.SegmentSource;
+import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.storage.segment.TableLayout;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The rows of a snapshot that the deletions and upserts of a batch affect. A row that an upsert
+ * replaces gets a new ordinal, so its descendants are displaced: they are deleted and added again,
+ * which keeps every join index valid and sorted without any indirection for readers.
+ */
+final class RowRemoval {
+  /** Disjoint sets of live rows of one table. */
+  private record TableRemoval(
+      TableLayout layout, TableSnapshot table, Bitmap deleted, Bitmap replaced, Bitmap displaced) {
+    SegmentSource gatherRows(IntArray ordinals) {
+      return index -> ColumnSources.gatherColumn(table, index, layout.types().get(index), ordinals);
+    }
+  }
+
+  private final Scratch scratch;
+  private final Map<Integer, TableRemoval> tables = new LinkedHashMap<>();
+
+  RowRemoval(PartitionSnapshot base, DeltaSet deltas, Scratch scratch) {
+    this.scratch = scratch;
+    if (deltas.removesRows()) {
+      base.readLayouts()
+          .forEach(layout -> addTable(layout, base.getTable(layout.tableId()), deltas));
+    }
+  }
+
+  /** Returns the negated counts and sums of the deleted and replaced rows. */
+  PartitionStatistics computeStatistics() {
+    ImmutableMap.Builder<Integer, TableStatistics> statistics = ImmutableMap.builder();
+    tables.forEach(
+        (tableId, removal) -> {
+          IntArray ordinals =
+              uniteBitmaps(removal.table, removal.deleted, removal.replaced).listBits(scratch);
+          StatisticsCollector collector =
+              new StatisticsCollector(
+                  scratch.allocateInts(ordinals.getLength()), scratch.allocateBytes(Double.BYTES));
+          statistics.put(
+              tableId,
+              negateStatistics(
+                  collector.collectStatistics(
+                      removal.layout.types(), removal.gatherRows(ordinals))));
+        });
+    return new PartitionStatistics(statistics.buildOrThrow());
+  }
+
+  /** Returns all deleted rows after the batch, for each table in which they change. */
+  Map<Integer, Bitmap> computeDeletedRows() {
+    Map<Integer, Bitmap> deletedRows = new LinkedHashMap<>();
+    tables.forEach(
+        (tableId, removal) ->
+            deletedRows.put(
+                tableId,
+                uniteBitmaps(
+                    removal.table,
+                    removal.table.getDeletedRows(),
+                    removal.deleted,
+                    removal.replaced,
+                    removal.displaced)));
+    return deletedRows;
+  }
+
+  boolean hasDisplacedRows() {
+    return tables.values().stream().anyMatch(removal -> removal.displaced.findSetBit(0) >= 0);
+  }
+
+  /** Writes the displaced rows as the run of a delta that inserts them. */
+  void writeDisplacedRows(ByteOutput output) {
+    RunWriter run = new RunWriter(output);
+    for (TableRemoval removal : tables.values()) {
+      IntArray ordinals = removal.displaced.listBits(scratch);
+      run.writeSegment(
+          SegmentKind.INSERTED, removal.layout, ordinals.getLength(), removal.gatherRows(ordinals));
+    }
+    run.finishRun();
+  }
+
+  private void addTable(TableLayout layout, TableSnapshot table, DeltaSet deltas) {
+    TableSnapshot deletedKeys = deltas.selectRows(layout.tableId(), SegmentKind.DELETED_KEYS);
+    TableSnapshot upsertedRows = deltas.selectRows(layout.tableId(), SegmentKind.UPSERTED);
+    TableRemoval parent = tables.get(layout.parentTableId());
+    if (parent == null
+        && deletedKeys.getOrdinalCount() == 0
+        && upsertedRows.getOrdinalCount() == 0) {
+      return;
+    }
+    Bitmap deleted = uniteBitmaps(table);
+    Bitmap replaced = uniteBitmaps(table);
+    Bitmap displaced = uniteBitmaps(table);
+    markKeys(table, deletedKeys, Bitmap.EMPTY, deleted);
+    if (parent != null) {
+      markChildren(table, parent.deleted, Bitmap.EMPTY, deleted);
+    }
+    markKeys(table, upsertedRows, deleted, replaced);
+    if (parent != null) {
+      Bitmap movedParents = uniteBitmaps(parent.table, parent.replaced, parent.displaced);
+      markChildren(table, movedParents, uniteBitmaps(table, deleted, replaced), displaced);
+    }
+    if (deleted.findSetBit(0) >= 0 || replaced.findSetBit(0) >= 0 || displaced.findSetBit(0) >= 0) {
+      tables.put(layout.tableId(), new TableRemoval(layout, table, deleted, replaced, displaced));
+    }
+  }
+
+  /** Marks the live rows that have the primary key of a row of {@code source}, unless excluded. */
+  private void markKeys(TableSnapshot table, TableSnapshot source, Bitmap excluded, Bitmap marked) {
+    if (source.getOrdinalCount() == 0) {
+      return;
+    }
+    List<KeyJoin.Target> targets = List.of(new KeyJoin.Target(table, ordinal -> ordinal));
+    IntArray ordinals =
+        KeyJoin.findOrdinals(source, source.readLayout().primaryKey(), targets, scratch);
+    for (int index = 0; index < ordinals.getLength(); index++) {
+      int ordinal = ordinals.getValue(index);
+      if (ordinal >= 0 && !excluded.isSet(ordinal)) {
+        marked.setBit(ordinal);
+      }
+    }
+  }
+
+  /** Marks the live rows whose parent is in {@code parents}, unless excluded. */
+  private static void markChildren(
+      TableSnapshot table, Bitmap parents, Bitmap excluded, Bitmap marked) {
+    int firstParent = parents.findSetBit(0);
+    ParentReader reader = new ParentReader();
+    for (int start = 0;
+        firstParent >= 0 && start < table.getOrdinalCount();
+        start += BLOCK_ROW_COUNT) {
+      int count = Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount() - start);
+      ValueBounds bounds = reader.readBounds(table, start, count);
+      if (bounds.max() < firstParent
+          || parents.findSetBit(Math.max(firstParent, (int) bounds.min()), (int) bounds.max() + 1)
+              < 0) {
+        continue;
+      }
+      int[] parentOrdinals = reader.readRange(table, start, count);
+      for (int index = 0; index < count; index++) {
+        int ordinal = start + index;
+        if (parentOrdinals[index] >= 0
+            && parents.isSet(parentOrdinals[index])
+            && !table.isDeleted(ordinal)
+            && !excluded.isSet(ordinal)) {
+          marked.setBit(ordinal);
+        }
+      }
+    }
+  }
+
+  private Bitmap uniteBitmaps(TableSnapshot table, Bitmap... bitmaps) {
+    Bitmap union = Bitmap.allocateBitmap(scratch, table.getOrdinalCount());
+    for (Bitmap bitmap : bitmaps) {
+      union.setBits(bitmap);
+    }
+    return union;
+  }
+
+  private static TableStatistics negateStatistics(TableStatistics table) {
+    List<ColumnStatistics> columns =
+        table.columns().stream()
+            .map(
+                column ->
+                    new ColumnStatistics(
+                        -column.nullCount(),
+                        Double.POSITIVE_INFINITY,
+                        Double.NEGATIVE_INFINITY,
+                        -column.sum(),
+                        0))
+            .toList();
+    return new TableStatistics(-table.rowCount(), 0, columns);
+  }
+}

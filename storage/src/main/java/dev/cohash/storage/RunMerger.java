@@ -1,0 +1,185 @@
+package dev.cohash.storage;
+
+import static dev.cohash.storage.TableSnapshot.BLOCK_ROW_COUNT;
+
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.DataFileWriter;
+import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.file.IntArray;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.segment.Run;
+import dev.cohash.storage.segment.RunWriter;
+import dev.cohash.storage.segment.Segment;
+import dev.cohash.storage.segment.TableLayout;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Merges the last runs of a partition into one. Rows of earlier runs keep their ordinals, and no
+ * such row has its parent in a later run, so the earlier runs stay as they are.
+ *
+ * <p>The merge holds no lock. {@link #rebaseVersion} then carries over the batches applied
+ * meanwhile, by merging their runs too and translating their ordinals.
+ */
+final class RunMerger {
+  /** The translation of one table's ordinals so far. */
+  private static final class Renumbering {
+    private final int keptCount;
+    private final List<OrdinalMap> maps = new ArrayList<>();
+    private int newCount;
+
+    Renumbering(int keptCount) {
+      this.keptCount = keptCount;
+      this.newCount = keptCount;
+    }
+
+    int getOldCount() {
+      return maps.isEmpty() ? keptCount : maps.getLast().getEnd();
+    }
+
+    int translateOrdinal(int ordinal) {
+      for (int index = maps.size() - 1; index >= 0; index--) {
+        if (ordinal >= maps.get(index).getStart()) {
+          return maps.get(index).getTarget(ordinal);
+        }
+      }
+      return ordinal;
+    }
+  }
+
+  private final PartitionSnapshot base;
+  private final DataFileWriter file;
+  private final Scratch scratch;
+  private final List<Extent> runs;
+  private final Map<Integer, Renumbering> renumberings = new HashMap<>();
+
+  /** Merges the runs of {@code base} from {@code firstRunIndex}; {@code scratch} must stay open. */
+  RunMerger(PartitionSnapshot base, int firstRunIndex, DataFileWriter file, Scratch scratch) {
+    this.base = base;
+    this.file = file;
+    this.scratch = scratch;
+    this.runs = new ArrayList<>(base.getVersion().runs().subList(0, firstRunIndex));
+    Map<Integer, Integer> keptCounts = new HashMap<>();
+    for (Run run : base.getRuns().subList(0, firstRunIndex)) {
+      for (Segment segment : run.getSegments()) {
+        keptCounts.merge(segment.getTableId(), segment.getRowCount(), Integer::sum);
+      }
+    }
+    keptCounts.forEach((tableId, count) -> renumberings.put(tableId, new Renumbering(count)));
+    mergeRemainingRows(base);
+  }
+
+  /** Returns whether {@code latest} is the base with any further batches applied. */
+  boolean canRebase(PartitionSnapshot latest) {
+    List<Extent> baseRuns = base.getVersion().runs();
+    List<Extent> latestRuns = latest.getVersion().runs();
+    return latestRuns.size() >= baseRuns.size()
+        && latestRuns.subList(0, baseRuns.size()).equals(baseRuns);
+  }
+
+  /** Returns the content of {@code latest} in the merged runs. */
+  PartitionVersion rebaseVersion(PartitionSnapshot latest) {
+    if (latest.getRuns().size() > base.getRuns().size()) {
+      mergeRemainingRows(latest);
+    }
+    PartitionVersion version = latest.getVersion();
+    Map<Integer, TableSnapshot> tables = latest.getTables();
+    Map<Integer, Extent> deletions = new TreeMap<>();
+    version
+        .deletions()
+        .forEach(
+            (tableId, extent) -> {
+              TableSnapshot table = tables.get(tableId);
+              if (table != null) {
+                translateDeletions(tableId, table.getDeletedRows(), extent, deletions);
+              }
+            });
+    return new PartitionVersion(
+        version.partitionIndex(), version.state(), runs, deletions, version.statistics());
+  }
+
+  private void mergeRemainingRows(PartitionSnapshot snapshot) {
+    Map<TableLayout, TableSnapshot> tables =
+        new TreeMap<>(
+            Comparator.comparingInt(TableLayout::depth).thenComparingInt(TableLayout::tableId));
+    snapshot
+        .getTables()
+        .forEach(
+            (tableId, table) -> {
+              if (table.getOrdinalCount() > getRenumbering(tableId).getOldCount()) {
+                tables.put(table.readLayout(), table);
+              }
+            });
+    Extent extent =
+        file.writeExtent(
+            output -> {
+              RunWriter run = new RunWriter(output);
+              tables.forEach((layout, table) -> mergeTable(layout, table, run));
+              if (!run.isEmpty()) {
+                run.finishRun();
+              }
+            });
+    if (extent.length() > 0) {
+      runs.add(extent);
+    }
+  }
+
+  private void mergeTable(TableLayout layout, TableSnapshot table, RunWriter run) {
+    Renumbering renumbering = getRenumbering(layout.tableId());
+    int start = renumbering.getOldCount();
+    int end = table.getOrdinalCount();
+    OrdinalMap map = new OrdinalMap(start, end, scratch);
+    try (Scratch tableScratch = scratch.openNested()) {
+      int liveCount = end - start - table.getDeletedRows().countBits(start, end);
+      IntArray ordinals = tableScratch.allocateInts(liveCount);
+      IntArray parents = tableScratch.allocateInts(layout.hasParent() ? liveCount : 0);
+      Renumbering parentRenumbering = getRenumbering(layout.parentTableId());
+      ParentReader reader = new ParentReader();
+      int[] block = new int[Math.min(end - start, BLOCK_ROW_COUNT)];
+      for (int first = start, offset = 0; first < end; first += block.length) {
+        int count = table.selectLiveRows(first, Math.min(block.length, end - first), block);
+        ordinals.copyFrom(block, offset, count);
+        if (layout.hasParent()) {
+          int[] oldParents = reader.gatherRows(table, block, count);
+          for (int index = 0; index < count; index++) {
+            parents.setValue(offset + index, parentRenumbering.translateOrdinal(oldParents[index]));
+          }
+        }
+        offset += count;
+      }
+      new SegmentSorter(layout, table, ordinals, parents)
+          .writeSegment(run, renumbering.newCount, map, tableScratch);
+      renumbering.maps.add(map);
+      renumbering.newCount += liveCount;
+    }
+  }
+
+  private void translateDeletions(
+      int tableId, Bitmap deletedRows, Extent extent, Map<Integer, Extent> deletions) {
+    Renumbering renumbering = getRenumbering(tableId);
+    if (deletedRows.findSetBit(renumbering.keptCount) < 0) {
+      deletions.put(tableId, extent);
+      return;
+    }
+    Bitmap translated = Bitmap.allocateBitmap(scratch, renumbering.newCount);
+    for (int ordinal = deletedRows.findSetBit(0);
+        ordinal >= 0;
+        ordinal = deletedRows.findSetBit(ordinal + 1)) {
+      int newOrdinal = renumbering.translateOrdinal(ordinal);
+      if (newOrdinal != OrdinalMap.UNMAPPED) {
+        translated.setBit(newOrdinal);
+      }
+    }
+    if (translated.findSetBit(0) >= 0) {
+      deletions.put(tableId, file.writeFrame(output -> output.writeMemory(translated.memory())));
+    }
+  }
+
+  private Renumbering getRenumbering(int tableId) {
+    return renumberings.computeIfAbsent(tableId, _ -> new Renumbering(0));
+  }
+}

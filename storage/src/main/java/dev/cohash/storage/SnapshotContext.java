@@ -1,0 +1,20 @@
+package dev.cohash.storage;
+
+import dev.cohash.storage.file.CorruptDataException;
+import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.segment.SharedDictionaries;
+import java.util.Set;
+
+/**
+ * What the snapshots of one store share.
+ *
+ * @param droppedTableIds a thread-safe set that only grows
+ */
+record SnapshotContext(
+    SharedDictionaries dictionaries,
+    Set<Integer> droppedTableIds,
+    CorruptionListener corruptionListener) {
+  interface CorruptionListener {
+    void handleCorruption(int partitionIndex, Extent extent, CorruptDataException exception);
+  }
+}

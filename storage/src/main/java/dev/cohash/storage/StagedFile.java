@@ -1,0 +1,45 @@
+package dev.cohash.storage;
+
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.Bytes;
+import dev.cohash.storage.file.Disk;
+import dev.cohash.storage.file.FileFormat;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A mapped file of deltas that {@link StagingWriter} wrote.
+ *
+ * @param deltas by partition index; not yet verified
+ */
+record StagedFile(long stagingId, Instant stagedAt, Map<Integer, List<MemorySegment>> deltas) {
+  /** Maps {@code path} for the lifetime of {@code arena}, and verifies its index. */
+  static StagedFile openFile(Path path, Arena arena) {
+    MemorySegment memory = Disk.mapFile(path, arena);
+    FileFormat.STAGED_DELTAS.checkHeader(memory, path);
+    MemorySegment indexMemory = Bytes.readLastFrame(memory, path);
+    ByteBuffer index = Bytes.wrapMemory(indexMemory);
+    StagedFile file =
+        new StagedFile(index.getLong(), Instant.ofEpochMilli(index.getLong()), new HashMap<>());
+    long offset = FileFormat.HEADER_SIZE;
+    long end = memory.byteSize() - indexMemory.byteSize() - ByteOutput.FRAME_TRAILER_SIZE;
+    while (index.hasRemaining()) {
+      List<MemorySegment> deltas =
+          file.deltas.computeIfAbsent(index.getInt(), _ -> new ArrayList<>());
+      deltas.add(memory.asSlice(offset, Math.min(index.getInt(), end - offset)));
+      offset += deltas.getLast().byteSize();
+    }
+    return file;
+  }
+
+  List<MemorySegment> getDeltas(int partitionIndex) {
+    return deltas.getOrDefault(partitionIndex, List.of());
+  }
+}

@@ -1,0 +1,50 @@
+package dev.cohash.storage;
+
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.Bytes;
+import dev.cohash.storage.file.DataFile;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongFunction;
+
+/**
+ * The durable state of a store, or of one exported partition.
+ *
+ * <pre>
+ * manifest = frame(highestCommittedVersion:i64 droppedTableCount:i32 tableId:i32*
+ *                  versionCount:i32 version*)
+ * </pre>
+ */
+record StoreManifest(
+    long highestCommittedVersion, Set<Integer> droppedTableIds, List<PartitionVersion> versions) {
+  static final StoreManifest EMPTY = new StoreManifest(0, Set.of(), List.of());
+
+  void writeManifest(ByteOutput output) {
+    output.beginChecksum();
+    output.writeLong(highestCommittedVersion).writeInt(droppedTableIds.size());
+    droppedTableIds.forEach(output::writeInt);
+    output.writeInt(versions.size());
+    versions.forEach(version -> version.writeVersion(output));
+    output.finishFrame();
+  }
+
+  /** Reads the manifest that ends {@code memory}. Error messages name {@code source}. */
+  static StoreManifest readManifest(
+      MemorySegment memory, Object source, LongFunction<DataFile> files) {
+    ByteBuffer input = Bytes.wrapMemory(Bytes.readLastFrame(memory, source));
+    long highestCommittedVersion = input.getLong();
+    Set<Integer> droppedTableIds = new TreeSet<>();
+    for (int tableCount = input.getInt(); tableCount > 0; tableCount--) {
+      droppedTableIds.add(input.getInt());
+    }
+    List<PartitionVersion> versions = new ArrayList<>();
+    for (int versionCount = input.getInt(); versionCount > 0; versionCount--) {
+      versions.add(PartitionVersion.readVersion(input, files));
+    }
+    return new StoreManifest(highestCommittedVersion, droppedTableIds, versions);
+  }
+}

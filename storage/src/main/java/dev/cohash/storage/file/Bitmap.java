@@ -1,0 +1,83 @@
+package dev.cohash.storage.file;
+
+import java.lang.foreign.MemorySegment;
+
+/** An off-heap set of ordinals, as little-endian 64-bit words. Bits past its end are clear. */
+public record Bitmap(MemorySegment memory) {
+  public static final Bitmap EMPTY = new Bitmap(MemorySegment.NULL);
+
+  public static Bitmap allocateBitmap(Scratch scratch, int bitCount) {
+    return new Bitmap(scratch.allocateBytes((long) Math.ceilDiv(bitCount, Long.SIZE) * Long.BYTES));
+  }
+
+  public boolean isSet(int index) {
+    return (getWord(index >>> 6) >>> index & 1) != 0;
+  }
+
+  public void setBit(int index) {
+    memory.setAtIndex(Bytes.LONG, index >>> 6, getWord(index >>> 6) | 1L << index);
+  }
+
+  /** Sets the bits of {@code other}, which has none past the end of this bitmap. */
+  public void setBits(Bitmap other) {
+    for (int wordIndex = 0;
+        wordIndex < Math.min(getWordCount(), other.getWordCount());
+        wordIndex++) {
+      memory.setAtIndex(Bytes.LONG, wordIndex, getWord(wordIndex) | other.getWord(wordIndex));
+    }
+  }
+
+  /** Returns the first set bit in {@code [start, end)}, or -1. */
+  public int findSetBit(int start, int end) {
+    int endWordIndex = Math.min(getWordCount(), Math.ceilDiv(end, Long.SIZE));
+    long mask = -1L << start;
+    for (int wordIndex = start >>> 6; wordIndex < endWordIndex; wordIndex++) {
+      long word = getWord(wordIndex) & mask;
+      if (word != 0) {
+        int index = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+        return index < end ? index : -1;
+      }
+      mask = -1L;
+    }
+    return -1;
+  }
+
+  /** Returns the first set bit from {@code start}, or -1. */
+  public int findSetBit(int start) {
+    return findSetBit(start, Integer.MAX_VALUE);
+  }
+
+  /** Returns the number of set bits in {@code [start, end)}. */
+  public int countBits(int start, int end) {
+    int count = countLowBits(end) - countLowBits(start);
+    for (int wordIndex = start >>> 6;
+        wordIndex < Math.min(getWordCount(), end >>> 6);
+        wordIndex++) {
+      count += Long.bitCount(getWord(wordIndex));
+    }
+    return count;
+  }
+
+  /** Returns the set bits in ascending order. */
+  public IntArray listBits(Scratch scratch) {
+    IntArray indexes = scratch.allocateInts(countBits(0, Integer.MAX_VALUE));
+    int count = 0;
+    for (int index = findSetBit(0); index >= 0; index = findSetBit(index + 1)) {
+      indexes.setValue(count++, index);
+    }
+    return indexes;
+  }
+
+  /** Counts the set bits below {@code index} in its word. */
+  private int countLowBits(int index) {
+    return Long.bitCount(getWord(index >>> 6) & ~(-1L << index));
+  }
+
+  private int getWordCount() {
+    return (int) (memory.byteSize() / Long.BYTES);
+  }
+
+  private long getWord(int wordIndex) {
+    return wordIndex < getWordCount() ? memory.getAtIndex(Bytes.LONG, wordIndex) : 0;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.cohash.storage.file;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** Little-endian access to stored bytes, and their CRC-32C checksums. */
+public final class Bytes {
+  public static final ValueLayout.OfByte BYTE = ValueLayout.JAVA_BYTE;
+  public static final ValueLayout.OfShort SHORT =
+      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+  public static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+  public static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+
+  private static final long MAX_BUFFER_SIZE = 1 << 30;
+
+  private Bytes() {}
+
+  public static ByteBuffer wrapMemory(MemorySegment memory) {
+    return memory.asByteBuffer().order(LITTLE_ENDIAN);
+  }
+
+  public static int computeChecksum(MemorySegment memory) {
+    CRC32C checksum = new CRC32C();
+    for (long offset = 0; offset < memory.byteSize(); offset += MAX_BUFFER_SIZE) {
+      long length = Math.min(MAX_BUFFER_SIZE, memory.byteSize() - offset);
+      checksum.update(memory.asSlice(offset, length).asByteBuffer());
+    }
+    return (int) checksum.getValue();
+  }
+
+  /** Throws {@link CorruptDataException}, naming {@code source}, unless the checksum matches. */
+  public static void verifyChecksum(MemorySegment memory, int expected, Object source) {
+    int actual = computeChecksum(memory);
+    if (actual != expected) {
+      throw new CorruptDataException(
+          source, "expected checksum %08x, actual %08x".formatted(expected, actual));
+    }
+  }
+
+  /**
+   * Verifies and returns the content of the frame that ends {@code memory}.
+   *
+   * @see ByteOutput#finishFrame
+   */
+  public static MemorySegment readLastFrame(MemorySegment memory, Object source) {
+    long end = memory.byteSize() - ByteOutput.FRAME_TRAILER_SIZE;
+    int length = end < 0 ? -1 : memory.get(INT, end);
+    if (length <= 0 || length > end) {
+      throw new CorruptDataException(
+          source, "frame length %d is invalid in %d bytes".formatted(length, memory.byteSize()));
+    }
+    MemorySegment content = memory.asSlice(end - length, length);
+    verifyChecksum(content, memory.get(INT, end + Integer.BYTES), source);
+    return content;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.cohash.storage.file;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The file operations of a store, with I/O failures translated to SQLSTATEs. Tests override it. */
+public class Disk {
+  protected OutputStream openStream(Path file) throws IOException {
+    return Files.newOutputStream(file);
+  }
+
+  /** Creates or truncates {@code file}. */
+  public final ByteOutput createFile(Path file) {
+    try {
+      return new ByteOutput(openStream(file), file);
+    } catch (IOException exception) {
+      throw translateException(file, exception);
+    }
+  }
+
+  /** Makes the content of a file, or the entries of a directory, durable. */
+  public void syncPath(Path path) {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    } catch (IOException exception) {
+      throw translateException(path, exception);
+    }
+  }
+
+  /** Durably and atomically gives {@code source} the name {@code target}, in one directory. */
+  public final void publishFile(Path source, Path target) {
+    syncPath(source);
+    movePath(source, target);
+    syncPath(target.resolveSibling("."));
+  }
+
+  public void movePath(Path source, Path target) {
+    try {
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException exception) {
+      throw translateException(source, exception);
+    }
+  }
+
+  public void deleteFile(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException exception) {
+      throw translateException(file, exception);
+    }
+  }
+
+  /** Durably creates {@code directory} if it is absent, and returns its entries in name order. */
+  public final List<Path> openDirectory(Path directory) {
+    try {
+      if (!Files.isDirectory(directory)) {
+        Files.createDirectories(directory);
+        syncPath(directory.resolve(".."));
+      }
+      try (Stream<Path> entries = Files.list(directory)) {
+        return entries.sorted().toList();
+      }
+    } catch (IOException exception) {
+      throw translateException(directory, exception);
+    }
+  }
+
+  /** Maps all of {@code file} read-only for the lifetime of {@code arena}. */
+  public static MemorySegment mapFile(Path file, Arena arena) {
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+    } catch (IOException exception) {
+      throw translateException(file, exception);
+    }
+  }
+
+  /** The JDK reports ENOSPC only through the message of an exception. */
+  public static SqlException translateException(Object target, IOException exception) {
+    boolean isDiskFull = String.valueOf(exception.getMessage()).contains("No space left on device");
+    return new SqlException(
+        isDiskFull ? SqlState.DISK_FULL : SqlState.IO_ERROR,
+        "could not access %s: %s".formatted(target, exception),
+        isDiskFull ? "Free disk space on the node, then retry." : null,
+        exception);
+  }
+}

@@ -1,0 +1,15 @@
+package dev.cohash.storage.segment;
+
+/** How the chunk of a column is stored. The order of the constants is part of the format. */
+public enum ColumnEncoding {
+  /** A sequence of {@link PackedLongsWriter}. */
+  LONGS,
+  /** The IEEE 754 bits of each value, as {@link #LONGS}. */
+  DOUBLES,
+  /** The layout of {@link TextWriter}. */
+  TEXT,
+  /** Numerics that have no long encoding, as the {@link #TEXT} of their decimal digits. */
+  DECIMAL_TEXT,
+  /** The values are those of a column of the parent row; only the block headers are stored. */
+  PARENT_KEY
+}

@@ -1,0 +1,73 @@
+package dev.cohash.storage.segment;
+
+import dev.cohash.storage.file.Bytes;
+import dev.cohash.storage.file.CorruptDataException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The segments that {@link RunWriter} wrote together. The directory is verified on opening, and
+ * each chunk before its first use. Thread-safe.
+ */
+public final class Run {
+  private final MemorySegment memory;
+  private final Object source;
+  private final SharedDictionaries dictionaries;
+  private final Consumer<CorruptDataException> corruptionListener;
+  private final List<Segment> segments;
+
+  /**
+   * Error messages name {@code source}; {@code corruptionListener} learns of each corrupt chunk.
+   */
+  public Run(
+      MemorySegment memory,
+      Object source,
+      SharedDictionaries dictionaries,
+      Consumer<CorruptDataException> corruptionListener) {
+    this.memory = memory;
+    this.source = source;
+    this.dictionaries = dictionaries;
+    this.corruptionListener = corruptionListener;
+    long offset = Bytes.readLastFrame(memory, source).address() - memory.address();
+    Segment[] parsed = new Segment[memory.get(Bytes.INT, offset)];
+    offset += Integer.BYTES;
+    for (int segmentIndex = 0; segmentIndex < parsed.length; segmentIndex++) {
+      parsed[segmentIndex] = new Segment(this, offset);
+      offset = parsed[segmentIndex].getDirectoryEnd();
+    }
+    this.segments = List.of(parsed);
+  }
+
+  public List<Segment> getSegments() {
+    return segments;
+  }
+
+  /** Computes every checksum again, whether or not it was verified before. */
+  public void verifyChecksums() {
+    reportCorruption(() -> Bytes.readLastFrame(memory, source));
+    segments.forEach(Segment::verifyChunks);
+  }
+
+  MemorySegment getMemory() {
+    return memory;
+  }
+
+  SharedDictionaries getDictionaries() {
+    return dictionaries;
+  }
+
+  void verifyChunk(long start, long end, int expectedChecksum) {
+    reportCorruption(
+        () -> Bytes.verifyChecksum(memory.asSlice(start, end - start), expectedChecksum, source));
+  }
+
+  private void reportCorruption(Runnable verification) {
+    try {
+      verification.run();
+    } catch (CorruptDataException exception) {
+      corruptionListener.accept(exception);
+      throw exception;
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package dev.cohash.storage.segment;
+
+import static dev.cohash.storage.segment.PackedLongs.BLOCK_ROW_COUNT;
+
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.TextVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.storage.file.ByteOutput;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a run: segments of several tables, column by column. Offsets count from the start of the
+ * run, so it can be copied anywhere. All numbers are little-endian.
+ *
+ * <pre>
+ * run        = chunk* frame(directory)
+ * directory  = segmentCount:i32 segment*
+ * segment    = kind:u8 rowCount:i32 firstChunkOffset:i64 chunkCount:i16 layoutSize:i32
+ *              chunkEntry* layout
+ * chunkEntry = endOffset:i64 crc32c:i32 encoding:u8 hasNulls:u8 parentColumn:i16
+ * </pre>
+ *
+ * <p>A segment has one chunk per column, in a {@link ColumnEncoding}, and then the join index if it
+ * is stored and has a parent. {@link TableLayout} describes the layout.
+ */
+public final class RunWriter {
+  /** Supplies the rows of one column. */
+  public interface ColumnSource {
+    /** Returns a vector that holds rows {@code [start, start + count)} from {@link #getOffset}. */
+    Vector readRows(int start, int count);
+
+    default int getOffset(int start) {
+      return 0;
+    }
+
+    /** Returns whether any numeric may exceed 64 bits. */
+    default boolean hasWideValues() {
+      return false;
+    }
+  }
+
+  /** Opens a column, or for {@link TableLayout#PARENT_COLUMN} the join index. */
+  public interface SegmentSource {
+    ColumnSource openColumn(int columnIndex);
+  }
+
+  private record Chunk(
+      long endOffset, int checksum, ColumnEncoding encoding, boolean hasNulls, int parentColumn) {}
+
+  private record SegmentEntry(
+      SegmentKind kind, TableLayout layout, int rowCount, long offset, List<Chunk> chunks) {}
+
+  private final ByteOutput output;
+  private final long runStart;
+  private final List<SegmentEntry> segments = new ArrayList<>();
+
+  /** Starts a run at the position of {@code output}. */
+  public RunWriter(ByteOutput output) {
+    this.output = output;
+    this.runStart = output.getPosition();
+  }
+
+  /** Appends a segment, unless {@code rowCount} is 0. */
+  public void writeSegment(
+      SegmentKind kind, TableLayout layout, int rowCount, SegmentSource source) {
+    if (rowCount == 0) {
+      return;
+    }
+    long offset = output.getPosition() - runStart;
+    long[] buffer = new long[Math.min(rowCount, BLOCK_ROW_COUNT)];
+    List<Chunk> chunks = new ArrayList<>();
+    boolean hasJoinIndex = kind == SegmentKind.STORED && layout.hasParent();
+    for (int columnIndex = 0; columnIndex < layout.types().size(); columnIndex++) {
+      int parentColumn = hasJoinIndex ? layout.findOmittedKeySource(columnIndex) : TableLayout.NONE;
+      DataType type = layout.types().get(columnIndex);
+      chunks.add(writeChunk(type, parentColumn, rowCount, source.openColumn(columnIndex), buffer));
+    }
+    if (hasJoinIndex) {
+      ColumnSource parents = source.openColumn(TableLayout.PARENT_COLUMN);
+      chunks.add(writeChunk(DataType.INTEGER, TableLayout.NONE, rowCount, parents, buffer));
+    }
+    segments.add(new SegmentEntry(kind, layout, rowCount, offset, chunks));
+  }
+
+  public boolean isEmpty() {
+    return segments.isEmpty();
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Both enums document their order as part of the format.
+  public void finishRun() {
+    output.beginChecksum();
+    output.writeInt(segments.size());
+    for (SegmentEntry segment : segments) {
+      output.writeByte(segment.kind.ordinal()).writeInt(segment.rowCount).writeLong(segment.offset);
+      output.writeShort(segment.chunks.size()).writeInt(segment.layout.getEncodedSize());
+      for (Chunk chunk : segment.chunks) {
+        output
+            .writeLong(chunk.endOffset)
+            .writeInt(chunk.checksum)
+            .writeByte(chunk.encoding.ordinal());
+        output.writeByte(chunk.hasNulls ? 1 : 0).writeShort(chunk.parentColumn);
+      }
+      segment.layout.writeLayout(output);
+    }
+    output.finishFrame();
+  }
+
+  private Chunk writeChunk(
+      DataType type, int parentColumn, int rowCount, ColumnSource source, long[] buffer) {
+    ColumnEncoding encoding =
+        parentColumn == TableLayout.NONE ? chooseEncoding(type, source) : ColumnEncoding.PARENT_KEY;
+    output.beginChecksum();
+    PackedLongsWriter values = new PackedLongsWriter(output, runStart);
+    if (encoding == ColumnEncoding.TEXT || encoding == ColumnEncoding.DECIMAL_TEXT) {
+      writeText(type, rowCount, source, values, buffer);
+    } else {
+      for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
+        int count = Math.min(BLOCK_ROW_COUNT, rowCount - start);
+        writeBlock(
+            encoding,
+            source.readRows(start, count),
+            source.getOffset(start),
+            count,
+            values,
+            buffer);
+      }
+      values.writeHeaders();
+    }
+    return new Chunk(
+        output.getPosition() - runStart,
+        output.finishChecksum(),
+        encoding,
+        values.hasNulls(),
+        parentColumn);
+  }
+
+  private static ColumnEncoding chooseEncoding(DataType type, ColumnSource source) {
+    if (type.kind().isText()) {
+      return ColumnEncoding.TEXT;
+    }
+    if (type.kind().isFloatingPoint()) {
+      return ColumnEncoding.DOUBLES;
+    }
+    return type.hasLongEncoding() && !source.hasWideValues()
+        ? ColumnEncoding.LONGS
+        : ColumnEncoding.DECIMAL_TEXT;
+  }
+
+  private static void writeBlock(
+      ColumnEncoding encoding,
+      Vector vector,
+      int offset,
+      int count,
+      PackedLongsWriter values,
+      long[] buffer) {
+    if (vector instanceof DoubleVector doubles) {
+      for (int index = 0; index < count; index++) {
+        buffer[index] = Double.doubleToRawLongBits(doubles.values()[offset + index]);
+      }
+      values.writeBlock(buffer, sliceNulls(vector, offset, count), 0, count);
+    } else if (vector instanceof TextVector) {
+      values.writeBounds(buffer, sliceNulls(vector, offset, count), 0, count);
+    } else if (encoding == ColumnEncoding.PARENT_KEY) {
+      values.writeBounds(((LongVector) vector).values(), vector.nulls(), offset, count);
+    } else {
+      values.writeBlock(((LongVector) vector).values(), vector.nulls(), offset, count);
+    }
+  }
+
+  private void writeText(
+      DataType type, int rowCount, ColumnSource source, PackedLongsWriter codes, long[] buffer) {
+    TextWriter text = new TextWriter(output, runStart, rowCount);
+    for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
+      int count = Math.min(BLOCK_ROW_COUNT, rowCount - start);
+      Vector vector = source.readRows(start, count);
+      int offset = source.getOffset(start);
+      if (vector instanceof TextVector strings) {
+        text.encodeRows(strings, offset, count, buffer);
+      } else {
+        text.encodeRows(formatDecimals(type, vector, offset, count), 0, count, buffer);
+      }
+      codes.writeBlock(buffer, sliceNulls(vector, offset, count), 0, count);
+    }
+    text.finishText(codes);
+  }
+
+  private static TextVector formatDecimals(DataType type, Vector decimals, int offset, int count) {
+    VectorBuilder builder = new VectorBuilder(DataType.TEXT);
+    for (int index = 0; index < count; index++) {
+      builder.appendValue(Objects.toString(decimals.getValue(type, offset + index), null));
+    }
+    return (TextVector) builder.build();
+  }
+
+  private static boolean @Nullable [] sliceNulls(Vector vector, int offset, int count) {
+    boolean[] nulls = vector.nulls();
+    return nulls == null || offset == 0 ? nulls : Arrays.copyOfRange(nulls, offset, offset + count);
+  }
+}

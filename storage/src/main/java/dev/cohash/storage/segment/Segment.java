@@ -1,0 +1,156 @@
+package dev.cohash.storage.segment;
+
+import static dev.cohash.storage.file.Bytes.BYTE;
+import static dev.cohash.storage.file.Bytes.INT;
+import static dev.cohash.storage.file.Bytes.LONG;
+import static dev.cohash.storage.file.Bytes.SHORT;
+
+import dev.cohash.storage.file.Bytes;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive rows of one table in a {@link Run}. Only the columns in use take heap. Thread-safe:
+ * threads that race to open a column build equal immutable objects.
+ */
+public final class Segment {
+  private static final int ROW_COUNT_OFFSET = 1;
+  private static final int FIRST_CHUNK_OFFSET = 5;
+  private static final int CHUNK_COUNT_OFFSET = 13;
+  private static final int LAYOUT_SIZE_OFFSET = 15;
+  private static final int CHUNK_ENTRIES_OFFSET = 19;
+
+  private static final int CHUNK_ENTRY_SIZE = 16;
+  private static final int CHECKSUM_OFFSET = 8;
+  private static final int ENCODING_OFFSET = 12;
+  private static final int HAS_NULLS_OFFSET = 13;
+  private static final int PARENT_COLUMN_OFFSET = 14;
+
+  private static final List<SegmentKind> KINDS = List.of(SegmentKind.values());
+  private static final List<ColumnEncoding> ENCODINGS = List.of(ColumnEncoding.values());
+
+  private final Run run;
+  private final MemorySegment memory;
+  private final long offset;
+  private final int columnCount;
+  private final @Nullable StoredColumn[] chunks;
+
+  Segment(Run run, long offset) {
+    this.run = run;
+    this.memory = run.getMemory();
+    this.offset = offset;
+    this.chunks = new StoredColumn[memory.get(SHORT, offset + CHUNK_COUNT_OFFSET)];
+    this.columnCount = memory.get(SHORT, getLayoutOffset() + TableLayout.COLUMN_COUNT_OFFSET);
+  }
+
+  public SegmentKind getKind() {
+    return KINDS.get(memory.get(BYTE, offset));
+  }
+
+  public int getRowCount() {
+    return memory.get(INT, offset + ROW_COUNT_OFFSET);
+  }
+
+  public int getTableId() {
+    return memory.get(INT, getLayoutOffset());
+  }
+
+  public int getParentTableId() {
+    return memory.get(INT, getLayoutOffset() + TableLayout.PARENT_TABLE_ID_OFFSET);
+  }
+
+  public int getSortColumn() {
+    return memory.get(SHORT, getLayoutOffset() + TableLayout.SORT_COLUMN_OFFSET);
+  }
+
+  public int getColumnCount() {
+    return columnCount;
+  }
+
+  public TableLayout readLayout() {
+    return TableLayout.readLayout(
+        Bytes.wrapMemory(memory.asSlice(getLayoutOffset(), getDirectoryEnd() - getLayoutOffset())));
+  }
+
+  /** Returns the parent's column from which a column is read, or {@link TableLayout#NONE}. */
+  public int findOmittedKeySource(int columnIndex) {
+    return columnIndex < columnCount
+        ? memory.get(SHORT, getEntryOffset(columnIndex) + PARENT_COLUMN_OFFSET)
+        : TableLayout.NONE;
+  }
+
+  public boolean hasWideValues(int columnIndex) {
+    return columnIndex < columnCount && getEncoding(columnIndex) == ColumnEncoding.DECIMAL_TEXT;
+  }
+
+  /**
+   * Returns a verified column, or the join index for {@link TableLayout#PARENT_COLUMN}. Returns
+   * null for a column that was added after this segment was written.
+   */
+  public @Nullable StoredColumn findColumn(int columnIndex) {
+    if (columnIndex >= columnCount) {
+      return null;
+    }
+    int chunkIndex = columnIndex == TableLayout.PARENT_COLUMN ? columnCount : columnIndex;
+    StoredColumn column = chunks[chunkIndex];
+    if (column == null) {
+      column = openChunk(chunkIndex);
+      chunks[chunkIndex] = column;
+    }
+    return column;
+  }
+
+  long getDirectoryEnd() {
+    return getLayoutOffset() + memory.get(INT, offset + LAYOUT_SIZE_OFFSET);
+  }
+
+  void verifyChunks() {
+    for (int chunkIndex = 0; chunkIndex < chunks.length; chunkIndex++) {
+      verifyChunk(chunkIndex);
+    }
+  }
+
+  private StoredColumn openChunk(int chunkIndex) {
+    verifyChunk(chunkIndex);
+    long end = memory.get(LONG, getEntryOffset(chunkIndex));
+    boolean hasNulls = memory.get(BYTE, getEntryOffset(chunkIndex) + HAS_NULLS_OFFSET) != 0;
+    ColumnEncoding encoding = getEncoding(chunkIndex);
+    if (encoding != ColumnEncoding.TEXT && encoding != ColumnEncoding.DECIMAL_TEXT) {
+      return new StoredColumn(
+          encoding, new PackedLongs(memory, end, getRowCount(), hasNulls), null, null, null);
+    }
+    int entryCount = memory.get(INT, end - Integer.BYTES);
+    PackedLongs codes = new PackedLongs(memory, end - Integer.BYTES, getRowCount(), hasNulls);
+    TextEntries entries =
+        new TextEntries(
+            memory,
+            new PackedLongs(memory, codes.getHeadersOffset(), entryCount, false),
+            entryCount);
+    if (encoding == ColumnEncoding.DECIMAL_TEXT) {
+      return new StoredColumn(encoding, codes, entries, null, null);
+    }
+    SharedDictionary dictionary = run.getDictionaries().getDictionary(getTableId(), chunkIndex);
+    return new StoredColumn(
+        encoding, codes, entries, dictionary, dictionary.internEntries(entries));
+  }
+
+  private void verifyChunk(int chunkIndex) {
+    long entry = getEntryOffset(chunkIndex);
+    long start =
+        memory.get(LONG, chunkIndex == 0 ? offset + FIRST_CHUNK_OFFSET : entry - CHUNK_ENTRY_SIZE);
+    run.verifyChunk(start, memory.get(LONG, entry), memory.get(INT, entry + CHECKSUM_OFFSET));
+  }
+
+  private ColumnEncoding getEncoding(int chunkIndex) {
+    return ENCODINGS.get(memory.get(BYTE, getEntryOffset(chunkIndex) + ENCODING_OFFSET));
+  }
+
+  private long getEntryOffset(int chunkIndex) {
+    return offset + CHUNK_ENTRIES_OFFSET + (long) chunkIndex * CHUNK_ENTRY_SIZE;
+  }
+
+  private long getLayoutOffset() {
+    return getEntryOffset(chunks.length);
+  }
+}

@@ -1,0 +1,13 @@
+package dev.cohash.storage.segment;
+
+/** What the rows of a segment mean. The order of the constants is part of the format. */
+public enum SegmentKind {
+  /** Rows of a replica, with the join index if the table has a parent. */
+  STORED,
+  /** In a delta: rows with new primary keys. */
+  INSERTED,
+  /** In a delta: rows that replace any earlier row with the same primary key. */
+  UPSERTED,
+  /** In a delta: the primary keys of earlier rows to delete with their descendants. */
+  DELETED_KEYS
+}

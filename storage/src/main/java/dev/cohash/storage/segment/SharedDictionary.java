@@ -1,0 +1,72 @@
+package dev.cohash.storage.segment;
+
+import dev.cohash.common.vector.TextDictionary;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The distinct values of one text column over all segments of a store, so that a query evaluates a
+ * predicate once per value and node, and groups by code. It only grows, up to a bound; segments
+ * with further values are read without it. Thread-safe.
+ */
+public final class SharedDictionary {
+  private static final int MAX_ENTRY_COUNT = 1 << 15;
+  private static final int MAX_BYTE_COUNT = 1 << 20;
+
+  /** Heap bytes that a column may use even when the other columns have spent the budget. */
+  private static final int EXEMPT_BYTE_COUNT = 8 << 10;
+
+  private static final int ENTRY_OVERHEAD = 16;
+
+  private final AtomicLong remainingBudget;
+  private final TextInterner interner = new TextInterner();
+  private volatile TextDictionary dictionary = interner.createDictionary();
+
+  SharedDictionary(AtomicLong remainingBudget) {
+    this.remainingBudget = remainingBudget;
+  }
+
+  /** Returns a dictionary that includes every code handed out so far. */
+  public TextDictionary getDictionary() {
+    return dictionary;
+  }
+
+  /** Returns the shared code of each of {@code entries}, or null if they do not all fit. */
+  synchronized char @Nullable [] internEntries(TextEntries entries) {
+    if (entries.entryCount() > MAX_ENTRY_COUNT) {
+      return null;
+    }
+    // The rows of a block of NULLs decode as entry 0, even if there is none.
+    char[] codes = new char[Math.max(1, entries.entryCount())];
+    TextEntries.EntryBuffer buffer = new TextEntries.EntryBuffer();
+    for (int entryIndex = 0; entryIndex < entries.entryCount(); entryIndex++) {
+      entries.readEntry(entryIndex, buffer);
+      int code = interner.findCode(buffer.getBytes(), 0, buffer.getLength());
+      if (code < 0) {
+        if (!reserveEntry(buffer.getLength())) {
+          return null;
+        }
+        code = interner.addEntry(buffer.getBytes(), 0, buffer.getLength());
+      }
+      codes[entryIndex] = (char) code;
+    }
+    if (dictionary.getEntryCount() != interner.getEntryCount()) {
+      dictionary = interner.createDictionary();
+    }
+    return codes;
+  }
+
+  private boolean reserveEntry(int length) {
+    long byteCount = (long) interner.getByteCount() + length;
+    if (interner.getEntryCount() == MAX_ENTRY_COUNT || byteCount > MAX_BYTE_COUNT) {
+      return false;
+    }
+    boolean isExempt =
+        byteCount + (long) interner.getEntryCount() * ENTRY_OVERHEAD <= EXEMPT_BYTE_COUNT;
+    if (!isExempt && remainingBudget.get() <= 0) {
+      return false;
+    }
+    remainingBudget.addAndGet(-(length + (long) ENTRY_OVERHEAD));
+    return true;
+  }
+}

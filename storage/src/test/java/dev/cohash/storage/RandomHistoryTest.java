@@ -1,0 +1,105 @@
+package dev.cohash.storage;
+
+import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.type.DataType;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares a store with a model over random loads, changes, compactions, copies and restarts. */
+class RandomHistoryTest {
+  private record Checkpoint(PartitionSnapshot snapshot, ModelPartition model) {}
+
+  @TempDir Path directory;
+  private final TestDisk disk = new TestDisk();
+  private final TestLoader loader = new TestLoader();
+  private PartitionStatistics manifestStatistics = PartitionStatistics.EMPTY;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("seedCount", 12));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void matchesModel(long seed) {
+    Random random = new Random(seed);
+    ModelPartition model = new ModelPartition(seed);
+    List<Checkpoint> checkpoints = new ArrayList<>();
+    ReplicaStore store = new ReplicaStore(directory, disk);
+    for (int step = 0; step < 30; step++) {
+      int maxRowCount = random.nextInt(12) == 0 ? 2500 : 1 + random.nextInt(60);
+      switch (random.nextInt(12)) {
+        case 0 ->
+            model.addColumn(
+                1 + random.nextInt(5),
+                List.of(DataType.TEXT, DataType.DATE, DataType.DOUBLE).get(random.nextInt(3)));
+        case 1 -> {
+          store.close();
+          store = new ReplicaStore(directory, disk);
+        }
+        case 2 -> copyPartition(store, store, 1 + random.nextInt(50_000));
+        case 3, 4 -> store.compactReplicas();
+        case 5, 6 -> compactDuringLoads(store, model, random);
+        case 7, 8 -> loadBatch(store, model.changeRows(maxRowCount));
+        default -> loadBatch(store, model.insertRows(maxRowCount));
+      }
+      PartitionSnapshot snapshot = loader.getSnapshot(store, 0);
+      assertMatchesModel(snapshot, model);
+      assertThat(snapshot.getStatistics()).isEqualTo(manifestStatistics);
+      if (step % 10 == 5) {
+        checkpoints.add(new Checkpoint(snapshot, model.copyModel()));
+      }
+    }
+    store.close();
+    checkpoints.forEach(checkpoint -> assertMatchesModel(checkpoint.snapshot, checkpoint.model));
+  }
+
+  static void copyPartition(ReplicaStore source, ReplicaStore target, int pieceSize) {
+    source
+        .exportPartition(0)
+        .ifPresent(
+            export -> {
+              try (PartitionImport copy = target.beginImport(0)) {
+                for (long offset = 0; offset < export.getByteCount(); offset += pieceSize) {
+                  copy.appendBytes(export.readBytes(offset, pieceSize));
+                }
+                assertThat(copy.finishImport()).isEqualTo(export.getState());
+              }
+            });
+  }
+
+  /** Applies batches at the first sync of a compaction, between its merge and its publication. */
+  private void compactDuringLoads(ReplicaStore store, ModelPartition model, Random random) {
+    disk.setSyncListener(
+        _ -> {
+          disk.setSyncListener(_ -> {});
+          for (int count = 1 + random.nextInt(3); count > 0; count--) {
+            loadBatch(store, model.changeRows(30));
+          }
+        });
+    store.compactReplicas();
+    disk.setSyncListener(_ -> {});
+  }
+
+  private void loadBatch(ReplicaStore store, List<Delta> deltas) {
+    long previousContentId = loader.getContentId(0);
+    TestLoader.Commit commit = loader.stageBatch(store, Map.of(0, deltas));
+    PartitionStatistics added =
+        deltas.stream()
+            .map(Delta::statistics)
+            .reduce(PartitionStatistics.EMPTY, PartitionStatistics::merge);
+    PartitionStatistics removed =
+        store.computeRemovedStatistics(commit.stagingId(), 0, previousContentId).orElseThrow();
+    manifestStatistics = manifestStatistics.merge(added.merge(removed));
+    assertThat(commit.applyTo(store)).containsExactly(Map.entry(0, ApplyOutcome.APPLIED));
+  }
+}

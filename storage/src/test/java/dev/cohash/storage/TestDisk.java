@@ -1,0 +1,42 @@
+package dev.cohash.storage;
+
+import dev.cohash.storage.file.Disk;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** A disk that skips syncs, can run out of space, and reports each operation before it happens. */
+final class TestDisk extends Disk {
+  private long freeByteCount = Long.MAX_VALUE;
+  private Consumer<Path> syncListener = _ -> {};
+
+  void setFreeByteCount(long freeByteCount) {
+    this.freeByteCount = freeByteCount;
+  }
+
+  void setSyncListener(Consumer<Path> syncListener) {
+    this.syncListener = syncListener;
+  }
+
+  @Override
+  protected OutputStream openStream(Path file) throws IOException {
+    return new FilterOutputStream(super.openStream(file)) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        int writtenCount = (int) Math.min(length, freeByteCount);
+        out.write(bytes, offset, writtenCount);
+        freeByteCount -= writtenCount;
+        if (writtenCount < length) {
+          throw new IOException("No space left on device");
+        }
+      }
+    };
+  }
+
+  @Override
+  public void syncPath(Path path) {
+    syncListener.accept(path);
+  }
+}
