@@ -39,10 +39,7 @@ public final class PartitionExport {
         snapshot
             .getVersion()
             .replaceExtents(extent -> exportedExtents.getOrDefault(extent, extent));
-    parts.add(
-        encodePart(
-            new StoreManifest(getState().loadVersion(), droppedTableIds, List.of(version))
-                ::writeManifest));
+    parts.add(encodePart(new StoreManifest(droppedTableIds, List.of(version))::writeManifest));
   }
 
   public ReplicaState getState() {

@@ -36,7 +36,7 @@ public final class PartitionImport implements AutoCloseable {
     PartitionSnapshot snapshot = new PartitionSnapshot(version, replicas.getContext(), null);
     snapshot.verifyChecksums();
     replicas.dropTables(manifest.droppedTableIds());
-    replicas.raiseCommittedVersion(manifest.highestCommittedVersion());
+
     replicas.publishImport(writer, file, snapshot);
     replicas.saveManifest();
     return version.state();

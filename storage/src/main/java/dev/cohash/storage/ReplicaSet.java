@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,11 +33,12 @@ final class ReplicaSet {
           new SharedDictionaries(Runtime.getRuntime().maxMemory() / DICTIONARY_HEAP_DIVISOR),
           ConcurrentHashMap.newKeySet(),
           this::handleCorruption);
-  private final AtomicLong highestCommittedVersion = new AtomicLong();
+
   private final AtomicBoolean hasUnsavedChanges = new AtomicBoolean();
   private final Object updateLock = new Object();
   private final Object saveLock = new Object();
   private final DataDirectory directory;
+  private volatile List<PartitionVersion> durableVersions;
 
   /** The files published since the manifest was saved; guarded by {@code updateLock}. */
   private final Set<DataFile> newFiles = new HashSet<>();
@@ -45,7 +46,7 @@ final class ReplicaSet {
   ReplicaSet(DataDirectory directory) {
     this.directory = directory;
     StoreManifest manifest = directory.recoverManifest();
-    highestCommittedVersion.set(manifest.highestCommittedVersion());
+    durableVersions = manifest.versions();
     context.droppedTableIds().addAll(manifest.droppedTableIds());
     for (PartitionVersion version : manifest.versions()) {
       try {
@@ -91,14 +92,17 @@ final class ReplicaSet {
     return replicas.values().stream().map(Replica::current).toList();
   }
 
-  long getHighestCommittedVersion() {
-    return highestCommittedVersion.get();
-  }
-
-  void raiseCommittedVersion(long loadVersion) {
-    if (highestCommittedVersion.getAndAccumulate(loadVersion, Math::max) < loadVersion) {
-      hasUnsavedChanges.set(true);
+  Map<Integer, ReplicaState> getDurableStates() {
+    Map<Integer, ReplicaState> states = new TreeMap<>();
+    for (PartitionVersion version : durableVersions) {
+      Replica replica = replicas.get(version.partitionIndex());
+      if (replica != null
+          && replica.current().getVersion().state().loadVersion()
+              >= version.state().loadVersion()) {
+        states.put(version.partitionIndex(), version.state());
+      }
     }
+    return states;
   }
 
   /** Runs {@code update} while no other writer changes a replica. */
@@ -165,13 +169,12 @@ final class ReplicaSet {
         }
         List<PartitionVersion> versions =
             listCurrent().stream().map(PartitionSnapshot::getVersion).toList();
-        manifest =
-            new StoreManifest(
-                highestCommittedVersion.get(), Set.copyOf(context.droppedTableIds()), versions);
+        manifest = new StoreManifest(Set.copyOf(context.droppedTableIds()), versions);
         files = Set.copyOf(newFiles);
       }
       try {
         directory.saveManifest(manifest, files);
+        durableVersions = manifest.versions();
       } catch (RuntimeException exception) {
         hasUnsavedChanges.set(true);
         throw exception;

@@ -13,10 +13,10 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
- * The partition replicas and staged deltas of one node. Thread-safe. {@link #findSnapshot} and
- * {@link #getReplicaStates} never wait for a writer; methods that write block on the disk. I/O
- * failures are {@code SqlException}s with {@code DISK_FULL}, {@code IO_ERROR} or {@code
- * DATA_CORRUPTED}.
+ * The partition replicas and staged deltas of one node. Thread-safe. {@link #findSnapshot}, {@link
+ * #getReplicaStates} and {@link #getDeltaCount} never wait for a writer; methods that write block
+ * on the disk. I/O failures are {@code SqlException}s with {@code DISK_FULL}, {@code IO_ERROR} or
+ * {@code DATA_CORRUPTED}.
  *
  * <p>A replica that fails a checksum is dropped, so it is absent from {@link #getReplicaStates} and
  * repair refills it like any other missing replica.
@@ -54,25 +54,12 @@ public final class ReplicaStore implements AutoCloseable {
     return replicas.findSnapshot(partitionIndex, contentId);
   }
 
-  /** Returns the state of every replica that has content, by partition index. */
+  /**
+   * Returns the durable state of every replica that has content, by partition index. Queries may
+   * already see a later version.
+   */
   public Map<Integer, ReplicaState> getReplicaStates() {
-    Map<Integer, ReplicaState> states = new TreeMap<>();
-    replicas
-        .listCurrent()
-        .forEach(
-            snapshot -> states.put(snapshot.getPartitionIndex(), snapshot.getVersion().state()));
-    return states;
-  }
-
-  /** Returns the highest load version ever applied, imported or recorded. */
-  public long getHighestCommittedVersion() {
-    return replicas.getHighestCommittedVersion();
-  }
-
-  /** Durably raises the highest committed version. */
-  public void recordCommittedVersion(long loadVersion) {
-    replicas.raiseCommittedVersion(loadVersion);
-    replicas.saveManifest();
+    return replicas.getDurableStates();
   }
 
   /**
@@ -108,7 +95,7 @@ public final class ReplicaStore implements AutoCloseable {
    */
   public Map<Integer, ApplyOutcome> applyBatch(
       long stagingId, long loadVersion, Map<Integer, Long> contentIds) {
-    replicas.raiseCommittedVersion(loadVersion);
+
     BatchApplier applier =
         new BatchApplier(replicas, stagingArea, scratchFactory, stagingId, loadVersion);
     Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
@@ -118,15 +105,14 @@ public final class ReplicaStore implements AutoCloseable {
     return outcomes;
   }
 
-  public List<StagedBatch> listStagedBatches() {
-    return stagingArea.listBatches();
+  /** Returns the batches whose deltas this store holds, whether or not it has applied them. */
+  public List<Long> listStagingIds() {
+    return stagingArea.listStagingIds();
   }
 
   /** Returns how many deltas of a batch this store holds for a partition: all of them or 0. */
   public int getDeltaCount(long stagingId, int partitionIndex) {
-    try (StagingArea.BatchReader batch = stagingArea.openBatch(stagingId)) {
-      return batch.getDeltas(partitionIndex).size();
-    }
+    return stagingArea.getDeltaCount(stagingId, partitionIndex);
   }
 
   /** Returns a delta for another store's {@link StagingWriter}, unless it was dropped. */

@@ -8,7 +8,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,15 +18,14 @@ import java.util.Map;
  *
  * @param deltas by partition index; not yet verified
  */
-record StagedFile(long stagingId, Instant stagedAt, Map<Integer, List<MemorySegment>> deltas) {
+record StagedFile(long stagingId, Map<Integer, List<MemorySegment>> deltas) {
   /** Maps {@code path} for the lifetime of {@code arena}, and verifies its index. */
   static StagedFile openFile(Path path, Arena arena) {
     MemorySegment memory = Disk.mapFile(path, arena);
     FileFormat.STAGED_DELTAS.checkHeader(memory, path);
     MemorySegment indexMemory = Bytes.readLastFrame(memory, path);
     ByteBuffer index = Bytes.wrapMemory(indexMemory);
-    StagedFile file =
-        new StagedFile(index.getLong(), Instant.ofEpochMilli(index.getLong()), new HashMap<>());
+    StagedFile file = new StagedFile(index.getLong(), new HashMap<>());
     long offset = FileFormat.HEADER_SIZE;
     long end = memory.byteSize() - indexMemory.byteSize() - ByteOutput.FRAME_TRAILER_SIZE;
     while (index.hasRemaining()) {

@@ -1,22 +1,19 @@
 package dev.cohash.storage;
 
-import dev.cohash.common.manifest.PartitionEntry;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.Disk;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +26,8 @@ final class StagingArea {
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingArea.class);
   private static final String SUFFIX = ".deltas";
 
-  /** {@code partitions} has the {@link #getBit} of each partition whose deltas are usable. */
-  private record Entry(Path path, Instant stagedAt, BitSet partitions) {}
+  /** {@code partitionIndexes} has the partition of each usable delta of a file. */
+  private record Entry(Path path, Multiset<Integer> partitionIndexes) {}
 
   private final Disk disk;
   private final Path directory;
@@ -71,21 +68,21 @@ final class StagingArea {
         });
   }
 
-  synchronized List<StagedBatch> listBatches() {
-    List<StagedBatch> batches = new ArrayList<>();
-    entries.forEach(
-        (stagingId, files) -> {
-          Set<Integer> partitionIndexes = new TreeSet<>();
-          files.forEach(
-              file ->
-                  file.partitions.stream().forEach(bit -> partitionIndexes.add(bit - getBit(0))));
-          batches.add(new StagedBatch(stagingId, partitionIndexes, files.getLast().stagedAt));
-        });
-    return batches;
+  synchronized List<Long> listStagingIds() {
+    return List.copyOf(entries.keySet());
   }
 
-  synchronized void dropBatch(long stagingId) {
-    List<Entry> files = entries.remove(stagingId);
+  synchronized int getDeltaCount(long stagingId, int partitionIndex) {
+    return findEntry(stagingId, partitionIndex)
+        .map(entry -> entry.partitionIndexes.count(partitionIndex))
+        .orElse(0);
+  }
+
+  void dropBatch(long stagingId) {
+    List<Entry> files;
+    synchronized (this) {
+      files = entries.remove(stagingId);
+    }
     if (files != null) {
       files.forEach(file -> disk.deleteFile(file.path));
     }
@@ -108,21 +105,18 @@ final class StagingArea {
     }
 
     /** Returns the unverified deltas of a partition: all of them, or none. */
-    List<MemorySegment> getDeltas(int partitionIndex) {
-      synchronized (StagingArea.this) {
-        Optional<Entry> entry = findEntry(stagingId, partitionIndex);
-        try {
-          return entry
-              .map(
-                  file ->
-                      openFiles
-                          .computeIfAbsent(file.path, path -> StagedFile.openFile(path, arena))
-                          .getDeltas(partitionIndex))
-              .orElse(List.of());
-        } catch (CorruptDataException exception) {
-          discardDeltas(partitionIndex, exception);
-          return List.of();
-        }
+    private List<MemorySegment> getDeltas(int partitionIndex) {
+      try {
+        return findEntry(stagingId, partitionIndex)
+            .map(
+                entry ->
+                    openFiles
+                        .computeIfAbsent(entry.path, path -> StagedFile.openFile(path, arena))
+                        .getDeltas(partitionIndex))
+            .orElse(List.of());
+      } catch (CorruptDataException exception) {
+        discardDeltas(partitionIndex, exception);
+        return List.of();
       }
     }
 
@@ -167,29 +161,28 @@ final class StagingArea {
           exception);
       synchronized (StagingArea.this) {
         findEntry(stagingId, partitionIndex)
-            .ifPresent(entry -> entry.partitions.clear(getBit(partitionIndex)));
+            .ifPresent(entry -> entry.partitionIndexes.setCount(partitionIndex, 0));
       }
     }
   }
 
-  private Optional<Entry> findEntry(long stagingId, int partitionIndex) {
+  private synchronized Optional<Entry> findEntry(long stagingId, int partitionIndex) {
     return entries.getOrDefault(stagingId, List.of()).reversed().stream()
-        .filter(entry -> entry.partitions.get(getBit(partitionIndex)))
+        .filter(entry -> entry.partitionIndexes.contains(partitionIndex))
         .findFirst();
   }
 
-  private synchronized void registerFile(Path path) {
+  private void registerFile(Path path) {
     try (Arena arena = Arena.ofConfined()) {
       StagedFile file = StagedFile.openFile(path, arena);
-      BitSet partitions = new BitSet();
-      file.deltas().keySet().forEach(partitionIndex -> partitions.set(getBit(partitionIndex)));
-      entries
-          .computeIfAbsent(file.stagingId(), _ -> new ArrayList<>())
-          .add(new Entry(path, file.stagedAt(), partitions));
+      Multiset<Integer> partitionIndexes = HashMultiset.create();
+      file.deltas()
+          .forEach((partitionIndex, deltas) -> partitionIndexes.add(partitionIndex, deltas.size()));
+      synchronized (this) {
+        entries
+            .computeIfAbsent(file.stagingId(), _ -> new ArrayList<>())
+            .add(new Entry(path, partitionIndexes));
+      }
     }
-  }
-
-  private static int getBit(int partitionIndex) {
-    return partitionIndex - PartitionEntry.REPLICATED_PARTITION_INDEX;
   }
 }

@@ -14,7 +14,7 @@ import java.nio.file.Path;
  *
  * <pre>
  * staged file = header delta* frame(index)
- * index       = stagingId:i64 stagedAtEpochMillis:i64 (partitionIndex:i32 length:i32) per delta
+ * index       = stagingId:i64  (partitionIndex:i32 length:i32) per delta
  * </pre>
  */
 public final class StagingWriter implements AutoCloseable {
@@ -52,7 +52,7 @@ public final class StagingWriter implements AutoCloseable {
   public void finishStaging() {
     beginWrite();
     output.beginChecksum();
-    output.writeLong(stagingId).writeLong(System.currentTimeMillis());
+    output.writeLong(stagingId);
     index.build().forEach(output::writeInt);
     output.finishFrame();
     output.flushBuffer();

@@ -15,17 +15,15 @@ import java.util.function.LongFunction;
  * The durable state of a store, or of one exported partition.
  *
  * <pre>
- * manifest = frame(highestCommittedVersion:i64 droppedTableCount:i32 tableId:i32*
- *                  versionCount:i32 version*)
+ * manifest = frame(droppedTableCount:i32 tableId:i32* versionCount:i32 version*)
  * </pre>
  */
-record StoreManifest(
-    long highestCommittedVersion, Set<Integer> droppedTableIds, List<PartitionVersion> versions) {
-  static final StoreManifest EMPTY = new StoreManifest(0, Set.of(), List.of());
+record StoreManifest(Set<Integer> droppedTableIds, List<PartitionVersion> versions) {
+  static final StoreManifest EMPTY = new StoreManifest(Set.of(), List.of());
 
   void writeManifest(ByteOutput output) {
     output.beginChecksum();
-    output.writeLong(highestCommittedVersion).writeInt(droppedTableIds.size());
+    output.writeInt(droppedTableIds.size());
     droppedTableIds.forEach(output::writeInt);
     output.writeInt(versions.size());
     versions.forEach(version -> version.writeVersion(output));
@@ -36,7 +34,7 @@ record StoreManifest(
   static StoreManifest readManifest(
       MemorySegment memory, Object source, LongFunction<DataFile> files) {
     ByteBuffer input = Bytes.wrapMemory(Bytes.readLastFrame(memory, source));
-    long highestCommittedVersion = input.getLong();
+
     Set<Integer> droppedTableIds = new TreeSet<>();
     for (int tableCount = input.getInt(); tableCount > 0; tableCount--) {
       droppedTableIds.add(input.getInt());
@@ -45,6 +43,6 @@ record StoreManifest(
     for (int versionCount = input.getInt(); versionCount > 0; versionCount--) {
       versions.add(PartitionVersion.readVersion(input, files));
     }
-    return new StoreManifest(highestCommittedVersion, droppedTableIds, versions);
+    return new StoreManifest(droppedTableIds, versions);
   }
 }

@@ -11,7 +11,6 @@ import dev.cohash.storage.PartitionExport;
 import dev.cohash.storage.PartitionImport;
 import dev.cohash.storage.ReplicaState;
 import dev.cohash.storage.ReplicaStore;
-import dev.cohash.storage.StagedBatch;
 import dev.cohash.storage.StagingWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -88,7 +87,7 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
 
   @Override
   public List<Long> listStagingIds() {
-    return store.listStagedBatches().stream().map(StagedBatch::stagingId).toList();
+    return store.listStagingIds();
   }
 
   @Override
