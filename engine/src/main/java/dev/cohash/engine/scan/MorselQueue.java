@@ -6,10 +6,10 @@ import java.util.function.Supplier;
 
 /** Hands out the rows of a table in morsels: ranges that one worker scans. Thread-safe. */
 public final class MorselQueue {
-  private static final int MORSEL_ROW_COUNT = 64 * Chunks.CHUNK_SIZE;
+  private static final int MORSEL_ROW_COUNT = 32 * Chunks.CHUNK_SIZE;
 
   /** A further worker costs about as much as scanning this many rows. */
-  private static final int MIN_ROWS_PER_WORKER = 4 * MORSEL_ROW_COUNT;
+  private static final int MIN_ROWS_PER_WORKER = 2 * MORSEL_ROW_COUNT;
 
   /** The rows {@code [start, end)}, which are empty once the queue is exhausted. */
   record Morsel(int start, int end) {}

@@ -1,0 +1,135 @@
+package dev.cohash.engine;
+
+import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+import static dev.cohash.engine.TestDatabase.CUSTOMERS;
+import static dev.cohash.engine.TestDatabase.LINES;
+import static dev.cohash.engine.TestDatabase.ORDERS;
+import static dev.cohash.engine.TestDatabase.PRODUCTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.PlanPrinter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares the engine with {@link ReferenceExecutor}. {@code -Dcohash.planCount} runs longer. */
+class RandomPlanTest {
+  private static final int PLAN_COUNT = Integer.getInteger("cohash.planCount", 300);
+  private static final List<Integer> SMALL_PARTITIONS = List.of(0, 1, 2, 3, 4);
+  private static final int LARGE_PARTITION = 6;
+
+  private static TestDatabase database;
+
+  @BeforeAll
+  static void loadDatabase(@TempDir Path directory) {
+    database = new TestDatabase(directory);
+    database.loadBatch(0, 900);
+    database.loadBatch(0, 500);
+    for (int batchIndex = 0; batchIndex < 5; batchIndex++) {
+      database.loadBatch(1, 4);
+    }
+    database.loadBatch(3, 600);
+    database.loadBatch(3, 30);
+    database.loadBatch(4, 1);
+    database.loadBatch(LARGE_PARTITION, 30_000);
+    database.loadBatch(LARGE_PARTITION, 30_000);
+  }
+
+  @AfterAll
+  static void closeDatabase() {
+    database.close();
+  }
+
+  @Test
+  void matchesReferenceOnArbitraryPlans() {
+    checkPlans(PLAN_COUNT, SMALL_PARTITIONS, plans -> plans.createPlan(4));
+  }
+
+  @Test
+  void matchesReferenceOnJoinsToParents() {
+    checkPlans(PLAN_COUNT / 2, SMALL_PARTITIONS, RandomPlanTest::createParentJoins);
+  }
+
+  @Test
+  void matchesReferenceOnJoinsToAggregatedChildren() {
+    checkPlans(
+        PLAN_COUNT / 2,
+        SMALL_PARTITIONS,
+        plans -> {
+          PlanNode lines = plans.createAggregate(plans.createScan(LINES));
+          PlanNode orders = plans.createAggregate(plans.createJoin(plans.createScan(ORDERS), lines));
+          return plans.createJoin(plans.createScan(CUSTOMERS), orders);
+        });
+  }
+
+  @Test
+  void matchesReferenceWithSeveralWorkers() {
+    checkPlans(PLAN_COUNT / 15, List.of(LARGE_PARTITION, 1), RandomPlanTest::createParentJoins);
+  }
+
+  private static PlanNode createParentJoins(RandomPlans plans) {
+    PlanNode orders = plans.createJoin(plans.createScan(ORDERS), plans.createScan(CUSTOMERS));
+    PlanNode lines = plans.createJoin(plans.createScan(LINES), orders);
+    return plans.createAggregate(plans.createJoin(lines, plans.createScan(PRODUCTS)));
+  }
+
+  private static void checkPlans(
+      int planCount, List<Integer> partitions, Function<RandomPlans, PlanNode> generator) {
+    long checkedCount =
+        LongStream.range(0, planCount)
+            .filter(seed -> checkPlan(seed, generator.apply(new RandomPlans(seed)), partitions))
+            .count();
+    assertThat(checkedCount).isGreaterThan(planCount / 2);
+  }
+
+  /** Returns false if the plan is too expensive for the reference executor. */
+  private static boolean checkPlan(long seed, PlanNode plan, List<Integer> partitions) {
+    Multiset<List<@Nullable Object>> expected = HashMultiset.create();
+    try {
+      for (int partitionIndex : partitions) {
+        long maxWork = 8L * database.getRows(partitions.getFirst(), LINES.id()).size();
+        new ReferenceExecutor(database, partitionIndex, maxWork)
+            .executePlan(plan)
+            .forEach(row -> expected.add(row.evaluateExpressions(plan.getOutputs())));
+      }
+    } catch (ReferenceExecutor.WorkLimitException _) {
+      return false;
+    }
+    String description = "seed %d: %s".formatted(seed, plan);
+    Multiset<List<@Nullable Object>> actual;
+    try {
+      actual = HashMultiset.create(executePlan(plan, partitions));
+    } catch (RuntimeException e) {
+      throw new AssertionError(description, e);
+    }
+    assertThat(Iterables.limit(Multisets.difference(expected, actual), 3))
+        .as("missing rows for %s", description)
+        .isEmpty();
+    assertThat(actual.size()).as("row count for %s", description).isEqualTo(expected.size());
+    return true;
+  }
+
+  private static List<List<@Nullable Object>> executePlan(PlanNode plan, List<Integer> partitions) {
+    Fragment fragment =
+        new Fragment(
+            new PlanNode.ForEachPartition(plan, List.of()), null, TestDatabase.TABLES, List.of());
+    ExecutionContext context =
+        new ExecutionContext(() -> false, 1L << 30, ForkJoinPool.commonPool(), 3);
+    return Engine.prepareFragment(fragment, database.getSnapshot(REPLICATED_PARTITION_INDEX), context)
+        .execute(partitions.stream().map(database::getSnapshot).toList())
+        .toRows();
+  }
+}
