@@ -13,7 +13,6 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
@@ -25,7 +24,6 @@ import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.engine.operator.Layouts;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -39,7 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Tests the behavior that {@link RandomPlanTest} does not generate. */
 class EngineTest {
-  private static final ExecutionContext CONTEXT = ExecutionContext.createSerial(() -> false, 1 << 26);
+  private static final ExecutionContext CONTEXT =
+      ExecutionContext.createSerial(() -> false, 1 << 26);
   private static final Variable VALUE = new Variable(0, "value", DataType.BIGINT);
   private static final Variable OTHER = new Variable(1, "other", DataType.BIGINT);
   private static final Variable RESULT = new Variable(2, "result", DataType.BIGINT);
@@ -60,7 +59,9 @@ class EngineTest {
   void cancelsJoinThatReturnsNoRow() {
     Expression isNegative =
         createComparison(
-            ScalarFunction.LESS, createArithmetic(ScalarFunction.ADD, VALUE, OTHER), createBigint(0));
+            ScalarFunction.LESS,
+            createArithmetic(ScalarFunction.ADD, VALUE, OTHER),
+            createBigint(0));
     PlanNode join =
         new PlanNode.Join(
             JoinType.INNER,
@@ -112,7 +113,9 @@ class EngineTest {
     PlanNode values = createValues(4L, null, 1L, 0L, 3L);
     AggregateFunction continuous = AggregateFunction.PERCENTILE_CONT;
     AggregateFunction discrete = AggregateFunction.PERCENTILE_DISC;
-    assertThat(aggregateRows(values, createCall(ESTIMATE, continuous, VALUE, createDouble(0.5), VALUE)))
+    assertThat(
+            aggregateRows(
+                values, createCall(ESTIMATE, continuous, VALUE, createDouble(0.5), VALUE)))
         .isEqualTo(3.5);
     assertThat(aggregateRows(values, createCall(RESULT, discrete, VALUE, createDouble(0), VALUE)))
         .isEqualTo(1L);
@@ -159,7 +162,8 @@ class EngineTest {
     Fragment fragment =
         new Fragment(
             new PlanNode.Aggregate(counts, List.of(), sums),
-            new PlanNode.Aggregate(new PlanNode.Input(0, List.of(VALUE, ESTIMATE)), List.of(), sums),
+            new PlanNode.Aggregate(
+                new PlanNode.Input(0, List.of(VALUE, ESTIMATE)), List.of(), sums),
             TestDatabase.TABLES,
             List.of());
     try (TestDatabase database = new TestDatabase(directory)) {
@@ -167,7 +171,8 @@ class EngineTest {
       database.loadBatch(1, 200);
       database.loadBatch(2, 3000);
       PreparedFragment prepared =
-          Engine.prepareFragment(fragment, database.getSnapshot(REPLICATED_PARTITION_INDEX), CONTEXT);
+          Engine.prepareFragment(
+              fragment, database.getSnapshot(REPLICATED_PARTITION_INDEX), CONTEXT);
       List<Batch> partialResults =
           List.of(
               prepared.execute(List.of(database.getSnapshot(0), database.getSnapshot(2))),

@@ -13,7 +13,6 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PlanPrinter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
@@ -70,7 +69,8 @@ class RandomPlanTest {
         SMALL_PARTITIONS,
         plans -> {
           PlanNode lines = plans.createAggregate(plans.createScan(LINES));
-          PlanNode orders = plans.createAggregate(plans.createJoin(plans.createScan(ORDERS), lines));
+          PlanNode orders =
+              plans.createAggregate(plans.createJoin(plans.createScan(ORDERS), lines));
           return plans.createJoin(plans.createScan(CUSTOMERS), orders);
         });
   }
@@ -128,7 +128,8 @@ class RandomPlanTest {
             new PlanNode.ForEachPartition(plan, List.of()), null, TestDatabase.TABLES, List.of());
     ExecutionContext context =
         new ExecutionContext(() -> false, 1L << 30, ForkJoinPool.commonPool(), 3);
-    return Engine.prepareFragment(fragment, database.getSnapshot(REPLICATED_PARTITION_INDEX), context)
+    return Engine.prepareFragment(
+            fragment, database.getSnapshot(REPLICATED_PARTITION_INDEX), context)
         .execute(partitions.stream().map(database::getSnapshot).toList())
         .toRows();
   }

@@ -96,7 +96,8 @@ final class RandomPlans {
                   : createComparison(candidates.getLast().left(), candidates.getLast().right());
           default -> Literal.TRUE;
         };
-    JoinType type = random.nextInt(3) == 0 ? JoinType.INNER : chooseElement(List.of(JoinType.values()));
+    JoinType type =
+        random.nextInt(3) == 0 ? JoinType.INNER : chooseElement(List.of(JoinType.values()));
     return new PlanNode.Join(type, left, right, keys, condition);
   }
 
@@ -172,7 +173,8 @@ final class RandomPlans {
         expression = createCall(variable.type(), ScalarFunction.MODULO, variable, modulus);
       }
       boolean keepsVariable = expression.equals(variable) && random.nextBoolean();
-      assignments.add(new Assignment(keepsVariable ? variable : copyVariable(variable), expression));
+      assignments.add(
+          new Assignment(keepsVariable ? variable : copyVariable(variable), expression));
     }
     return new PlanNode.Project(input, assignments);
   }
@@ -189,7 +191,9 @@ final class RandomPlans {
     List<Expression> masked = new ArrayList<>(layout);
     masked.replaceAll(item -> random.nextBoolean() ? item : Expressions.createNull(item.type()));
     return new PlanNode.Expand(
-        input, layout.stream().map(this::copyVariable).toList(), List.of(masked, List.copyOf(layout)));
+        input,
+        layout.stream().map(this::copyVariable).toList(),
+        List.of(masked, List.copyOf(layout)));
   }
 
   private PlanNode createUnion(PlanNode input) {

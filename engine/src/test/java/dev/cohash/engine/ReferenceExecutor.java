@@ -134,7 +134,9 @@ record ReferenceExecutor(TestDatabase database, int partitionIndex, long maxWork
         for (int row = 0; row < partition.size(); row++) {
           partition.set(
               row,
-              partition.get(row).appendValues(List.of(call.output()), values.subList(row, row + 1)));
+              partition
+                  .get(row)
+                  .appendValues(List.of(call.output()), values.subList(row, row + 1)));
         }
       }
       results.addAll(partition);

@@ -47,7 +47,8 @@ final class ReferenceFunctions {
       case MAX -> sorted.getLast();
       case PERCENTILE_DISC -> sorted.get((sorted.size() - 1) / 2);
       case PERCENTILE_CONT ->
-          ((Double) sorted.get((sorted.size() - 1) / 2) + (Double) sorted.get(sorted.size() / 2)) / 2;
+          ((Double) sorted.get((sorted.size() - 1) / 2) + (Double) sorted.get(sorted.size() / 2))
+              / 2;
       default -> sorted.getFirst();
     };
   }
@@ -79,7 +80,8 @@ final class ReferenceFunctions {
             .filter(
                 other ->
                     isInFrame(
-                        call.frame(), countsRows ? other - row : peerGroups[other] - peerGroups[row]))
+                        call.frame(),
+                        countsRows ? other - row : peerGroups[other] - peerGroups[row]))
             .mapToObj(rows::get)
             .toList();
     return switch (call.function()) {

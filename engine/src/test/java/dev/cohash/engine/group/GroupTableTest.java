@@ -60,7 +60,8 @@ class GroupTableTest {
   private void assertGroups(int seed, Batch chunk, Map<List<@Nullable Object>, Integer> expected) {
     assertThat(Arrays.copyOf(groups, chunk.rowCount()))
         .as("seed %d", seed)
-        .isEqualTo(chunk.toRows().stream().mapToInt(key -> expected.getOrDefault(key, -1)).toArray());
+        .isEqualTo(
+            chunk.toRows().stream().mapToInt(key -> expected.getOrDefault(key, -1)).toArray());
   }
 
   private static Batch createChunk(Random random, List<DataType> types, long origin, int bitCount) {
