@@ -66,22 +66,21 @@ final class DateTimeParser {
     if (input.equals("epoch")) {
       input = "1970-01-01 z";
     }
+    Matcher fields = YEAR_LAST_FORM.matcher(input);
+    if (fields.matches()) {
+      int first = getNumber(fields, "first");
+      int middle = getNumber(fields, "middle");
+      return isDayFirst(first, middle)
+          ? createValue(fields, middle, first, sessionZone)
+          : createValue(fields, first, middle, sessionZone);
+    }
     for (Pattern form : UNAMBIGUOUS_FORMS) {
-      Matcher fields = form.matcher(input);
-      if (fields.matches()) {
+      if (fields.usePattern(form).matches()) {
         int month = parseMonth(fields.group("month"));
         return createValue(fields, month, getNumber(fields, "day"), sessionZone);
       }
     }
-    Matcher fields = YEAR_LAST_FORM.matcher(input);
-    if (!fields.matches()) {
-      throw createUnknownFormError(input);
-    }
-    int first = getNumber(fields, "first");
-    int middle = getNumber(fields, "middle");
-    return isDayFirst(first, middle)
-        ? createValue(fields, middle, first, sessionZone)
-        : createValue(fields, first, middle, sessionZone);
+    throw createUnknownFormError(input);
   }
 
   private boolean isDayFirst(int first, int middle) {

@@ -96,7 +96,8 @@ final class BranchBlender {
         nulls = buffers.getFlags(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
           nulls[rowIndex] =
-              (nulls[rowIndex] & keepsFlags) | (flags[rowIndex] & (branches[rowIndex] == branch));
+              (nulls[rowIndex] & keepsFlags)
+                  | (flags[rowIndex] & (((int) branches[rowIndex] ^ branch) == 0));
         }
       }
     }

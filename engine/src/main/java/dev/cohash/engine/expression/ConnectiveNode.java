@@ -48,7 +48,8 @@ final class ConnectiveNode extends Node {
     if (nulls != null) {
       boolean[] undecidedNulls = buffers.getFlags(rowCount);
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        undecidedNulls[rowIndex] = nulls[rowIndex] & (result[rowIndex] == neutralValue);
+        undecidedNulls[rowIndex] =
+            (LongKernels.toBit(nulls[rowIndex]) & (int) (result[rowIndex] ^ decisiveValue)) != 0;
       }
       nulls = undecidedNulls;
     }
@@ -69,7 +70,7 @@ final class ConnectiveNode extends Node {
     System.arraycopy(input.values(), 0, values, 0, rowCount);
     if (nulls != null) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        long nullMask = nulls[rowIndex] ? -1 : 0;
+        long nullMask = -LongKernels.toBit(nulls[rowIndex]);
         values[rowIndex] ^= (values[rowIndex] ^ neutralValue) & nullMask;
       }
     }

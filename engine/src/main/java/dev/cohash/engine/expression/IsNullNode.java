@@ -22,7 +22,7 @@ final class IsNullNode extends Node {
       return new LongVector(result, null, 0, 0);
     }
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      result[rowIndex] = nulls[rowIndex] ? 1 : 0;
+      result[rowIndex] = LongKernels.toBit(nulls[rowIndex]);
     }
     return new LongVector(result, null, 0, 1);
   }

@@ -147,6 +147,9 @@ final class KernelSelector {
 
   private @Nullable Node createLongArithmetic() {
     int scale = call.type().scale();
+    if (call.function() == ScalarFunction.DIVIDE && call.type().equals(DataType.NUMERIC)) {
+      return new NumericDivisionNode(factory, call);
+    }
     if (!call.type().hasLongEncoding() || !firstType.hasLongEncoding()) {
       return null;
     }

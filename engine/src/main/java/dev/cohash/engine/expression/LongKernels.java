@@ -21,6 +21,11 @@ final class LongKernels {
     return (bits | -bits) >>> 63;
   }
 
+  /** The JIT compiles this form without a branch; it does not if the result is a long. */
+  static int toBit(boolean flag) {
+    return flag ? 1 : 0;
+  }
+
   /** Returns {@code vector} with the least and greatest of its non-NULL values as bounds. */
   static LongVector tightenBounds(LongVector vector, int rowCount) {
     long[] values = vector.values();
@@ -34,10 +39,10 @@ final class LongKernels {
       }
     } else {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        if (!nulls[rowIndex]) {
-          min = Math.min(min, values[rowIndex]);
-          max = Math.max(max, values[rowIndex]);
-        }
+        long nullMask = -toBit(nulls[rowIndex]);
+        long value = values[rowIndex] & ~nullMask;
+        min = Math.min(min, value | (Long.MAX_VALUE & nullMask));
+        max = Math.max(max, value | (Long.MIN_VALUE & nullMask));
       }
     }
     return min > max
@@ -54,7 +59,7 @@ final class LongKernels {
     }
     long[] flags = buffers.getLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      flags[rowIndex] = values[rowIndex] & (nulls[rowIndex] ? 0 : 1);
+      flags[rowIndex] = values[rowIndex] & (toBit(nulls[rowIndex]) ^ 1);
     }
     return flags;
   }

@@ -8,9 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates a function of one key once per possible key, and then answers rows from that table. The
- * table is built only once as many rows as it has entries were evaluated directly, so the work is
- * at most twice that of the better strategy.
+ * Evaluates a function of one key once per possible key, and then answers rows from that table. A
+ * table is built only after as many rows as it has entries have been seen, so the function is
+ * evaluated at most twice as often as without tables.
  */
 abstract class LookupNode extends Node {
   /** The results for a domain of keys, followed by the result for NULL. */
@@ -76,7 +76,7 @@ abstract class LookupNode extends Node {
     if (nulls != null) {
       indexes = indexBuffers.getInts(rowCount);
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        int nullMask = nulls[rowIndex] ? -1 : 0;
+        int nullMask = -LongKernels.toBit(nulls[rowIndex]);
         indexes[rowIndex] = (keyIndexes[rowIndex] & ~nullMask) | (table.keyCount & nullMask);
       }
     }

@@ -1,5 +1,8 @@
 package dev.cohash.engine.expression;
 
+import static com.google.common.math.LongMath.saturatedAdd;
+import static com.google.common.math.LongMath.saturatedSubtract;
+
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.format.TypeLimits;
@@ -21,11 +24,13 @@ final class RangeLookupNode extends LookupNode {
   private long tableMin;
   private long tableMax;
 
-  /** The row count and the key range of the batches that the table did not cover. */
-  private long missedRowCount;
+  /** The range of the keys seen since it last exceeded {@link #MAX_KEY_SPAN}. */
+  private long seenMin = Long.MAX_VALUE;
 
-  private long missedMin;
-  private long missedMax;
+  private long seenMax = Long.MIN_VALUE;
+
+  /** The rows seen, less the entries of the tables built. */
+  private long entryBudget;
 
   RangeLookupNode(Node key, Expression function, Variable parameter) {
     super(key, function, parameter);
@@ -37,12 +42,13 @@ final class RangeLookupNode extends LookupNode {
     if (!(keys instanceof LongVector longs)) {
       return null;
     }
+    entryBudget += rowCount;
     Table covering = findTable(longs);
     if (covering == null) {
       LongVector tightened = LongKernels.tightenBounds(longs, rowCount);
       covering = findTable(tightened);
       if (covering == null) {
-        covering = recordMiss(tightened, rowCount);
+        covering = extendTable(tightened);
       }
     }
     if (covering == null) {
@@ -61,27 +67,30 @@ final class RangeLookupNode extends LookupNode {
     return keys.min() >= tableMin && keys.max() <= tableMax ? table : null;
   }
 
-  /** Returns a new table if the rows that were missed so far outnumber its keys. */
-  private @Nullable Table recordMiss(LongVector keys, int rowCount) {
-    missedMin = Math.min(missedMin, keys.min());
-    missedMax = Math.max(missedMax, keys.max());
-    if (missedRowCount == 0 || Long.compareUnsigned(missedMax - missedMin, MAX_KEY_SPAN) > 0) {
-      missedRowCount = 0;
-      missedMin = keys.min();
-      missedMax = keys.max();
+  /**
+   * Returns a new table for all keys seen, or null if too few rows have been seen to justify it.
+   */
+  private @Nullable Table extendTable(LongVector keys) {
+    seenMin = Math.min(seenMin, keys.min());
+    seenMax = Math.max(seenMax, keys.max());
+    if (Long.compareUnsigned(seenMax - seenMin, MAX_KEY_SPAN) > 0) {
+      seenMin = keys.min();
+      seenMax = keys.max();
     }
-    missedRowCount += rowCount;
-    long span = missedMax - missedMin;
-    long margin = span / 16 + MIN_MARGIN;
-    if (Long.compareUnsigned(span, MAX_KEY_SPAN) > 0 || missedRowCount <= span + 2 * margin) {
+    long span = seenMax - seenMin;
+    long margin = span / 8 + MIN_MARGIN;
+    if (Long.compareUnsigned(span, MAX_KEY_SPAN) > 0 || entryBudget <= span + 2 * margin) {
       return null;
     }
-    tableMin = Math.max(missedMin, TypeLimits.getMinEncoded(keyType) + margin) - margin;
-    tableMax = Math.min(missedMax, TypeLimits.getMaxEncoded(keyType) - margin) + margin;
-    tableMin = Math.min(tableMin, missedMin);
-    tableMax = Math.max(tableMax, missedMax);
-    missedRowCount = 0;
+    tableMin =
+        Math.max(
+            saturatedSubtract(seenMin, margin),
+            Math.min(seenMin, TypeLimits.getMinEncoded(keyType)));
+    tableMax =
+        Math.min(
+            saturatedAdd(seenMax, margin), Math.max(seenMax, TypeLimits.getMaxEncoded(keyType)));
     int keyCount = (int) (tableMax - tableMin + 1);
+    entryBudget -= keyCount;
     long[] domain = new long[keyCount + 1];
     Arrays.setAll(domain, index -> tableMin + index);
     table =

@@ -196,7 +196,10 @@ final class RandomExpressions {
     return switch (random.nextInt(8)) {
       case 0, 1 ->
           createFunction(type, "CAST", depth, random.nextInt(9) == 0 ? TEXT : choose(NUMBERS));
-      case 2 -> createFunction(type, "NEGATE ABS", depth, type);
+      case 2 ->
+          type.equals(NUMERIC)
+              ? createFunction(type, "DIVIDE", depth, choose(List.of(WHOLE, CENTS, RATE)), CENTS)
+              : createFunction(type, "NEGATE ABS", depth, type);
       case 3 -> {
         if (type.kind().isFloatingPoint()) {
           yield createFunction(type, "SQRT LN ROUND SIGN EXP", depth, type);

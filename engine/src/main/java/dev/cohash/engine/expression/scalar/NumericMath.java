@@ -1,6 +1,7 @@
 package dev.cohash.engine.expression.scalar;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
+import com.google.common.math.LongMath;
 import dev.cohash.common.format.TypeLimits;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -25,10 +26,22 @@ public final class NumericMath {
     if (divisor.signum() == 0) {
       throw new DivisionByZeroException();
     }
-    int weight = getGroupWeight(dividend) - getGroupWeight(divisor);
-    if (getLeadingGroup(dividend) <= getLeadingGroup(divisor)) {
-      weight--;
-    }
+    return divideNumerics(dividend, divisor, getLeadingGroup(dividend) <= getLeadingGroup(divisor));
+  }
+
+  /** As {@link #divideNumerics}, for unscaled values and a {@code divisor} that is not zero. */
+  public static BigDecimal divideUnscaled(
+      long dividend, int dividendScale, long divisor, int divisorScale) {
+    BigDecimal left = BigDecimal.valueOf(dividend, dividendScale);
+    BigDecimal right = BigDecimal.valueOf(divisor, divisorScale);
+    return divideNumerics(
+        left, right, getLeadingGroup(dividend, left) <= getLeadingGroup(divisor, right));
+  }
+
+  private static BigDecimal divideNumerics(
+      BigDecimal dividend, BigDecimal divisor, boolean isLeadingQuotientAtMostOne) {
+    int weight =
+        getGroupWeight(dividend) - getGroupWeight(divisor) - (isLeadingQuotientAtMostOne ? 1 : 0);
     int scale = chooseScale(weight * DIGITS_PER_GROUP, dividend, divisor);
     return dividend.divide(divisor, scale, RoundingMode.HALF_UP);
   }
@@ -129,6 +142,13 @@ public final class NumericMath {
 
   private static int getGroupWeight(BigDecimal value) {
     return value.signum() == 0 ? 0 : Math.floorDiv(getExponent(value), DIGITS_PER_GROUP);
+  }
+
+  private static long getLeadingGroup(long unscaled, BigDecimal value) {
+    int droppedDigits =
+        unscaled == 0 ? 0 : value.scale() + getGroupWeight(value) * DIGITS_PER_GROUP;
+    long factor = LongMath.pow(10, Math.abs(droppedDigits));
+    return Math.abs(droppedDigits >= 0 ? unscaled / factor : unscaled * factor);
   }
 
   private static long getLeadingGroup(BigDecimal value) {
