@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.cohash</groupId>
+      <artifactId>cohash-rpc</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cohash</groupId>
       <artifactId>cohash-launcher</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -22,10 +27,6 @@
     <dependency>
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
     </dependency>
     <dependency>
       <groupId>de.siegmar</groupId>

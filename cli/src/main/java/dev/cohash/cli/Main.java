@@ -1,5 +1,7 @@
 package dev.cohash.cli;
 
+import dev.cohash.bench.BenchCommand;
+import dev.cohash.bench.GenerateCommand;
 import dev.cohash.common.error.SqlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +20,14 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     sortOptions = false,
     scope = ScopeType.INHERIT,
-    subcommands = {ClusterCommand.class, CoordinatorCommand.class, NodeCommand.class})
+    subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      CoordinatorCommand.class,
+      NodeCommand.class,
+      GenerateCommand.class,
+      BenchCommand.class
+    })
 public final class Main {
   private Main() {}
 

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import dev.cohash.coordinator.dispatch.HealthMonitor;
 import dev.cohash.coordinator.dispatch.QueryDispatcher;
 import dev.cohash.coordinator.session.ClusterViews;
+import dev.cohash.coordinator.session.QueryTotals;
 import dev.cohash.coordinator.session.Session;
 import dev.cohash.coordinator.session.SessionServices;
 import dev.cohash.load.LoadService;
@@ -73,11 +74,13 @@ public final class Coordinator implements AutoCloseable {
     LoadService loader =
         new LoadService(metadata, transport, health::isUp, config.dataDirectory().resolve("spool"));
     closer.register(loader::close);
+    QueryTotals totals = new QueryTotals();
     return new SessionServices(
         metadata,
         new QueryDispatcher(transport, health),
         loader,
-        ClusterViews.createViews(metadata));
+        totals,
+        ClusterViews.createViews(metadata, totals));
   }
 
   private record Sessions(SessionServices services, ScramVerifier adminVerifier)

@@ -11,8 +11,10 @@ import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.sql.SystemTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The views in schema {@code cohash} that describe the cluster. */
 public final class ClusterViews {
@@ -24,9 +26,26 @@ public final class ClusterViews {
     this.metadata = metadata;
   }
 
-  public static List<SystemTable> createViews(MetadataService metadata) {
+  public static List<SystemTable> createViews(MetadataService metadata, QueryTotals totals) {
     ClusterViews views = new ClusterViews(metadata);
     return List.of(
+        createView(
+            "query_totals",
+            () ->
+                List.of(
+                    Stream.of(
+                            totals.exactCount,
+                            totals.approximateCount,
+                            totals.requestedPartitionCount,
+                            totals.executionCount,
+                            totals.hedgeCount)
+                        .map(LongAdder::sum)
+                        .toList()),
+            createCount("exact_count"),
+            createCount("approximate_count"),
+            createCount("requested_partition_count"),
+            createCount("execution_count"),
+            createCount("hedge_count")),
         createView(
             "cluster",
             views::listCluster,

@@ -26,7 +26,7 @@ final class QueryRunner {
   private static final int MEMORY_LIMIT_DIVISOR = 3;
 
   /** A query that waits longer for a quorum proceeds at the last known version. */
-  private static final int QUORUM_WAIT_DIVISOR = 2;
+  private static final int QUORUM_WAIT_DIVISOR = 3;
 
   private static final Duration MAX_QUORUM_WAIT = Duration.ofSeconds(10);
 
@@ -150,17 +150,20 @@ final class QueryRunner {
       if (cancelled) {
         query.cancelQuery();
       }
-      return QueryExecutor.executeQuery(
-          plan,
-          new QueryEnvironment(
-              state.catalog(),
-              state.manifest(),
-              query,
-              deadlineNanos,
-              mode,
-              settings.getMaxMissingGroups(),
-              read.linearizable(),
-              context));
+      Answer answer =
+          QueryExecutor.executeQuery(
+              plan,
+              new QueryEnvironment(
+                  state.catalog(),
+                  state.manifest(),
+                  query,
+                  deadlineNanos,
+                  mode,
+                  settings.getMaxMissingGroups(),
+                  read.linearizable(),
+                  context));
+      services.queryTotals().recordAnswer(answer);
+      return answer;
     } catch (SqlException e) {
       if (e.getSqlState() == SqlState.QUERY_CANCELED && !cancelled) {
         throw new SqlException(

@@ -11,4 +11,5 @@ public record SessionServices(
     MetadataService metadata,
     QueryDispatcher dispatcher,
     LoadService loader,
+    QueryTotals queryTotals,
     List<SystemTable> systemTables) {}

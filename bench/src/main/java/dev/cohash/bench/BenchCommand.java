@@ -1,0 +1,63 @@
+package dev.cohash.bench;
+
+import dev.cohash.bench.peak.PeakOptions;
+import dev.cohash.bench.peak.PeakReport;
+import dev.cohash.bench.peak.PeakScenario;
+import dev.cohash.bench.retail.RetailGenerator;
+import dev.cohash.bench.retail.RetailOptions;
+import dev.cohash.launcher.ClusterSpec;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code bench} command. It exits with 1 if a promise was broken. */
+@Command(
+    name = "bench",
+    description =
+        "Runs the peak scenario on a new local cluster, and checks every answer against DuckDB.")
+public final class BenchCommand implements Callable<Integer> {
+  @Spec private CommandSpec commandSpec;
+
+  @Option(names = "--nodes", paramLabel = "COUNT")
+  private int nodeCount = 16;
+
+  @Option(names = "--partitions", paramLabel = "COUNT")
+  private int partitionCount = 4000;
+
+  @Option(names = "--coordinators", paramLabel = "COUNT")
+  private int coordinatorCount = 3;
+
+  @Option(
+      names = "--directory",
+      paramLabel = "DIRECTORY",
+      description = "Keeps the cluster's data and logs here.")
+  private @Nullable Path directory;
+
+  @Mixin private RetailOptions data = new RetailOptions(10_000_000, 4);
+  @Mixin private PeakOptions peak;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    PrintWriter progress = commandSpec.commandLine().getErr();
+    RetailGenerator generator = data.createGenerator();
+    try (TemporaryCluster cluster =
+        TemporaryCluster.start(
+            directory,
+            new ClusterSpec(nodeCount, partitionCount, coordinatorCount, 2, true),
+            progress)) {
+      cluster.loadHistory(generator, data.getBatchCount());
+      PeakReport report =
+          new PeakScenario(cluster.getCluster(), generator, peak, progress).runScenario();
+      commandSpec.commandLine().getOut().println(report.formatReport());
+      return report.getViolations().isEmpty() ? 0 : 1;
+    }
+  }
+}

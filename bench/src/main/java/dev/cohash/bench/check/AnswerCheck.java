@@ -1,0 +1,203 @@
+package dev.cohash.bench.check;
+
+import com.google.common.math.Quantiles;
+import com.google.common.primitives.Doubles;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares an answer with the true result. Rows are matched by the columns that have no interval,
+ * which must identify them.
+ */
+public final class AnswerCheck {
+  /** DuckDB divides and averages in double precision. */
+  private static final double RELATIVE_TOLERANCE = 1e-9;
+
+  private final LabeledAnswer answer;
+  private final ResultTable table;
+  private final ResultTable truth;
+  private final List<String> keyColumns;
+  private final List<String> boundedColumns;
+  private final List<String> violations = new ArrayList<>();
+  private final List<Double> halfWidths = new ArrayList<>();
+  private int intervalCount;
+  private int coveringIntervalCount;
+
+  public AnswerCheck(LabeledAnswer answer, ResultTable truth) {
+    this.answer = answer;
+    this.table = answer.table();
+    this.truth = truth;
+    boundedColumns =
+        truth.columnNames().stream()
+            .filter(name -> table.columnNames().contains(name + "_low"))
+            .toList();
+    keyColumns =
+        truth.columnNames().stream().filter(name -> !boundedColumns.contains(name)).toList();
+    checkLabels();
+    compareRows();
+  }
+
+  /** Returns the broken promises: a wrong exact answer or label, or a row absent without a flag. */
+  public List<String> getViolations() {
+    return violations;
+  }
+
+  /**
+   * Returns the number of intervals in the answer's estimated rows that exist in the true result.
+   */
+  public int getIntervalCount() {
+    return intervalCount;
+  }
+
+  public int getCoveringIntervalCount() {
+    return coveringIntervalCount;
+  }
+
+  /**
+   * Returns the median, over the rows of the true result, of a row's widest relative half-width. An
+   * absent row or an open bound is infinitely wide.
+   */
+  public double getMedianHalfWidth() {
+    if (halfWidths.isEmpty()) {
+      return 0;
+    }
+    return Quantiles.median().compute(halfWidths);
+  }
+
+  private void checkLabels() {
+    if (answer.exact() && answer.includedPartitionCount() != answer.totalPartitionCount()) {
+      violations.add(
+          "P1: exact with %d of %d partitions"
+              .formatted(answer.includedPartitionCount(), answer.totalPartitionCount()));
+    }
+    if (!answer.exact() && table.rows().isEmpty()) {
+      violations.add("P1: an approximate answer has no row to carry its label");
+    }
+    List<String> expected =
+        List.of(
+            answer.exact() ? "exact" : "approximate",
+            String.valueOf(answer.includedPartitionCount()),
+            String.valueOf(answer.loadVersion()));
+    if (!IntStream.range(0, table.rows().size())
+        .allMatch(
+            rowIndex ->
+                getValues(
+                        table,
+                        rowIndex,
+                        List.of("_answer", "_partitions_included", "_load_version"))
+                    .equals(expected))) {
+      violations.add("P1: a row's label differs from the notice " + expected);
+    }
+  }
+
+  private void compareRows() {
+    Map<List<@Nullable String>, Integer> estimatedRows = new HashMap<>();
+    for (int rowIndex = 0; rowIndex < table.rows().size(); rowIndex++) {
+      if (!"possibly_missing".equals(table.getValue(rowIndex, "_status"))
+          && estimatedRows.put(getValues(table, rowIndex, keyColumns), rowIndex) != null) {
+        violations.add(
+            "P1: group %s occurs twice".formatted(getValues(table, rowIndex, keyColumns)));
+      }
+    }
+    if (answer.exact() && table.rows().size() != truth.rows().size()) {
+      violations.add(
+          "P1: an exact answer has %d rows, expected %d"
+              .formatted(table.rows().size(), truth.rows().size()));
+    }
+    boolean flagsMissingGroups =
+        !answer.exact()
+            && !table.rows().isEmpty()
+            && "t".equals(table.getValue(0, "_groups_possibly_missing"));
+    for (int trueIndex = 0; trueIndex < truth.rows().size(); trueIndex++) {
+      List<@Nullable String> key = getValues(truth, trueIndex, keyColumns);
+      Integer rowIndex = estimatedRows.get(key);
+      if (rowIndex == null && !flagsMissingGroups) {
+        violations.add("P5: group %s is absent without a flag".formatted(key));
+      }
+      halfWidths.add(rowIndex == null ? Double.POSITIVE_INFINITY : compareRow(rowIndex, trueIndex));
+    }
+  }
+
+  /** Returns the row's widest relative half-width. */
+  private double compareRow(int rowIndex, int trueIndex) {
+    double widest = 0;
+    for (String column : boundedColumns) {
+      String expected = truth.getValue(trueIndex, column);
+      String low = table.getValue(rowIndex, column + "_low");
+      String high = table.getValue(rowIndex, column + "_high");
+      if (answer.exact()) {
+        String actual = table.getValue(rowIndex, column);
+        if (!Objects.equals(low, actual)
+            || !Objects.equals(high, actual)
+            || (actual == null || expected == null
+                ? !Objects.equals(actual, expected)
+                : compareValues(actual, expected) != 0)) {
+          violations.add(
+              "P1: exact %s of group %s is %s in [%s, %s], expected %s"
+                  .formatted(
+                      column,
+                      getValues(truth, trueIndex, keyColumns),
+                      actual,
+                      low,
+                      high,
+                      expected));
+        }
+      } else if (expected != null) {
+        intervalCount++;
+        coveringIntervalCount +=
+            (low == null || compareValues(low, expected) <= 0)
+                    && (high == null || compareValues(high, expected) >= 0)
+                ? 1
+                : 0;
+        widest = Math.max(widest, computeHalfWidth(low, high, expected));
+      }
+    }
+    return widest;
+  }
+
+  private static double computeHalfWidth(
+      @Nullable String low, @Nullable String high, String expected) {
+    if (low != null && low.equals(high)) {
+      return 0;
+    }
+    if (low == null || high == null || Doubles.tryParse(expected) == null) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return (Double.parseDouble(high) - Double.parseDouble(low))
+        / 2
+        / Math.abs(Double.parseDouble(expected));
+  }
+
+  /** Compares numbers by value, and ISO dates as text. Money compares without a tolerance. */
+  private static int compareValues(String actual, String expected) {
+    Double actualNumber = Doubles.tryParse(actual);
+    Double expectedNumber = Doubles.tryParse(expected);
+    if (actualNumber == null
+        || expectedNumber == null
+        || !Double.isFinite(actualNumber)
+        || !Double.isFinite(expectedNumber)) {
+      return actual.compareTo(expected);
+    }
+    boolean isRounded =
+        Math.max(new BigDecimal(actual).scale(), new BigDecimal(expected).scale()) > 6;
+    if (isRounded
+        && Math.abs(actualNumber - expectedNumber)
+            <= RELATIVE_TOLERANCE * Math.max(1e-3, Math.abs(expectedNumber))) {
+      return 0;
+    }
+    return new BigDecimal(actual).compareTo(new BigDecimal(expected));
+  }
+
+  private static List<@Nullable String> getValues(
+      ResultTable source, int rowIndex, List<String> columns) {
+    List<@Nullable String> values = new ArrayList<>();
+    columns.forEach(column -> values.add(source.getValue(rowIndex, column)));
+    return values;
+  }
+}

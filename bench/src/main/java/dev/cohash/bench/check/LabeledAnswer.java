@@ -1,0 +1,37 @@
+package dev.cohash.bench.check;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** An answer from Cohash, with the label from its NOTICE, which even an empty result has. */
+public record LabeledAnswer(
+    ResultTable table,
+    boolean exact,
+    int includedPartitionCount,
+    int totalPartitionCount,
+    long loadVersion) {
+  private static final Pattern NOTICE =
+      Pattern.compile(
+          "(?<kind>exact|approximate) answer: (?<included>\\d+) of (?<total>\\d+) partitions at load version (?<version>\\d+)");
+
+  public static LabeledAnswer runQuery(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      ResultTable table = ResultTable.readResult(statement.executeQuery(sql));
+      SQLWarning warning = statement.getWarnings();
+      Matcher notice = NOTICE.matcher(warning == null ? "" : String.valueOf(warning.getMessage()));
+      if (!notice.find()) {
+        throw new SQLException("the answer has no label notice", "XX000");
+      }
+      return new LabeledAnswer(
+          table,
+          notice.group("kind").equals("exact"),
+          Integer.parseInt(notice.group("included")),
+          Integer.parseInt(notice.group("total")),
+          Long.parseLong(notice.group("version")));
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package dev.cohash.bench.peak;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.cohash.bench.peak.FaultLog.Fault;
+import dev.cohash.bench.peak.FaultLog.Replica;
+import dev.cohash.launcher.ClusterStatus;
+import dev.cohash.launcher.LocalCluster;
+import dev.cohash.launcher.ProcessEntry;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.query.DelayInjectionClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Injects the faults of the peak scenario. Half of the down nodes are killed, which resets their
+ * connections, and half are paused, which is silent. Confined to one thread.
+ */
+final class FaultInjector implements AutoCloseable {
+  static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
+
+  private static final int STEPS_PER_SLOW_SET = 5;
+  private static final int STEPS_PER_DOWN_SET = 45;
+
+  private final LocalCluster cluster;
+  private final PeakOptions options;
+  private final FaultLog log;
+  private final SplittableRandom random;
+  private final int nodeCount;
+  private final DelayInjectionClient delayClient = new DelayInjectionClient();
+  private final Map<Integer, Fault> downNodes = new HashMap<>();
+
+  /** A returning node counts as affected until it has caught up. */
+  private final Map<Integer, Fault> recoveringNodes = new HashMap<>();
+
+  /** The nodes that may still delay some replica. */
+  private final Set<Integer> delayedNodeIds = new HashSet<>();
+
+  private @Nullable Fault slowFault;
+  private ClusterStatus status;
+  private int stepCount;
+  private int failureCount;
+
+  FaultInjector(LocalCluster cluster, PeakOptions options, FaultLog log, SplittableRandom random)
+      throws IOException {
+    this.cluster = cluster;
+    this.options = options;
+    this.log = log;
+    this.random = random;
+    this.nodeCount = cluster.getSpec().nodeCount();
+    this.status = cluster.readStatus();
+  }
+
+  /** Advances by {@link #STEP_INTERVAL}. */
+  void runStep() throws IOException {
+    if (!recoveringNodes.isEmpty()) {
+      observeRecoveries();
+    }
+    if (stepCount % STEPS_PER_DOWN_SET == 0) {
+      restoreNodes();
+      failNodes(drawSubset(IntStream.range(0, nodeCount).boxed().toList(), options.downPercent));
+    }
+    if (stepCount % STEPS_PER_SLOW_SET == 0) {
+      delayReplicas(drawSubset(log.listReplicas(), options.slowPercent));
+    }
+    stepCount++;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (delayClient) {
+      restoreNodes();
+      delayReplicas(List.of());
+    }
+  }
+
+  private void observeRecoveries() throws IOException {
+    status = cluster.readStatus();
+    recoveringNodes
+        .entrySet()
+        .removeIf(
+            entry -> {
+              ClusterStatus.Node node = status.nodes().get(entry.getKey());
+              boolean recovered =
+                  node != null
+                      && node.reachable()
+                      && node.currentReplicaCount() == node.replicaCount();
+              if (recovered) {
+                entry.getValue().recordEnd();
+              }
+              return recovered;
+            });
+  }
+
+  private void failNodes(List<Integer> nodeIds) throws IOException {
+    for (int nodeId : nodeIds) {
+      Fault unfinished = recoveringNodes.remove(nodeId);
+      downNodes.put(
+          nodeId, unfinished != null ? unfinished : log.recordStart(Set.of(nodeId), Set.of()));
+      cluster.signalProcesses(
+          failureCount++ % 2 == 0 ? LocalCluster.Signal.KILL : LocalCluster.Signal.STOP,
+          List.of(ProcessEntry.Role.NODE.formatId(nodeId)));
+    }
+  }
+
+  private void restoreNodes() throws IOException {
+    List<String> processIds =
+        downNodes.keySet().stream().map(ProcessEntry.Role.NODE::formatId).toList();
+    cluster.signalProcesses(LocalCluster.Signal.CONT, processIds);
+    cluster.startProcesses(processIds);
+    recoveringNodes.putAll(downNodes);
+    downNodes.clear();
+  }
+
+  private void delayReplicas(List<Replica> replicas) {
+    Map<Integer, Map<Integer, Integer>> delaysByNode = new HashMap<>();
+    delayedNodeIds.forEach(nodeId -> delaysByNode.put(nodeId, new HashMap<>()));
+    replicas.forEach(
+        replica ->
+            delaysByNode
+                .computeIfAbsent(replica.nodeId(), _ -> new HashMap<>())
+                .put(replica.partitionIndex(), random.nextInt(1000, 10_001)));
+    Fault previousFault = slowFault;
+    slowFault = log.recordStart(Set.of(), replicas.stream().collect(toSet()));
+    Map<Integer, CompletableFuture<Boolean>> acknowledgements = new HashMap<>();
+    delaysByNode.forEach(
+        (nodeId, delays) -> {
+          ClusterStatus.Node node = status.nodes().get(nodeId);
+          if (node != null && !downNodes.containsKey(nodeId)) {
+            delayedNodeIds.add(nodeId);
+            acknowledgements.put(
+                nodeId,
+                delayClient
+                    .setDelays(new Address(node.host(), node.port()), delays)
+                    .handle((_, failure) -> failure == null && delays.isEmpty()));
+          }
+        });
+    acknowledgements.forEach(
+        (nodeId, cleared) -> {
+          if (cleared.join()) {
+            delayedNodeIds.remove(nodeId);
+          }
+        });
+    if (previousFault != null) {
+      previousFault.recordEnd();
+    }
+  }
+
+  /** Rounds the size at random, so that its mean is {@code percent} of a small population too. */
+  private <T> List<T> drawSubset(List<T> population, double percent) {
+    List<T> shuffled = new ArrayList<>(population);
+    Collections.shuffle(shuffled, random);
+    return shuffled.subList(
+        0,
+        Math.min(
+            population.size(), (int) (population.size() * percent / 100 + random.nextDouble())));
+  }
+}

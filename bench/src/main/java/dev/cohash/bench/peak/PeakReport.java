@@ -1,0 +1,191 @@
+package dev.cohash.bench.peak;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.math.Quantiles;
+import dev.cohash.bench.TextTable;
+import dev.cohash.bench.check.AnswerCheck;
+import dev.cohash.bench.check.LabeledAnswer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The figures of one run of the peak scenario. */
+public final class PeakReport {
+  private static final double MAX_USEFUL_HALF_WIDTH = 0.05;
+  private static final int MAX_LISTED_COUNT = 10;
+
+  /**
+   * A query and its comparison with the true result.
+   *
+   * @param healthy whether every partition had a replica that the fault injector left alone
+   */
+  record Outcome(QueryRecord query, @Nullable AnswerCheck check, boolean healthy) {
+    boolean isExact() {
+      return query.answer() != null && query.answer().exact();
+    }
+
+    boolean isLate() {
+      return query.latencyNanos() > PeakOptions.DEADLINE.toNanos();
+    }
+
+    boolean isUseful() {
+      return check != null && !isLate() && check.getMedianHalfWidth() <= MAX_USEFUL_HALF_WIDTH;
+    }
+  }
+
+  private final List<Outcome> outcomes;
+  private final List<String> violations;
+  private final LiveLoader loader;
+  private final double executionRatio;
+  private final Duration cpuTime;
+
+  PeakReport(
+      List<Outcome> outcomes,
+      List<String> violations,
+      LiveLoader loader,
+      double executionRatio,
+      Duration cpuTime) {
+    this.outcomes = outcomes;
+    this.violations = violations;
+    this.loader = loader;
+    this.executionRatio = executionRatio;
+    this.cpuTime = cpuTime;
+  }
+
+  /** Returns the broken promises, any of which voids the figures. */
+  public List<String> getViolations() {
+    return violations;
+  }
+
+  public String formatReport() {
+    List<String> sections = new ArrayList<>(List.of(formatQueries().toString()));
+    addList(
+        sections,
+        "Slowest queries",
+        outcomes.stream()
+            .map(Outcome::query)
+            .sorted(Comparator.comparingLong(QueryRecord::latencyNanos).reversed())
+            .limit(5)
+            .map(
+                query ->
+                    "%s: %d ms, at %d s"
+                        .formatted(
+                            query.queryName(),
+                            query.latencyNanos() / 1_000_000,
+                            (query.arrivalNanos() - outcomes.getFirst().query().arrivalNanos())
+                                / 1_000_000_000))
+            .toList());
+    addList(
+        sections,
+        "Errors",
+        outcomes.stream()
+            .map(Outcome::query)
+            .filter(query -> query.error() != null)
+            .map(query -> query.queryName() + ": " + query.error())
+            .distinct()
+            .toList());
+    addList(sections, "Failed loads", loader.getFailures());
+    addList(sections, "BROKEN PROMISES", violations);
+    sections.add(formatSummary().toString());
+    return String.join("\n", sections);
+  }
+
+  private TextTable formatSummary() {
+    List<Outcome> healthy = outcomes.stream().filter(Outcome::healthy).toList();
+    List<LabeledAnswer> answers =
+        outcomes.stream()
+            .map(outcome -> outcome.query().answer())
+            .filter(Objects::nonNull)
+            .toList();
+    TextTable table = new TextTable("Figure", "Value");
+    table.addRow("Queries submitted", outcomes.size());
+    table.addRow("Useful-answer rate", formatShare(outcomes, Outcome::isUseful));
+    table.addRow("Exact", formatShare(outcomes, Outcome::isExact));
+    table.addRow("Late", formatShare(outcomes, Outcome::isLate));
+    table.addRow("Refused or failed", formatShare(outcomes, outcome -> outcome.check() == null));
+    table.addRow("Latency p50 / p99 / max, ms", formatLatencies(outcomes));
+    table.addRow(
+        "Partitions included, mean",
+        formatPercent(
+            answers.stream().mapToLong(LabeledAnswer::includedPartitionCount).sum(),
+            answers.stream().mapToLong(LabeledAnswer::totalPartitionCount).sum()));
+    table.addRow("Executions per partition", String.format(Locale.ROOT, "%.4f", executionRatio));
+    table.addRow("Queries with a healthy replica of every partition", healthy.size());
+    table.addRow("  of those, exact", formatShare(healthy, Outcome::isExact));
+    table.addRow("  latency p50 / p99 / max, ms", formatLatencies(healthy));
+    table.addRow("Coverage of approximate answers", formatCoverage(outcomes));
+    table.addRow(
+        "CPU of all processes per query, ms", cpuTime.toMillis() / Math.max(1, outcomes.size()));
+    table.addRow(
+        "Batches acknowledged / failed",
+        loader.getAcknowledgedCount() + " / " + loader.getFailures().size());
+    table.addRow(
+        "Batch latency p50 / p99 / max, ms",
+        formatMillis(loader.getLatencies().stream().map(Duration::toNanos).toList()));
+    table.addRow("Broken promises", violations.size());
+    return table;
+  }
+
+  private TextTable formatQueries() {
+    TextTable table =
+        new TextTable("Query", "Count", "Useful", "Exact", "p50 / p99 / max, ms", "Coverage");
+    outcomes.stream()
+        .collect(groupingBy(outcome -> outcome.query().queryName(), TreeMap::new, toList()))
+        .forEach(
+            (name, group) ->
+                table.addRow(
+                    name,
+                    group.size(),
+                    formatShare(group, Outcome::isUseful),
+                    formatShare(group, Outcome::isExact),
+                    formatLatencies(group),
+                    formatCoverage(group)));
+    return table;
+  }
+
+  private static void addList(List<String> sections, String title, List<String> items) {
+    if (!items.isEmpty()) {
+      sections.add(
+          "%s:\n- %s\n"
+              .formatted(
+                  title, String.join("\n- ", items.stream().limit(MAX_LISTED_COUNT).toList())));
+    }
+  }
+
+  private static String formatCoverage(List<Outcome> group) {
+    List<AnswerCheck> checks = group.stream().map(Outcome::check).filter(Objects::nonNull).toList();
+    return formatPercent(
+        checks.stream().mapToLong(AnswerCheck::getCoveringIntervalCount).sum(),
+        checks.stream().mapToLong(AnswerCheck::getIntervalCount).sum());
+  }
+
+  private static String formatShare(List<Outcome> group, Predicate<Outcome> predicate) {
+    return formatPercent(group.stream().filter(predicate).count(), group.size());
+  }
+
+  private static String formatPercent(long count, long total) {
+    return total == 0 ? "-" : String.format(Locale.ROOT, "%.2f%%", 100.0 * count / total);
+  }
+
+  private static String formatLatencies(List<Outcome> group) {
+    return formatMillis(group.stream().map(outcome -> outcome.query().latencyNanos()).toList());
+  }
+
+  private static String formatMillis(List<Long> nanos) {
+    return nanos.isEmpty()
+        ? "-"
+        : String.join(
+            " / ",
+            Quantiles.percentiles().indexes(50, 99, 100).compute(nanos).values().stream()
+                .map(value -> String.valueOf(Math.round(value / 1e6)))
+                .toList());
+  }
+}

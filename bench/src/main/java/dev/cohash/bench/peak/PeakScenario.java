@@ -1,0 +1,173 @@
+package dev.cohash.bench.peak;
+
+
+import dev.cohash.bench.check.AnswerCheck;
+import dev.cohash.bench.check.LabeledAnswer;
+import dev.cohash.bench.check.ReferenceDatabase;
+import dev.cohash.bench.retail.RetailGenerator;
+import dev.cohash.launcher.LocalCluster;
+import dev.cohash.launcher.SqlUrl;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Runs the peak scenario on a cluster that holds the retail history, then checks every answer. */
+public final class PeakScenario {
+  private final LocalCluster cluster;
+  private final RetailGenerator generator;
+  private final PeakOptions options;
+  private final PrintWriter progress;
+
+  public PeakScenario(
+      LocalCluster cluster, RetailGenerator generator, PeakOptions options, PrintWriter progress) {
+    this.cluster = cluster;
+    this.generator = generator;
+    this.options = options;
+    this.progress = progress;
+  }
+
+  public PeakReport runScenario() throws IOException, SQLException {
+    SplittableRandom random = new SplittableRandom(options.faultSeed);
+    long historyVersion = cluster.awaitReplication(Duration.ofMinutes(5)).loadVersion();
+    FaultLog faultLog = new FaultLog(readPlacement());
+    LiveLoader loader = new LiveLoader(cluster.getSqlUrls(), generator, options.loadLineCount);
+    try (QueryDriver driver =
+        new QueryDriver(cluster.getSqlUrls(), options.connectionCount, generator.getSpec())) {
+      progress.printf("Warming up for %d s%n", options.warmUpSeconds);
+      driver.sendQueries(
+          Duration.ofSeconds(options.warmUpSeconds),
+          options.queriesPerHour,
+          random.split(),
+          () -> 0);
+      progress.printf("Measuring for %d s%n", options.durationSeconds);
+      ClusterCounters before = ClusterCounters.readCounters(cluster);
+      List<QueryRecord> records = sendQueriesUnderFaults(driver, loader, faultLog, random);
+      ClusterCounters after = ClusterCounters.readCounters(cluster);
+      progress.printf("Checking %d answers against DuckDB%n", records.size());
+      List<String> violations = new ArrayList<>();
+      List<PeakReport.Outcome> outcomes =
+          checkAnswers(records, historyVersion, faultLog, violations);
+      return new PeakReport(
+          outcomes,
+          violations,
+          loader,
+          after.getExecutionRatioSince(before),
+          after.getCpuTimeSince(before));
+    }
+  }
+
+  private List<QueryRecord> sendQueriesUnderFaults(
+      QueryDriver driver, LiveLoader loader, FaultLog faultLog, SplittableRandom random)
+      throws IOException {
+    // Closed in this order: faults stop, nodes return, then a waiting load can finish.
+    try (ScheduledExecutorService loadThread = Executors.newSingleThreadScheduledExecutor();
+        FaultInjector injector = new FaultInjector(cluster, options, faultLog, random.split());
+        ScheduledExecutorService faultThread = Executors.newSingleThreadScheduledExecutor()) {
+      ScheduledFuture<?> faults =
+          faultThread.scheduleAtFixedRate(
+              () -> {
+                try {
+                  injector.runStep();
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              },
+              0,
+              FaultInjector.STEP_INTERVAL.toMillis(),
+              TimeUnit.MILLISECONDS);
+      if (options.loadIntervalSeconds > 0) {
+        var _ =
+            loadThread.scheduleAtFixedRate(
+                loader::loadNextBatch,
+                options.loadIntervalSeconds / 2,
+                options.loadIntervalSeconds,
+                TimeUnit.SECONDS);
+      }
+      List<QueryRecord> records =
+          driver.sendQueries(
+              Duration.ofSeconds(options.durationSeconds),
+              options.queriesPerHour,
+              random.split(),
+              loader::getAcknowledgedCount);
+      if (faults.isDone()) {
+        throw new IOException(
+            "fault injection stopped early: " + faults.exceptionNow(), faults.exceptionNow());
+      }
+      loadThread.shutdown();
+      return records;
+    }
+  }
+
+  /** Replays the live batches into DuckDB, and checks each answer at its own load version. */
+  private List<PeakReport.Outcome> checkAnswers(
+      List<QueryRecord> records, long historyVersion, FaultLog faultLog, List<String> violations)
+      throws IOException, SQLException {
+    List<PeakReport.Outcome> outcomes = new ArrayList<>();
+    try (ReferenceDatabase reference = new ReferenceDatabase(cluster.getDirectory(), generator)) {
+      reference.loadBatch(generator.getSpec().getHistoryBatch(0, 1));
+      int liveBatchCount = 0;
+      for (QueryRecord record :
+          records.stream()
+              .sorted(
+                  Comparator.comparingLong(
+                      query -> query.answer() == null ? 0 : query.answer().loadVersion()))
+              .toList()) {
+        LabeledAnswer answer = record.answer();
+        AnswerCheck check = null;
+        if (answer != null) {
+          while (historyVersion + liveBatchCount < answer.loadVersion()) {
+            reference.loadBatch(
+                generator.getSpec().getLiveBatch(liveBatchCount++, options.loadLineCount));
+          }
+          check = new AnswerCheck(answer, reference.runQuery(record.sql()));
+          check.getViolations().stream()
+              .limit(1)
+              .forEach(violation -> violations.add("%s in %s".formatted(violation, record.sql())));
+          if (answer.exact()
+              && answer.loadVersion() < historyVersion + record.acknowledgedBatchCount()) {
+            violations.add(
+                "P4: an exact answer at load version %d omits an acknowledged batch"
+                    .formatted(answer.loadVersion()));
+          }
+        }
+        outcomes.add(
+            new PeakReport.Outcome(
+                record,
+                check,
+                faultLog.isEveryPartitionHealthy(
+                    record.arrivalNanos(), record.arrivalNanos() + record.latencyNanos())));
+      }
+    }
+    outcomes.sort(Comparator.comparingLong(outcome -> outcome.query().arrivalNanos()));
+    return outcomes;
+  }
+
+  private List<List<Integer>> readPlacement() throws IOException, SQLException {
+    List<List<Integer>> nodeIdsByPartition = new ArrayList<>();
+    try (Connection connection = SqlUrl.openConnection(cluster.getSqlUrls().getFirst());
+        Statement statement = connection.createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "SELECT node_ids FROM cohash.partitions ORDER BY partition_index")) {
+      while (row.next()) {
+        nodeIdsByPartition.add(
+            Arrays.stream((Long[]) row.getArray(1).getArray()).map(Math::toIntExact).toList());
+      }
+    }
+    return nodeIdsByPartition;
+  }
+}

@@ -1,0 +1,19 @@
+package dev.cohash.bench.peak;
+
+import dev.cohash.bench.check.LabeledAnswer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one submitted query returned: an answer or an error.
+ *
+ * @param arrivalNanos the scheduled arrival, from which latency counts
+ * @param acknowledgedBatchCount live batches acknowledged before the query was sent
+ */
+record QueryRecord(
+    String queryName,
+    String sql,
+    long arrivalNanos,
+    long latencyNanos,
+    int acknowledgedBatchCount,
+    @Nullable LabeledAnswer answer,
+    @Nullable String error) {}

@@ -1,0 +1,59 @@
+package dev.cohash.bench.retail;
+
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+
+/** A query of the pricing mix. Its SQL runs unchanged on PostgreSQL and DuckDB. */
+public record PricingQuery(String name, String template) {
+  private static final String NAME_PREFIX = "-- name: ";
+  private static final Pattern PARAMETER = Pattern.compile("\\$\\{(\\w+)}");
+
+  /** Returns the mix, in which every query has the same weight. */
+  public static List<PricingQuery> listQueries() {
+    return RetailTable.readStatements("queries.sql").stream()
+        .map(
+            text ->
+                new PricingQuery(
+                    text.substring(NAME_PREFIX.length(), text.indexOf('\n')),
+                    text.substring(text.indexOf('\n') + 1)))
+        .toList();
+  }
+
+  /** Returns the SQL with freshly drawn literals. */
+  public String createSql(RetailSpec spec, RandomGenerator random) {
+    Map<String, String> literals = new HashMap<>();
+    return PARAMETER
+        .matcher(template)
+        .replaceAll(
+            match ->
+                literals.computeIfAbsent(
+                    match.group(1), parameter -> drawLiteral(parameter, spec, random)));
+  }
+
+  private static String drawLiteral(String parameter, RetailSpec spec, RandomGenerator random) {
+    return switch (parameter) {
+      case "date" ->
+          "DATE '%s'"
+              .formatted(
+                  RetailModel.FIRST_DATE.plusDays(random.nextInt(RetailModel.DAY_COUNT / 2)));
+      case "category" -> "'%s'".formatted(Categorical.CATEGORIES.drawName(random));
+      case "channel" -> "'%s'".formatted(Categorical.CHANNELS.drawName(random));
+      case "region" -> "'%s'".formatted(Categorical.REGIONS.drawName(random));
+      case "segment" -> "'%s'".formatted(Categorical.SEGMENTS.drawName(random));
+      case "tier" -> "'%s'".formatted(Categorical.LOYALTY_TIERS.drawName(random));
+      case "discount" -> BigDecimal.valueOf(random.nextInt(1, 21), 2).toString();
+      case "mean_discount" -> BigDecimal.valueOf(random.nextInt(500, 1100), 4).toString();
+      case "low_price" -> BigDecimal.valueOf(random.nextInt(300, 1000), 2).toString();
+      case "high_price" -> BigDecimal.valueOf(random.nextInt(3000, 15_000), 2).toString();
+      case "quantity" -> String.valueOf(random.nextInt(2, 12));
+      case "spend" -> String.valueOf(random.nextInt(500, 4000));
+      case "popular_product" ->
+          String.valueOf(RetailModel.getProductByRank(spec, random.nextInt(1, 21)));
+      default -> throw new IllegalArgumentException("unknown query parameter " + parameter);
+    };
+  }
+}

@@ -1,0 +1,50 @@
+package dev.cohash.bench.retail;
+
+import dev.cohash.bench.retail.RetailSpec.OrderRange;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.PGCopyOutputStream;
+
+/** Streams generated batches into Cohash through COPY. */
+public final class RetailLoader {
+  private RetailLoader() {}
+
+  /** Creates the schema and loads the history. */
+  public static void loadHistory(Connection connection, RetailGenerator generator, int batchCount)
+      throws SQLException, IOException {
+    createSchema(connection);
+    for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+      loadBatch(connection, generator, generator.getSpec().getHistoryBatch(batchIndex, batchCount));
+    }
+  }
+
+  public static void createSchema(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      for (String sql : RetailTable.getSchemaStatements()) {
+        statement.execute(sql);
+      }
+    }
+  }
+
+  /** Loads one batch under an id, so that a call may be repeated after any failure. */
+  public static void loadBatch(Connection connection, RetailGenerator generator, OrderRange batch)
+      throws SQLException, IOException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(
+          "BEGIN; SET LOCAL cohash.batch_id = 'orders-%d-%d'"
+              .formatted(batch.start(), batch.end()));
+      for (RetailTable table : generator.getTables(batch)) {
+        try (PGCopyOutputStream output =
+            new PGCopyOutputStream(
+                connection.unwrap(PGConnection.class),
+                "COPY %s FROM STDIN (FORMAT csv, HEADER true)".formatted(table.getTableName()))) {
+          generator.writeTable(table, batch, output);
+        }
+      }
+      statement.execute("COMMIT");
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.cohash.coordinator.session;
+
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.estimation.Answer;
+import dev.cohash.estimation.RoundStatistics;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Counts the work of a coordinator's answered queries since it started. Thread-safe. */
+public final class QueryTotals {
+  final LongAdder exactCount = new LongAdder();
+  final LongAdder approximateCount = new LongAdder();
+  final LongAdder requestedPartitionCount = new LongAdder();
+  final LongAdder executionCount = new LongAdder();
+  final LongAdder hedgeCount = new LongAdder();
+
+  void recordAnswer(Answer answer) {
+    if (answer.label() != null) {
+      (answer.label().isExact() ? exactCount : approximateCount).increment();
+    }
+    for (RoundStatistics round : answer.rounds()) {
+      int missingCount =
+          round.missingPartitionCounts().values().stream().mapToInt(Integer::intValue).sum();
+      requestedPartitionCount.add(
+          (long) round.includedPartitionCount()
+              + missingCount
+              - round.missingPartitionCounts().getOrDefault(MissingReason.SAMPLED, 0));
+      executionCount.add(round.executionCount());
+      hedgeCount.add(round.hedgeCount());
+    }
+  }
+}
