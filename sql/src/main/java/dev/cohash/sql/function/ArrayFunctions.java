@@ -1,0 +1,122 @@
+package dev.cohash.sql.function;
+
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.type.DataType.INTEGER;
+import static dev.cohash.sql.syntax.Errors.createError;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.syntax.Errors;
+import dev.cohash.sql.type.Coercer;
+import dev.cohash.sql.type.Constants;
+import dev.cohash.sql.type.PseudoTypes;
+import dev.cohash.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The functions and constructs of one-dimensional arrays. */
+public final class ArrayFunctions {
+  private ArrayFunctions() {}
+
+  /** Returns {@code ARRAY[elements]}; the elements have one type. */
+  public static Expression createArray(DataType elementType, List<Expression> elements) {
+    return new Call(createArrayType(elementType), ScalarFunction.ARRAY_CONSTRUCT, elements);
+  }
+
+  public static DataType createArrayType(DataType elementType) {
+    if (elementType.kind() == TypeKind.ARRAY) {
+      throw Errors.createUnsupportedError("an array of several dimensions");
+    }
+    return DataType.createArray(elementType);
+  }
+
+  /** Returns {@code array[subscript]}. */
+  public static Expression createSubscript(Expression array, Expression subscript) {
+    if (array.type().kind() != TypeKind.ARRAY) {
+      throw createError(
+          SqlState.DATATYPE_MISMATCH,
+          "cannot subscript type %s because it does not support subscripting",
+          Types.describeType(array.type()));
+    }
+    return getElement(array, shiftIndex(array, ScalarFunction.ADD, subscript));
+  }
+
+  /** Returns the element at {@code position}, counted from 1 whatever the lower bound. */
+  static Expression getElement(Expression array, Expression position) {
+    return createCall(
+        Types.getElementType(array.type()), ScalarFunction.ARRAY_SUBSCRIPT, array, position);
+  }
+
+  /** Returns the subscript of the element at {@code position}. */
+  static Expression getSubscript(Expression array, Expression position) {
+    return shiftIndex(array, ScalarFunction.SUBTRACT, position);
+  }
+
+  static Optional<Expression> findCall(
+      String name, List<Expression> arguments, FunctionContext context) {
+    if (arguments.isEmpty() || arguments.getFirst().type().kind() != TypeKind.ARRAY) {
+      return Optional.empty();
+    }
+    Coercer coercer = context.coercer();
+    Expression array = arguments.getFirst();
+    Expression last = arguments.getLast();
+    return Optional.ofNullable(
+        switch (name + "/" + arguments.size()) {
+          case "cardinality/1" -> createCall(INTEGER, ScalarFunction.CARDINALITY, array);
+          case "array_length/2" -> getLength(array, last, coercer);
+          case "array_upper/2" -> getSubscript(array, getLength(array, last, coercer));
+          case "array_lower/2" ->
+              Expressions.createCase(
+                  Expressions.createIsNull(getLength(array, last, coercer)),
+                  Expressions.createNull(INTEGER),
+                  getSubscript(array, Constants.createInteger(1)));
+          case "array_position/2" ->
+              getSubscript(
+                  array,
+                  createCall(
+                      INTEGER,
+                      ScalarFunction.ARRAY_POSITION,
+                      array,
+                      convertElement(array, last, coercer)));
+          case "array_cat/2" -> new Operators(context).applyOperator("||", arguments);
+          case "array_append/2" ->
+              new Operators(context)
+                  .applyOperator("||", List.of(array, convertElement(array, last, coercer)));
+          case "array_to_string/2", "array_to_string/3" -> joinElements(arguments, coercer);
+          default -> null;
+        });
+  }
+
+  private static Expression convertElement(Expression array, Expression element, Coercer coercer) {
+    return coercer
+        .unifyTypes(
+            "array", List.of(Expressions.createNull(Types.getElementType(array.type())), element))
+        .getLast();
+  }
+
+  private static Expression joinElements(List<Expression> arguments, Coercer coercer) {
+    List<Expression> converted = new ArrayList<>(arguments);
+    converted.subList(1, converted.size()).replaceAll(coercer::formatValue);
+    return new Call(DataType.TEXT, ScalarFunction.ARRAY_TO_STRING, List.copyOf(converted));
+  }
+
+  private static Expression getLength(Expression array, Expression dimension, Coercer coercer) {
+    return createCall(
+        INTEGER,
+        ScalarFunction.ARRAY_LENGTH,
+        array,
+        coercer.convertArgument(dimension, INTEGER, "an array function"));
+  }
+
+  private static Expression shiftIndex(Expression array, ScalarFunction shift, Expression index) {
+    return array.type().equals(PseudoTypes.VECTOR)
+        ? Expressions.createArithmetic(shift, index, Constants.createInteger(1))
+        : index;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.cohash.sql.function;
+
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.type.DataType.BIGINT;
+import static dev.cohash.common.type.DataType.DATE;
+import static dev.cohash.common.type.DataType.DOUBLE;
+import static dev.cohash.common.type.DataType.INTEGER;
+import static dev.cohash.common.type.DataType.INTERVAL;
+import static dev.cohash.common.type.DataType.NUMERIC;
+import static dev.cohash.common.type.DataType.REAL;
+import static dev.cohash.common.type.DataType.TEXT;
+import static dev.cohash.common.type.DataType.TIMESTAMP;
+import static dev.cohash.common.type.DataType.TIMESTAMPTZ;
+
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.format.DateField;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.type.Constants;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The date, time and formatting functions. */
+final class DateFunctions {
+  private DateFunctions() {}
+
+  static void addOverloads(Overloads table) {
+    addCurrentTime(table);
+    addConstructors(table);
+    for (DataType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+      table.addOverload("extract", DateFunctions::extractNumeric, TEXT, type);
+      table.addOverload(
+          "date_part",
+          (arguments, context) -> {
+            Expression source = arguments.getLast();
+            return extractField(
+                DOUBLE,
+                List.of(
+                    arguments.getFirst(),
+                    type.equals(DATE) ? Expressions.createCast(source, TIMESTAMP) : source),
+                context);
+          },
+          TEXT,
+          type);
+    }
+    table.addCall("date_trunc", TIMESTAMP, ScalarFunction.DATE_TRUNC, TEXT, TIMESTAMP);
+    table.addZonedCall("date_trunc", TIMESTAMPTZ, ScalarFunction.DATE_TRUNC, TEXT, TIMESTAMPTZ);
+    // PostgreSQL converts a date to timestamptz first. Truncating the date is equal and cheaper.
+    table.addOverload(
+        "date_trunc",
+        (arguments, context) ->
+            context
+                .coercer()
+                .convertValue(new Call(TIMESTAMP, ScalarFunction.DATE_TRUNC, arguments), TIMESTAMPTZ),
+        TEXT,
+        DATE);
+    for (DataType type : List.of(INTEGER, BIGINT, NUMERIC, REAL, DOUBLE, TIMESTAMP)) {
+      table.addCall("to_char", TEXT, ScalarFunction.TO_CHAR, type, TEXT);
+    }
+    table.addZonedCall("to_char", TEXT, ScalarFunction.TO_CHAR, TIMESTAMPTZ, TEXT);
+    for (DataType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
+      DataType otherType = type.equals(TIMESTAMP) ? TIMESTAMPTZ : TIMESTAMP;
+      table.addOverload(
+          "timezone",
+          (arguments, _) ->
+              createCall(
+                  otherType, ScalarFunction.AT_TIME_ZONE, arguments.getLast(), arguments.getFirst()),
+          TEXT,
+          type);
+      table.addOverload("age", DateFunctions::computeAge, type, type);
+      table.addOverload(
+          "age",
+          (arguments, context) ->
+              computeAge(List.of(getCurrentDate(context), arguments.getFirst()), context),
+          type);
+    }
+  }
+
+  private static void addCurrentTime(Overloads table) {
+    table.addOverload(
+        "now current_timestamp transaction_timestamp",
+        (_, context) -> new Literal(TIMESTAMPTZ, getInstant(context)));
+    table.addOverload(
+        "localtimestamp", (_, context) -> new Literal(TIMESTAMP, getLocalTime(context)));
+    table.addOverload("current_date", (_, context) -> getCurrentDate(context));
+  }
+
+  private static void addConstructors(Overloads table) {
+    table.addCall("to_date", DATE, ScalarFunction.TO_DATE, TEXT, TEXT);
+    table.addZonedCall("to_timestamp", TIMESTAMPTZ, ScalarFunction.TO_TIMESTAMP, TEXT, TEXT);
+    table.addCall("to_timestamp", TIMESTAMPTZ, ScalarFunction.TO_TIMESTAMP, DOUBLE);
+    table.addCall("make_date", DATE, ScalarFunction.MAKE_DATE, INTEGER, INTEGER, INTEGER);
+    table.addCall(
+        "make_timestamp",
+        TIMESTAMP,
+        ScalarFunction.MAKE_TIMESTAMP,
+        new DataType[] {INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE});
+    table.addCall(
+        "make_interval",
+        INTERVAL,
+        ScalarFunction.MAKE_INTERVAL,
+        new DataType[] {INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE});
+  }
+
+  private static Expression extractNumeric(List<Expression> arguments, FunctionContext context) {
+    DataType type =
+        Constants.findConstant(arguments.getFirst()).orElse(null) instanceof Literal(_, String name)
+            ? DateField.parseField(name).getResultType(arguments.getLast().type().kind())
+            : NUMERIC;
+    return extractField(type, arguments, context);
+  }
+
+  private static Expression extractField(
+      DataType type, List<Expression> arguments, FunctionContext context) {
+    List<Expression> extended = new ArrayList<>(arguments);
+    if (arguments.getLast().type().kind() == TypeKind.TIMESTAMPTZ) {
+      extended.add(context.coercer().getZoneArgument());
+    }
+    return new Call(type, ScalarFunction.EXTRACT, List.copyOf(extended));
+  }
+
+  private static Expression computeAge(List<Expression> arguments, FunctionContext context) {
+    return new Call(
+        INTERVAL,
+        ScalarFunction.AGE,
+        arguments.stream().map(item -> context.coercer().convertValue(item, TIMESTAMP)).toList());
+  }
+
+  private static Literal getCurrentDate(FunctionContext context) {
+    return new Literal(DATE, getLocalTime(context).toLocalDate());
+  }
+
+  private static LocalDateTime getLocalTime(FunctionContext context) {
+    return LocalDateTime.ofInstant(getInstant(context), context.session().timeZone());
+  }
+
+  private static Instant getInstant(FunctionContext context) {
+    return context.session().transactionTime().truncatedTo(ChronoUnit.MICROS);
+  }
+}

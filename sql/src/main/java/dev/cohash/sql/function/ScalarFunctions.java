@@ -1,0 +1,89 @@
+package dev.cohash.sql.function;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.type.DataType;
+import dev.cohash.sql.syntax.Errors;
+import dev.cohash.sql.type.Types;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/** Resolves calls of scalar functions. */
+public final class ScalarFunctions {
+  private static final Overloads OVERLOADS = new Overloads();
+  private static final Set<String> VOLATILE_NAMES =
+      Set.of("random", "gen_random_uuid", "clock_timestamp", "pg_sleep", "nextval", "set_config");
+
+  static {
+    NumberFunctions.addOverloads(OVERLOADS);
+    TextFunctions.addOverloads(OVERLOADS);
+    DateFunctions.addOverloads(OVERLOADS);
+    CatalogFunctions.addOverloads(OVERLOADS);
+  }
+
+  private ScalarFunctions() {}
+
+  /** Returns the call of {@code name}; SQLSTATE 42883 if no overload accepts the arguments. */
+  public static Expression createCall(
+      String name, List<Expression> arguments, FunctionContext context) {
+    if (VOLATILE_NAMES.contains(name)) {
+      throw Errors.createUnsupportedError(
+          "volatile function " + name,
+          "Every replica must compute the same result. To sample, SET cohash.sample_percent.");
+    }
+    return OVERLOADS
+        .findCall(name, arguments, context)
+        .or(() -> findPolymorphicCall(name, arguments, context))
+        .or(() -> ArrayFunctions.findCall(name, arguments, context))
+        .orElseThrow(() -> createUndefinedError(name, arguments));
+  }
+
+  public static SqlException createUndefinedError(String name, List<Expression> arguments) {
+    return new SqlException(
+        SqlState.UNDEFINED_FUNCTION,
+        "function %s does not exist".formatted(Overloads.describeCall(name, arguments)),
+        name.equals("median")
+            ? "Use percentile_cont(0.5) WITHIN GROUP (ORDER BY value)."
+            : "No function matches the given name and argument types. You might need to add"
+                + " explicit type casts. docs/sql.md lists the functions.");
+  }
+
+  private static Optional<Expression> findPolymorphicCall(
+      String name, List<Expression> arguments, FunctionContext context) {
+    if (arguments.isEmpty()) {
+      return Optional.empty();
+    }
+    switch (name) {
+      case "coalesce", "greatest", "least" -> {
+        String construct = name.toUpperCase(Locale.ROOT);
+        List<Expression> unified = context.coercer().unifyTypes(construct, arguments);
+        return Optional.of(
+            new Call(unified.getFirst().type(), ScalarFunction.valueOf(construct), unified));
+      }
+      case "concat", "concat_ws" -> {
+        return Optional.of(
+            new Call(
+                DataType.TEXT,
+                name.equals("concat") ? ScalarFunction.CONCAT : ScalarFunction.CONCAT_WS,
+                arguments.stream().map(context.coercer()::formatValue).toList()));
+      }
+      case "format" -> {
+        return Optional.of(TextFunctions.createFormatCall(arguments, context.coercer()));
+      }
+      case "pg_typeof" -> {
+        return Optional.of(Constants.createText(Types.describeType(arguments.getFirst().type())));
+      }
+      default -> {
+        // A type name works as a function, as in date(order_time).
+        return Types.findType(name)
+            .filter(_ -> arguments.size() == 1)
+            .map(type -> context.coercer().castValue(arguments.getFirst(), type));
+      }
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.cohash.sql.syntax;
+
+import dev.cohash.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A statement. An empty list of column names stands for an absent one. */
+public sealed interface Command {
+  /** A statement that names nothing in the catalog, and so needs no binding. */
+  record Utility(Statement statement) implements Command {}
+
+  record Query(ParsedQuery query) implements Command {}
+
+  record Explain(ParsedQuery query, boolean analyze) implements Command {}
+
+  record Insert(
+      QualifiedName table,
+      String alias,
+      List<String> columnNames,
+      ParsedQuery source,
+      @Nullable OnConflict onConflict)
+      implements Command {}
+
+  /** DO NOTHING has no {@code assignments}. */
+  record OnConflict(
+      List<String> keyNames,
+      Map<String, ParsedExpression> assignments,
+      @Nullable ParsedExpression where) {}
+
+  record Delete(
+      QualifiedName table,
+      String alias,
+      List<TableReference> using,
+      @Nullable ParsedExpression where)
+      implements Command {}
+
+  /** An option of COPY maps its lower-case name to its values. */
+  record CopyFrom(QualifiedName table, List<String> columnNames, Map<String, List<String>> options)
+      implements Command {}
+
+  record CopyTo(ParsedQuery query, Map<String, List<String>> options) implements Command {}
+
+  record CreateTable(
+      QualifiedName name,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      List<Constraint> constraints,
+      @Nullable DistributionClause distribution)
+      implements Command {}
+
+  record ColumnDefinition(String name, TypeName type, boolean notNull) {}
+
+  sealed interface Constraint {}
+
+  record PrimaryKey(List<String> columnNames) implements Constraint {}
+
+  record References(List<String> columnNames, QualifiedName table, List<String> referencedNames)
+      implements Constraint {}
+
+  sealed interface DistributionClause {}
+
+  record Replicated() implements DistributionClause {}
+
+  record DistributedBy(List<String> columnNames) implements DistributionClause {}
+
+  record ColocateWith(QualifiedName parent, List<String> columnNames)
+      implements DistributionClause {}
+
+  record AddColumn(QualifiedName table, ColumnDefinition column, boolean ifNotExists)
+      implements Command {}
+
+  record CreateView(
+      QualifiedName name,
+      boolean orReplace,
+      List<String> columnNames,
+      ParsedQuery query,
+      String querySql)
+      implements Command {}
+
+  record Drop(boolean views, List<QualifiedName> names, boolean ifExists, boolean cascade)
+      implements Command {}
+}

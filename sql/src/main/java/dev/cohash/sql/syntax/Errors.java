@@ -1,0 +1,26 @@
+package dev.cohash.sql.syntax;
+
+import com.google.errorprone.annotations.FormatMethod;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the errors of the parser and the binder. */
+public final class Errors {
+  private Errors() {}
+
+  @FormatMethod
+  public static SqlException createError(
+      SqlState sqlState, String format, @Nullable Object... arguments) {
+    return new SqlException(sqlState, String.format(format, arguments));
+  }
+
+  /** Returns SQLSTATE 0A000 for {@code construct}, which is valid in PostgreSQL. */
+  public static SqlException createUnsupportedError(String construct, String hint) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported", hint);
+  }
+
+  public static SqlException createUnsupportedError(String construct) {
+    return createUnsupportedError(construct, "docs/sql.md lists the supported SQL.");
+  }
+}

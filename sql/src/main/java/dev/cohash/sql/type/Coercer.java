@@ -1,0 +1,248 @@
+package dev.cohash.sql.type;
+
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.type.Constants.createText;
+import static dev.cohash.sql.type.Types.describeType;
+
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.CommonTypes;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.type.Types.CastContext;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
+
+/** Converts the expressions of one statement between types, by PostgreSQL's rules. */
+public final class Coercer {
+  private final ZoneId timeZone;
+  private final DateOrder dateOrder;
+  private final Parameters parameters;
+  private final ObjectNames objectNames;
+
+  public Coercer(
+      ZoneId timeZone, DateOrder dateOrder, Parameters parameters, ObjectNames objectNames) {
+    this.timeZone = timeZone;
+    this.dateOrder = dateOrder;
+    this.parameters = parameters;
+    this.objectNames = objectNames;
+  }
+
+  public static boolean isUnknown(Expression expression) {
+    return expression.type().equals(PseudoTypes.UNKNOWN);
+  }
+
+  /** Returns the argument that carries the session's time zone to a function. */
+  public Literal getZoneArgument() {
+    return createText(timeZone.getId());
+  }
+
+  /** Gives a literal or parameter of unknown type its default type, text. */
+  public Expression resolveUnknown(Expression expression) {
+    return isUnknown(expression) ? convertValue(expression, DataType.TEXT) : expression;
+  }
+
+  /** Returns {@code expression} in a type that a client can receive. */
+  public Expression convertForOutput(Expression expression) {
+    return expression.type().precision() < DataType.UNSPECIFIED
+        ? convertValue(expression, DataType.TEXT)
+        : expression;
+  }
+
+  /** Converts the argument of {@code construct}, which requires {@code type}; else 42804. */
+  public Expression convertArgument(Expression expression, DataType type, String construct) {
+    if (!Types.canCast(expression.type(), type, CastContext.ASSIGNMENT)) {
+      throw createError(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of %s must be type %s, not type %s",
+          construct,
+          type,
+          describeType(expression.type()));
+    }
+    return convertValue(expression, type);
+  }
+
+  /** Applies {@code CAST(expression AS type)}. */
+  public Expression castValue(Expression expression, DataType type) {
+    if (!Types.canCast(expression.type(), type, CastContext.EXPLICIT)) {
+      throw createError(
+          SqlState.CANNOT_COERCE,
+          "cannot cast type %s to %s",
+          describeType(expression.type()),
+          describeType(type));
+    }
+    // Unlike the input function, an explicit cast truncates a string that is too long.
+    return isUnknown(expression) && type.kind().isText()
+        ? convertValue(convertValue(expression, Types.removeModifiers(type)), type)
+        : convertValue(expression, type);
+  }
+
+  /** Returns {@code expression} in exactly the type of {@code column}, as INSERT stores it. */
+  public Expression assignValue(Expression expression, Column column) {
+    DataType type = column.type();
+    if (!Types.canCast(expression.type(), type, CastContext.ASSIGNMENT)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" is of type %s but expression is of type %s"
+              .formatted(column.name(), describeType(type), describeType(expression.type())),
+          "You will need to rewrite or cast the expression.");
+    }
+    if (type.kind().isText()
+        && type.precision() != DataType.UNSPECIFIED
+        && !isUnknown(expression)
+        && !expression.type().equals(type)) {
+      return checkLength(convertValue(expression, DataType.TEXT), type);
+    }
+    return Expressions.createCast(convertValue(expression, type), type);
+  }
+
+  /** Converts {@code expressions} to their common type, as UNION, CASE and VALUES do. */
+  public List<Expression> unifyTypes(String construct, List<Expression> expressions) {
+    DataType knownType = getCommonType(construct, expressions);
+    DataType literalType =
+        PseudoTypes.isObjectReference(knownType) ? knownType : Types.removeModifiers(knownType);
+    List<Expression> typed =
+        expressions.stream()
+            .map(
+                expression ->
+                    !isUnknown(expression)
+                        ? expression
+                        : convertValue(expression, isNull(expression) ? knownType : literalType))
+            .toList();
+    DataType type = getCommonType(construct, typed);
+    return typed.stream()
+        .map(expression -> Expressions.createCast(convertValue(expression, type), type))
+        .toList();
+  }
+
+  /**
+   * Converts {@code expression} to {@code type}, which the caller has checked to be allowed. An
+   * integer or numeric that is converted to an unconstrained numeric keeps its fixed scale.
+   */
+  public Expression convertValue(Expression expression, DataType type) {
+    DataType source = expression.type();
+    if (source.equals(type)) {
+      return expression;
+    }
+    if (isUnknown(expression)) {
+      return convertUnknown(expression, type);
+    }
+    if (type.equals(DataType.NUMERIC)
+        && source.kind().isNumber()
+        && !source.kind().isFloatingPoint()) {
+      return Expressions.createCast(expression, Types.createNumeric(source.scale()));
+    }
+    if (source.kind().isText() && PseudoTypes.isObjectReference(type)) {
+      return objectNames.createReference(expression, type);
+    }
+    if (type.kind().isText() && PseudoTypes.isObjectReference(source)) {
+      return convertValue(objectNames.createName(expression), type);
+    }
+    if (type.kind().isText() && source.equals(PseudoTypes.VECTOR)) {
+      return convertValue(
+          createCall(DataType.TEXT, ScalarFunction.ARRAY_TO_STRING, expression, createText(" ")),
+          type);
+    }
+    if (!isNull(expression) && (usesTimeZone(source) || usesTimeZone(type))) {
+      return createCall(type, ScalarFunction.CAST, expression, getZoneArgument());
+    }
+    return Expressions.createCast(expression, type);
+  }
+
+  /** Returns the text of {@code expression} as its output function writes it. */
+  public Expression formatValue(Expression expression) {
+    DataType type = expression.type();
+    Expression text = convertValue(expression, DataType.TEXT);
+    if (type.kind() == TypeKind.BOOLEAN) {
+      return createCall(DataType.TEXT, ScalarFunction.LEFT, text, Constants.createInteger(1));
+    }
+    return type.kind() == TypeKind.CHAR && type.precision() != DataType.UNSPECIFIED
+        ? createCall(
+            DataType.TEXT, ScalarFunction.RPAD, text, Constants.createInteger(type.precision()))
+        : text;
+  }
+
+  private Expression convertUnknown(Expression expression, DataType type) {
+    if (expression instanceof Variable parameter) {
+      parameters.inferType(parameter, type);
+    }
+    if (!(expression instanceof Literal(_, String text))) {
+      return Constants.createLiteral(type, null);
+    }
+    if (PseudoTypes.isObjectReference(type)) {
+      return objectNames.createReference(createText(text), type);
+    }
+    return Constants.createLiteral(type, TextFormat.parseValue(type, text, timeZone, dateOrder));
+  }
+
+  /** Converts {@code text} to a type with a length limit; SQLSTATE 22001 if it is too long. */
+  private static Expression checkLength(Expression text, DataType type) {
+    Expression length =
+        createCall(
+            DataType.INTEGER,
+            ScalarFunction.LENGTH,
+            createCall(DataType.TEXT, ScalarFunction.RTRIM, text));
+    return createCall(
+        type,
+        ScalarFunction.CASE,
+        Expressions.createComparison(
+            ScalarFunction.GREATER, length, Constants.createInteger(type.precision())),
+        createCall(
+            type,
+            ScalarFunction.RAISE_ERROR,
+            createText(SqlState.STRING_DATA_RIGHT_TRUNCATION.getCode()),
+            createText("value too long for type " + type)),
+        Expressions.createCast(text, type));
+  }
+
+  private static DataType getCommonType(String construct, List<Expression> expressions) {
+    return expressions.stream()
+        .filter(expression -> !isUnknown(expression))
+        .map(Expression::type)
+        .reduce(
+            (left, right) ->
+                findCommonType(left, right)
+                    .orElseThrow(
+                        () ->
+                            createError(
+                                SqlState.DATATYPE_MISMATCH,
+                                "%s types %s and %s cannot be matched",
+                                construct,
+                                describeType(left),
+                                describeType(right))))
+        .orElse(DataType.TEXT);
+  }
+
+  /** Extends {@link CommonTypes#findCommonType} to arrays and to the kinds of strings. */
+  public static Optional<DataType> findCommonType(DataType left, DataType right) {
+    if (left.equals(right)) {
+      return Optional.of(left);
+    }
+    if (left.kind() == TypeKind.ARRAY && right.kind() == TypeKind.ARRAY) {
+      return findCommonType(Types.getElementType(left), Types.getElementType(right))
+          .map(DataType::createArray);
+    }
+    return left.kind().isText() && left.kind() == right.kind()
+        ? Optional.of(Types.removeModifiers(left))
+        : CommonTypes.findCommonType(left, right);
+  }
+
+  private static boolean isNull(Expression expression) {
+    return expression instanceof Literal literal && literal.value() == null;
+  }
+
+  private static boolean usesTimeZone(DataType type) {
+    return type.kind() == TypeKind.TIMESTAMPTZ
+        || (type.elementType() != null && usesTimeZone(type.elementType()));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.cohash.sql.type;
+
+import static dev.cohash.sql.syntax.Errors.createError;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of one statement. A parameter without a value stands for NULL. Until it has a
+ * type, it is a variable of the unknown type whose id is its negated number; the first coercion of
+ * that variable decides its type.
+ */
+public final class Parameters {
+  private final List<@Nullable Literal> values;
+
+  private Parameters(List<@Nullable Literal> values) {
+    this.values = values;
+  }
+
+  public static Parameters fromValues(List<Literal> values) {
+    return new Parameters(new ArrayList<>(values));
+  }
+
+  public static Parameters fromTypes(List<@Nullable DataType> declaredTypes, int parameterCount) {
+    List<@Nullable Literal> values = new ArrayList<>();
+    for (int index = 0; index < Math.max(parameterCount, declaredTypes.size()); index++) {
+      DataType type = index < declaredTypes.size() ? declaredTypes.get(index) : null;
+      values.add(type == null ? null : new Literal(type, null));
+    }
+    return new Parameters(values);
+  }
+
+  public Expression getParameter(int number) {
+    if (number < 1 || number > values.size()) {
+      throw createError(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", number);
+    }
+    Literal value = values.get(number - 1);
+    return value == null
+        ? new Variable(-number, "$" + number, PseudoTypes.UNKNOWN)
+        : Constants.createLiteral(value.type(), value.value());
+  }
+
+  /** Returns the type of each parameter: text where nothing decided it. */
+  public List<DataType> getTypes() {
+    return values.stream().map(value -> value == null ? DataType.TEXT : value.type()).toList();
+  }
+
+  void inferType(Variable parameter, DataType type) {
+    int index = -parameter.id() - 1;
+    if (values.get(index) == null) {
+      values.set(
+          index,
+          new Literal(
+              PseudoTypes.isObjectReference(type) ? DataType.TEXT : Types.removeModifiers(type),
+              null));
+    }
+  }
+}
