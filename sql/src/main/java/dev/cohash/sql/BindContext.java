@@ -27,4 +27,10 @@ public record BindContext(
 
   /** The PostgreSQL release whose dialect and catalog the binder follows. */
   public static final String SERVER_VERSION = "15.0";
+
+/** Returns the order of day and month that the setting {@code datestyle} names. */
+public DateOrder getDateOrder() {
+  String style = settings.getOrDefault("datestyle", "").toUpperCase(Locale.ROOT);
+  return style.contains("DMY") ? DateOrder.DMY : style.contains("MDY") ? DateOrder.MDY : DateOrder.UNSPECIFIED;
+}
 }

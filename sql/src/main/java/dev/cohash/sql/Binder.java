@@ -24,7 +24,7 @@ public final class Binder {
    */
   public static Statement bindStatement(
       ParsedStatement statement, BindContext context, List<Literal> parameters) {
-    throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot bind " + statement.sql());
+    return new CommandBinder(context, Parameters.fromValues(parameters)).bindCommand(statement.command());
   }
 
   /**
@@ -34,6 +34,8 @@ public final class Binder {
    */
   public static StatementDescription describeStatement(
       ParsedStatement statement, BindContext context, List<@Nullable DataType> declaredTypes) {
-    throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot describe " + statement.sql());
+    Parameters parameters = Parameters.fromTypes(declaredTypes, statement.parameterCount());
+Statement bound = new CommandBinder(context, parameters).bindCommand(statement.command());
+return new StatementDescription(parameters.getTypes(), bound);
   }
 }

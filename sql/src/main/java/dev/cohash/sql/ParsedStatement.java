@@ -6,7 +6,7 @@ package dev.cohash.sql;
  * @param sql the text of this statement, without the terminating semicolon
  * @param parameterCount the highest {@code n} of its {@code $n} parameters
  */
-public record ParsedStatement(String sql, int parameterCount, Category category) {
+public record ParsedStatement(String sql, int parameterCount, Command command) {
   /** What a session must know of a statement before it is bound. */
   public enum Category {
     /** SELECT, EXPLAIN and COPY TO. */
@@ -17,5 +17,16 @@ public record ParsedStatement(String sql, int parameterCount, Category category)
     SESSION,
     /** COMMIT and ROLLBACK. */
     TRANSACTION_END
+  }
+
+  public Category category() {
+    return switch (command) {
+      case Command.Query _, Command.Explain _, Command.CopyTo _ -> Category.QUERY;
+      case Command.Utility(Statement.Commit _), Command.Utility(Statement.Rollback _) ->
+          Category.TRANSACTION_END;
+      case Command.Utility _ -> Category.SESSION;
+      case Command.Insert _, Command.Delete _, Command.CopyFrom _, Command.CreateTable _,
+          Command.AddColumn _, Command.CreateView _, Command.Drop _ -> Category.WRITE;
+    };
   }
 }

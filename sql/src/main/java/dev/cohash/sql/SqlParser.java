@@ -1,9 +1,5 @@
 package dev.cohash.sql;
 
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
-import java.util.List;
-
 /** Parses PostgreSQL text. Thread-safe. */
 public final class SqlParser {
   private SqlParser() {}
@@ -11,10 +7,10 @@ public final class SqlParser {
   /**
    * Returns the statements of {@code sql}: none if it holds only comments and semicolons.
    *
-   * @throws SqlException 42601 for a syntax error, 0A000 for unsupported syntax, or 54000 if the
-   *     text is too long or too deeply nested
+   * @throws dev.cohash.common.error.SqlException 42601 for a syntax error, 0A000 for unsupported
+   *     syntax, or 54000 if the text is too long or too deeply nested
    */
   public static List<ParsedStatement> parseStatements(String sql) {
-    throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot parse " + sql);
+    return ScriptParser.parseScript(sql);
   }
 }

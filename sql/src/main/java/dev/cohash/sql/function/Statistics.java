@@ -64,7 +64,7 @@ final class Statistics {
     Expression x = convertToNumeric(value);
     Expression count = addCount(x);
     Expression numerator = computeComoment(count, x, x);
-    Expression denominator = multiplyValues(count, name.endsWith("_pop") ? count : decrement(count));
+    Expression denominator = multiplyValues(count, name.endsWith("_pop") ? count : subtractOne(count));
     Expression variance =
         value.type().kind().isFloatingPoint()
             ? divideAsDouble(numerator, denominator)
@@ -86,7 +86,7 @@ final class Statistics {
       case "covar_pop" ->
           divideAsDouble(computeComoment(count, x, y), multiplyValues(count, count));
       case "covar_samp" ->
-          divideAsDouble(computeComoment(count, x, y), multiplyValues(count, decrement(count)));
+          divideAsDouble(computeComoment(count, x, y), multiplyValues(count, subtractOne(count)));
       case "regr_slope" ->
           divideAsDouble(computeComoment(count, x, y), computeComoment(count, x, x));
       case "regr_intercept" ->
@@ -182,7 +182,7 @@ final class Statistics {
     return createArithmetic(ScalarFunction.MULTIPLY, left, right);
   }
 
-  private static Expression decrement(Expression count) {
+  private static Expression subtractOne(Expression count) {
     return createArithmetic(ScalarFunction.SUBTRACT, count, createInteger(1));
   }
 }

@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class Parameters {
   private final List<@Nullable Literal> values;
 
-  private Parameters(List<@Nullable Literal> values) {
-    this.values = values;
-  }
+  private final boolean hasValues;
+
+private Parameters(List<@Nullable Literal> values, boolean hasValues) { this.values = values; this.hasValues = hasValues;}
 
   public static Parameters fromValues(List<Literal> values) {
-    return new Parameters(new ArrayList<>(values));
+    return new Parameters(new ArrayList<>(values), true);
   }
 
   public static Parameters fromTypes(List<@Nullable DataType> declaredTypes, int parameterCount) {
@@ -33,8 +33,10 @@ public final class Parameters {
       DataType type = index < declaredTypes.size() ? declaredTypes.get(index) : null;
       values.add(type == null ? null : new Literal(type, null));
     }
-    return new Parameters(values);
-  }
+    return new Parameters(values, false); }
+
+/** Returns false while a statement is only described. */
+public boolean hasValues() { return hasValues; }
 
   public Expression getParameter(int number) {
     if (number < 1 || number > values.size()) {

@@ -1,0 +1,230 @@
+// The subset of PostgreSQL's syntax that Cohash runs, and its distribution clauses. Every clause
+// here is bound; SyntaxErrors reports the rest of PostgreSQL's syntax as unsupported.
+parser grammar SqlGrammar;
+
+options { tokenVocab = SqlLexer; }
+
+script : statement? (';' statement?)* EOF;
+
+statement
+    : query                                                                        # queryStatement
+    | EXPLAIN (ANALYZE? VERBOSE? | '(' option (',' option)* ')') query             # explain
+    | INSERT INTO qualifiedName (AS alias=name)? nameList? query onConflict?       # insert
+    | DELETE FROM qualifiedName (AS? alias=name)?
+      (USING tableReference (',' tableReference)*)? (WHERE expression)?            # delete
+    | COPY qualifiedName nameList? FROM STDIN copyOptions                          # copyFrom
+    | COPY (qualifiedName nameList? | '(' query ')') TO STDOUT copyOptions         # copyTo
+    | CREATE TABLE (IF NOT EXISTS)? qualifiedName
+      '(' tableElement (',' tableElement)* ')' distribution?                       # createTable
+    | ALTER TABLE qualifiedName ADD COLUMN? (IF NOT EXISTS)? columnDefinition      # addColumn
+    | CREATE (OR REPLACE)? VIEW qualifiedName nameList? AS query                   # createView
+    | DROP (TABLE | VIEW) (IF EXISTS)? qualifiedName (',' qualifiedName)*
+      (CASCADE | RESTRICT)?                                                        # drop
+    | SET (SESSION CHARACTERISTICS AS)? TRANSACTION transactionModes               # setTransaction
+    | SET (SESSION | LOCAL)? (TIME ZONE | settingName (TO | '='))
+      (DEFAULT | optionValue (',' optionValue)*)                                   # set
+    | SHOW (ALL | settingName)                                                     # show
+    | RESET (ALL | settingName)                                                    # reset
+    | (BEGIN (WORK | TRANSACTION)? | START TRANSACTION) transactionModes?          # begin
+    | (COMMIT | END) (WORK | TRANSACTION)?                                         # commit
+    | (ROLLBACK | ABORT) (WORK | TRANSACTION)?                                     # rollback
+    | DEALLOCATE PREPARE? (ALL | name)                                             # deallocate
+    | DISCARD ALL                                                                  # discard
+    ;
+
+onConflict
+    : ON CONFLICT nameList?
+      DO (NOTHING | UPDATE SET assignment (',' assignment)* (WHERE expression)?)
+    ;
+assignment : name '=' expression;
+
+copyOptions : WITH? ('(' option (',' option)* ')' | legacyCopyOption*);
+legacyCopyOption : CSV | HEADER | BINARY | key=(DELIMITER | NULL | QUOTE | ESCAPE | ENCODING) AS? string;
+option : label (optionValue | nameList)?;
+optionValue : string | ('+' | '-')? NUMBER | TRUE | FALSE | ON | BINARY | name;
+
+tableElement : columnDefinition | (CONSTRAINT name)? tableConstraint;
+columnDefinition : name typeName ((CONSTRAINT name)? columnConstraint)*;
+columnConstraint : NOT NULL | DEFAULT? NULL | PRIMARY KEY | reference;
+tableConstraint : PRIMARY KEY nameList | FOREIGN KEY nameList reference;
+reference : REFERENCES qualifiedName nameList?;
+distribution
+    : DISTRIBUTED REPLICATED
+    | DISTRIBUTED BY nameList
+    | COLOCATE WITH qualifiedName nameList
+    ;
+
+settingName : TIME ZONE | TRANSACTION ISOLATION LEVEL | SESSION AUTHORIZATION | name ('.' name)*;
+transactionModes : transactionMode (','? transactionMode)*;
+transactionMode
+    : ISOLATION LEVEL (READ (COMMITTED | UNCOMMITTED) | REPEATABLE READ | SERIALIZABLE)
+    | READ (ONLY | WRITE)
+    | NOT? DEFERRABLE
+    ;
+
+// Queries
+
+query
+    : (WITH RECURSIVE? commonTable (',' commonTable)*)? queryBody orderBy?
+      (limit offset? | offset limit?)?
+    ;
+commonTable : name nameList? AS (NOT? MATERIALIZED)? '(' query ')';
+queryBody
+    : SELECT (ALL | DISTINCT (ON '(' distinctOn=expressionList ')')?)? selectItem (',' selectItem)*
+      (FROM tableReference (',' tableReference)*)? (WHERE where=expression)?
+      (GROUP BY groupingItem (',' groupingItem)*)? (HAVING having=expression)?
+      (WINDOW namedWindow (',' namedWindow)*)?                                     # select
+    | VALUES '(' expressionList ')' (',' '(' expressionList ')')*                  # values
+    | TABLE qualifiedName                                                          # wholeTable
+    | '(' query ')'                                                                # nestedQuery
+    | queryBody operator=INTERSECT (ALL | DISTINCT)? queryBody                     # setOperation
+    | queryBody operator=(UNION | EXCEPT) (ALL | DISTINCT)? queryBody              # setOperation
+    ;
+selectItem : '*' | expression (AS label | name)?;
+groupingItem
+    : '(' ')'
+    | (ROLLUP | CUBE) '(' expressionList ')'
+    | GROUPING SETS '(' groupingItem (',' groupingItem)* ')'
+    | expression
+    ;
+namedWindow : name AS window;
+orderBy : ORDER BY sortItem (',' sortItem)*;
+sortItem : expression (ASC | DESC)? (NULLS (FIRST | LAST))?;
+limit : LIMIT (ALL | expression) | FETCH (FIRST | NEXT) expression? (ROW | ROWS) ONLY;
+offset : OFFSET expression (ROW | ROWS)?;
+
+// The right side of a join is itself a join only if an ON or USING of its own follows it.
+tableReference : tablePrimary join*;
+join
+    : (CROSS | NATURAL joinKind?) JOIN tablePrimary
+    | joinKind? JOIN tablePrimary join* (ON expression | USING nameList)
+    ;
+joinKind : INNER | (LEFT | RIGHT | FULL) OUTER?;
+tablePrimary
+    : ( LATERAL? '(' query ')'
+      | '(' tableReference ')'
+      | LATERAL? functionCall (WITH ORDINALITY)?
+      | ONLY? qualifiedName
+      ) (AS? alias=name nameList?)?
+    ;
+
+// Expressions. The alternatives of these two rules are in PostgreSQL's order of precedence.
+
+expression
+    : operand                                                                      # plainOperand
+    | expression NOT? BETWEEN SYMMETRIC? operand AND operand                       # between
+    | expression NOT? IN '(' (query | expressionList) ')'                          # in
+    | expression (NOT? (LIKE | ILIKE) | symbol) (ANY | SOME | ALL)
+      '(' (query | expression) ')'                                                 # quantified
+    | expression NOT? (LIKE | ILIKE | SIMILAR TO) operand (ESCAPE operand)?        # like
+    | expression comparisonSymbol expression                                       # comparison
+    | expression (IS NOT? (NULL | TRUE | FALSE | UNKNOWN) | ISNULL | NOTNULL)      # test
+    | expression IS NOT? DISTINCT FROM expression                                  # distinctTest
+    | NOT expression                                                               # not
+    | expression operator=AND expression                                           # connective
+    | expression operator=OR expression                                            # connective
+    ;
+
+operand
+    : primary                                                                      # plainPrimary
+    | operand '[' expression ']'                                                   # subscript
+    | operand '::' typeName                                                        # postfixCast
+    | operator=('+' | '-') operand                                                 # sign
+    | operand COLLATE (label '.')? label                                           # collate
+    | operand AT TIME ZONE operand                                                 # atTimeZone
+    | operand operator='^' operand                                                 # arithmetic
+    | operand operator=('*' | '/' | '%') operand                                   # arithmetic
+    | operand operator=('+' | '-') operand                                         # arithmetic
+    | operand otherSymbol operand                                                  # infixOperation
+    | otherSymbol operand                                                          # prefixOperation
+    ;
+
+primary
+    : NUMBER                                                                       # numberLiteral
+    | string                                                                       # stringLiteral
+    | (TRUE | FALSE | NULL | DEFAULT)                                              # keywordLiteral
+    | PARAMETER                                                                    # parameter
+    | INTERVAL string intervalUnit?                                                # intervalLiteral
+    | baseType string                                                              # typedLiteral
+    | (CURRENT_DATE | CURRENT_TIMESTAMP | LOCALTIMESTAMP | CURRENT_USER | CURRENT_ROLE
+      | SESSION_USER | USER | CURRENT_CATALOG | CURRENT_SCHEMA ('(' ')')?)         # sessionValue
+    | CASE value=expression? (WHEN conditions+=expression THEN results+=expression)+
+      (ELSE otherwise=expression)? END                                             # case
+    | CAST '(' expression AS typeName ')'                                          # cast
+    | EXISTS '(' query ')'                                                         # exists
+    | ARRAY ('(' query ')' | '[' expressionList? ']')                              # array
+    | EXTRACT '(' (name | string) FROM expression ')'                              # extract
+    | POSITION '(' operand IN operand ')'                                          # position
+    | TRIM '(' (BOTH | LEADING | TRAILING)? (characters=expression? FROM)?
+      expressionList ')'                                                           # trim
+    | SUBSTRING '(' value=expression (FROM from=expression)? (FOR count=expression)? ')' # substring
+    | '(' query ')'                                                                # scalarSubquery
+    | ROW? '(' expressionList ')' ('.' label)?                                     # parenthesized
+    | functionCall                                                                 # call
+    | name ('.' label)* ('.' star='*')?                                            # columnReference
+    ;
+
+functionCall
+    : (schema=name '.')? (function=name | LEFT | RIGHT)
+      '(' (star='*' | (ALL | DISTINCT)? argument (',' argument)* argumentOrder=orderBy?)? ')'
+      (WITHIN GROUP '(' groupOrder=orderBy ')')? (FILTER '(' WHERE filter=expression ')')?
+      (OVER (windowName=name | window))?
+    ;
+argument : (name ('=>' | ':='))? expression;
+window
+    : '(' name?? (PARTITION BY expressionList)? orderBy?
+      (unit=(ROWS | RANGE | GROUPS) (BETWEEN frameBound AND frameBound | frameBound))? ')'
+    ;
+frameBound : CURRENT ROW | (UNBOUNDED | expression) (PRECEDING | FOLLOWING);
+
+expressionList : expression (',' expression)*;
+comparisonSymbol : '=' | '<>' | '!=' | '<' | '<=' | '>' | '>=';
+otherSymbol : OPERATOR_SYMBOL | OPERATOR '(' (name '.')? symbol ')';
+symbol : comparisonSymbol | '+' | '-' | '*' | '/' | '%' | '^' | otherSymbol;
+intervalUnit : YEAR | MONTH | DAY | HOUR | MINUTE | SECOND;
+string : STRING | ESCAPE_STRING | DOLLAR_STRING;
+
+typeName : baseType ('[' ']')?;
+baseType
+    : DOUBLE PRECISION
+    | (CHARACTER | CHAR) VARYING? typeModifiers?
+    | (TIMESTAMP | TIME) typeModifiers? ((WITH | WITHOUT) TIME ZONE)?
+    | (name '.')? name typeModifiers?
+    ;
+typeModifiers : '(' NUMBER (',' NUMBER)* ')';
+
+// Names
+
+qualifiedName : name ('.' label ('.' label)?)?;
+nameList : '(' name (',' name)* ')';
+name : IDENTIFIER | QUOTED_IDENTIFIER | unreservedKeyword;
+label : name | reservedKeyword;
+
+unreservedKeyword
+    : ABORT | ADD | ALTER | AT | BEGIN | BETWEEN | BY | CASCADE | CHAR | CHARACTER
+    | CHARACTERISTICS | COLOCATE | COMMIT | COMMITTED | CONFLICT | COPY | CSV | CUBE | CURRENT
+    | DAY | DEALLOCATE | DELETE | DELIMITER | DISCARD | DISTRIBUTED | DOUBLE | DROP | ENCODING
+    | ESCAPE | EXISTS | EXPLAIN | EXTRACT | FILTER | FIRST | FOLLOWING | GROUPING | GROUPS
+    | HEADER | HOUR | IF | INSERT | INTERVAL | ISOLATION | KEY | LAST | LEVEL | LOCAL
+    | MATERIALIZED | MINUTE | MONTH | NEXT | NOTHING | NULLS | OPERATOR | ORDINALITY | OVER
+    | PARTITION | POSITION | PRECEDING | PRECISION | PREPARE | QUOTE | RANGE | READ
+    | RECURSIVE | REPEATABLE | REPLACE | REPLICATED | RESET | RESTRICT | ROLLBACK | ROLLUP
+    | ROW | ROWS | SECOND | SERIALIZABLE | SESSION | SET | SETS | SHOW | START | STDIN
+    | STDOUT | SUBSTRING | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNCOMMITTED
+    | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR
+    | ZONE
+    ;
+
+reservedKeyword
+    : ALL | ANALYZE | AND | ANY | ARRAY | AS | ASC | ASYMMETRIC | AUTHORIZATION | BINARY
+    | BOTH | CASE | CAST | CHECK | COLLATE | COLLATION | COLUMN | CONCURRENTLY | CONSTRAINT
+    | CREATE | CROSS | CURRENT_CATALOG | CURRENT_DATE | CURRENT_ROLE | CURRENT_SCHEMA
+    | CURRENT_TIME | CURRENT_TIMESTAMP | CURRENT_USER | DEFAULT | DEFERRABLE | DESC | DISTINCT
+    | DO | ELSE | END | EXCEPT | FALSE | FETCH | FOR | FOREIGN | FREEZE | FROM | FULL | GRANT
+    | GROUP | HAVING | ILIKE | IN | INITIALLY | INNER | INTERSECT | INTO | IS | ISNULL | JOIN
+    | LATERAL | LEADING | LEFT | LIKE | LIMIT | LOCALTIME | LOCALTIMESTAMP | NATURAL | NOT
+    | NOTNULL | NULL | OFFSET | ON | ONLY | OR | ORDER | OUTER | OVERLAPS | PLACING | PRIMARY
+    | REFERENCES | RETURNING | RIGHT | SELECT | SESSION_USER | SIMILAR | SOME | SYMMETRIC
+    | TABLE | TABLESAMPLE | THEN | TO | TRAILING | TRUE | UNION | UNIQUE | USER | USING
+    | VARIADIC | VERBOSE | WHEN | WHERE | WINDOW | WITH
+    ;

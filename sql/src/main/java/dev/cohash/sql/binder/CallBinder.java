@@ -1,0 +1,207 @@
+package dev.cohash.sql.binder;
+
+import dev.cohash.sql.syntax.ParsedExpression.*;
+/** Binds a function call of any kind: scalar, aggregate, window or set-returning. */
+final class CallBinder {
+  private static final List<String> INTERVAL_PARAMETERS =
+      List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+  private static final int MAX_GROUPING_ARGUMENTS = 31;
+
+  private final StatementContext context;
+  private final Scope scope;
+  private final ExpressionBinder binder;
+
+  CallBinder(StatementContext context, Scope scope) {
+    this.context = context;
+    this.scope = scope;
+    this.binder = new ExpressionBinder(context, scope);
+  }
+
+  Expression bindCall(FunctionCall call) {
+    String name = call.name().name();
+    
+    if (call.window() != null) {
+      return new WindowBinder(context, scope).bindCall(call, call.window());
+    }
+    if (AggregateFunctions.isAggregate(name)) {
+      return bindAggregate(call);
+    }
+    if (WindowBinder.isWindowFunction(name)) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
+    }
+    checkScalarSyntax(call);
+    Optional<ColumnRole> role = Field.findRole(name);
+if (role.isPresent()) { throw Field.createRoleError(role.get()); }
+    if (SetFunction.isSetFunction(name)) {
+      return scope.getSelectCalls(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions")
+          .setFunctionRows()
+          .addFunction(bindSetFunction(call), false);
+    }
+    List<ParsedExpression> arguments = call.arguments();
+    if (name.equals("nullif") && arguments.size() == 2) {
+      return bindNullIf(arguments);
+    } else if (name.equals("mod") && arguments.size() == 2) {
+      return binder.bindExpression(new Operation("%", arguments));
+    } else if (name.equals("grouping")) {
+      return bindGrouping(arguments);
+    }
+    return ScalarFunctions.createCall(
+        name,
+        binder.bindExpressions(name.equals("make_interval") ? arrangeFields(arguments) : arguments),
+        context.getFunctionContext());
+  }
+
+  SetFunction bindSetFunction(FunctionCall call) {
+    checkScalarSyntax(call);
+    List<Expression> arguments =
+        new ExpressionBinder(
+                context, scope.clause() == Clause.SELECT ? scope.enterClause(Clause.HAVING) : scope)
+            .bindExpressions(call.arguments());
+    // The row count and the values would both hold the subquery's plan.
+    if (arguments.stream()
+        .anyMatch(argument -> Expressions.containsMatch(argument, Subquery.class::isInstance))) {
+      throw createUnsupportedError(
+          "a subquery in an argument of " + call.name(),
+          "Move the subquery to the FROM clause, before the function.");
+    }
+    return SetFunction.resolveCall(call.name().name(), arguments, context.getFunctionContext());
+  }
+
+  /** Returns the arguments of an aggregate call: none for {@code count(*)}. */
+  static List<ParsedExpression> getAggregateArguments(FunctionCall call) {
+    if (call.arguments().isEmpty() && call.name().name().equals("count")) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          "count(*) must be used to call a parameterless aggregate function");
+    }
+    return call.arguments().equals(List.of(new Star(List.of()))) ? List.of() : call.arguments();
+  }
+
+  private Expression bindAggregate(FunctionCall call) {
+    String name = call.name().name();
+    if (AggregateFunctions.isOrderedSetAggregate(name) != call.withinGroup()) {
+      throw createError(SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is %s for aggregate %s", call.withinGroup() ? "not allowed" : "required", name);
+    }
+    ExpressionBinder inner =
+        new ExpressionBinder(context, scope.enterClause(Clause.AGGREGATE_ARGUMENT));
+    List<Expression> arguments = inner.bindExpressions(getAggregateArguments(call));
+    List<SortExpression> order = inner.bindSortItems(call.orderBy());
+    Expression filter = call.filter() == null ? null : inner.bindCondition(call.filter(), "FILTER");
+    List<Expression> inputs = new ArrayList<>(arguments);
+    order.forEach(item -> inputs.add(item.value()));
+    if (call.distinct() && !arguments.containsAll(inputs)) {
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+    if (filter != null) {
+      inputs.add(filter);
+    }
+    SelectCalls calls = getAggregateOwner(inputs, "aggregate functions");
+    AggregateSink sink =
+        (function, type, values) ->
+            calls
+                .aggregates()
+                .computeIfAbsent(
+                    new SelectCalls.Aggregate(
+                        function,
+                        values,
+                        call.distinct()
+                            && function != AggregateFunction.MIN
+                            && function != AggregateFunction.MAX,
+                        filter,
+                        function == AggregateFunction.ARRAY_AGG
+                            ? getArrayOrder(call, order, values)
+                            : List.of()),
+                    _ ->
+                        context.createAggregateVariable(
+                            function.name().toLowerCase(Locale.ROOT), type));
+    AggregateFunctions functions = new AggregateFunctions(sink, context.getCoercer());
+    if (!call.withinGroup()) {
+      return functions.lowerAggregate(name, arguments, call.distinct());
+    }
+    if (order.size() != 1) {
+      throw ScalarFunctions.createUndefinedError(name, inputs);
+    }
+    return functions.lowerOrderedSetAggregate(
+        name, arguments, order.getFirst().value(), order.getFirst().descending());
+  }
+
+  /** PostgreSQL removes duplicates by sorting, and queries rely on the resulting order. */
+  private static List<SortExpression> getArrayOrder(
+      FunctionCall call, List<SortExpression> order, List<Expression> values) {
+    return call.distinct() && order.isEmpty()
+        ? List.of(new SortExpression(values.getFirst(), false, false))
+        : order;
+  }
+
+  private Expression bindGrouping(List<ParsedExpression> parsedArguments) {
+    if (parsedArguments.isEmpty() || parsedArguments.size() > MAX_GROUPING_ARGUMENTS) {
+      throw createError(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "GROUPING must have between 1 and %d arguments",
+          MAX_GROUPING_ARGUMENTS);
+    }
+    List<Expression> arguments = binder.bindExpressions(parsedArguments);
+    return getAggregateOwner(arguments, "grouping operations")
+        .groupingMasks()
+        .computeIfAbsent(arguments, _ -> context.createVariable("grouping", DataType.INTEGER));
+  }
+
+  /** An aggregate belongs to the innermost query whose columns it reads. */
+  private SelectCalls getAggregateOwner(List<Expression> inputs, String description) {
+    Set<Variable> variables = new HashSet<>();
+    inputs.forEach(input -> Expressions.collectVariables(input, variables));
+    Scope owner = scope.findDefiningScope(variables);
+    if (owner.calls() == null || !owner.clause().allowsAggregates()) {
+      throw owner.clause() == Clause.AGGREGATE_ARGUMENT
+          ? createError(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested")
+          : createError(
+              SqlState.GROUPING_ERROR,
+              "%s are not allowed in %s",
+              description,
+              owner.clause().getDescription());
+    }
+    return owner.calls();
+  }
+
+  
+
+  private Expression bindNullIf(List<ParsedExpression> arguments) {
+    Expression condition = binder.bindExpression(new Operation("=", arguments));
+    Expression compared = ((Call) condition).arguments().getFirst();
+    // A second binding gives a subquery in the value a plan of its own.
+    Expression value =
+        context.getCoercer().convertValue(binder.bindExpression(arguments.getFirst()), compared.type());
+    return createCall(
+        value.type(), ScalarFunction.CASE, condition, Expressions.createNull(value.type()), value);
+  }
+
+  /** Returns all the arguments of make_interval by position, with 0 for the absent ones. */
+  private static List<ParsedExpression> arrangeFields(List<ParsedExpression> arguments) {
+    List<ParsedExpression> arranged =
+        new ArrayList<>(Collections.nCopies(INTERVAL_PARAMETERS.size(), new NumberLiteral("0")));
+    for (int index = 0; index < arguments.size(); index++) {
+      if (arguments.get(index) instanceof NamedArgument(String name, ParsedExpression value)
+          && INTERVAL_PARAMETERS.contains(name)) {
+        arranged.set(INTERVAL_PARAMETERS.indexOf(name), value);
+      } else if (index < arranged.size()) {
+        arranged.set(index, arguments.get(index));
+      } else {
+        return arguments;
+      }
+    }
+    return arranged;
+  }
+
+  static void checkScalarSyntax(FunctionCall call) {
+    if (call.distinct() || call.filter() != null || !call.orderBy().isEmpty()) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          "DISTINCT, FILTER, ORDER BY or WITHIN GROUP specified, but %s is not an aggregate"
+              + " function",
+          call.name());
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.cohash.sql.binder;
+
+import dev.cohash.sql.syntax.ParsedExpression.*;
+import com.google.common.primitives.Longs;
+import java.time.ZoneOffset;
+/** Binds value expressions in one scope. */
+final class ExpressionBinder {
+  
+
+  private final StatementContext context;
+  private final Coercer coercer;
+  private final Scope scope;
+
+  ExpressionBinder(StatementContext context, Scope scope) {
+    this.context = context;
+    this.coercer = context.getCoercer();
+    this.scope = scope;
+  }
+
+  /** Binds {@code expression}; a literal or parameter may be left with the unknown type. */
+  Expression bindExpression(ParsedExpression expression) {
+    context.countExpression();
+    return context.bindNested(() -> bindNode(expression));
+  }
+
+  List<Expression> bindExpressions(List<ParsedExpression> expressions) {
+    List<Expression> bound = new ArrayList<>(expressions.size());
+    for (ParsedExpression expression : expressions) {
+      bound.add(bindExpression(expression));
+    }
+    return List.copyOf(bound);
+  }
+
+  /** Binds the boolean argument of {@code construct}: TRUE if there is none. */
+  Expression bindCondition(@Nullable ParsedExpression condition, String construct) {
+    return condition == null
+        ? Literal.TRUE
+        : coercer.convertArgument(bindExpression(condition), DataType.BOOLEAN, construct);
+  }
+
+  List<SortExpression> bindSortItems(List<SortItem> items) {
+    return items.stream()
+        .map(
+            item ->
+                SortExpression.fromItem(
+                    item, coercer.resolveUnknown(bindExpression(item.expression()))))
+        .toList();
+  }
+
+  private Expression bindNode(ParsedExpression expression) {
+    return switch (expression) {
+      case ColumnReference column -> scope.resolveColumn(column.names());
+      case NumberLiteral number -> parseNumber(number.text());
+      case UntypedLiteral literal -> new Literal(PseudoTypes.UNKNOWN, literal.text());
+      case BooleanLiteral literal -> new Literal(DataType.BOOLEAN, literal.value());
+      case Parameter parameter -> context.getParameters().getParameter(parameter.number());
+      case Cast cast -> bindCast(cast);
+      case Operation operation -> createPredicateBinder().bindOperation(operation);
+      case Predicate predicate -> createPredicateBinder().bindPredicate(predicate);
+      case ArrayComparison comparison -> createPredicateBinder().bindArrayComparison(comparison);
+      case SubqueryComparison comparison ->
+          createPredicateBinder().bindSubqueryComparison(comparison, bindQuery(comparison.query()));
+      case ScalarSubquery subquery -> {
+        BoundQuery query = bindSingleColumnQuery(subquery.query());
+        yield new Subquery.Scalar(context.projectFields(query.plan(), query.fields()));
+      }
+      case Exists exists -> new Subquery.Exists(bindQuery(exists.query()).plan());
+      case ArraySubquery subquery -> collectArray(bindSingleColumnQuery(subquery.query()));
+      case ArrayConstructor array -> bindArray(array.elements());
+      case Subscript subscript ->
+          ArrayFunctions.createSubscript(
+              bindExpression(subscript.array()),
+              coercer.convertArgument(
+                  bindExpression(subscript.index()), DataType.INTEGER, "a subscript"));
+      case FieldSelection selection -> bindFieldSelection(selection);
+      case Case parsedCase -> bindCase(parsedCase);
+      case FunctionCall call -> new CallBinder(context, scope).bindCall(call);
+      case Star _, Row _ ->
+          throw createUnsupportedError("a row value outside a comparison", "List the columns.");
+      case NamedArgument argument ->
+          throw createUnsupportedError(
+              "the named argument \"" + argument.name() + "\"", "Pass the arguments by position.");
+      case DefaultValue _ ->
+          throw createError(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+    };
+  }
+
+  private PredicateBinder createPredicateBinder() {
+    return new PredicateBinder(context, this);
+  }
+
+  private static Literal parseNumber(String text) {
+    Long integer = Longs.tryParse(text);
+    if (integer != null) {
+      return new Literal(integer == integer.intValue() ? DataType.INTEGER : DataType.BIGINT, integer);
+    }
+    return Constants.createLiteral(
+        DataType.NUMERIC, TextFormat.parseValue(DataType.NUMERIC, text, ZoneOffset.UTC));
+  }
+
+  private Expression bindCast(Cast cast) {
+    DataType type = Types.resolveType(cast.type());
+    if (cast.operand() instanceof ArrayConstructor array && type.kind() == TypeKind.ARRAY) {
+      DataType elementType = Types.getElementType(type);
+      return ArrayFunctions.createArray(
+          elementType,
+          bindExpressions(array.elements()).stream()
+              .map(element -> coercer.castValue(element, elementType))
+              .toList());
+    }
+    return coercer.castValue(bindExpression(cast.operand()), type);
+  }
+
+  private Expression bindArray(List<ParsedExpression> elements) {
+    if (elements.isEmpty()) {
+      throw createError(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+    }
+    List<Expression> unified = coercer.unifyTypes("ARRAY", bindExpressions(elements));
+    return ArrayFunctions.createArray(unified.getFirst().type(), unified);
+  }
+
+  private Expression bindFieldSelection(FieldSelection selection) {
+    Expression row = bindExpression(selection.row());
+    int index = List.of("x", "n").indexOf(selection.fieldName());
+    if (!row.type().equals(PseudoTypes.ARRAY_ENTRY) || index < 0) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          "column notation .%s applied to type %s, which is not a composite type",
+          selection.fieldName(),
+          Types.describeType(row.type()));
+    }
+    return Expressions.createCast(
+        ArrayFunctions.createSubscript(row, createInteger(index + 1)), DataType.INTEGER);
+  }
+
+  private Expression bindCase(Case parsedCase) {
+    List<Expression> conditions =
+        parsedCase.conditions().stream().map(item -> bindCondition(item, "CASE/WHEN")).toList();
+    // PostgreSQL considers the ELSE result first when it chooses the type.
+    List<Expression> results = new ArrayList<>(bindExpressions(parsedCase.results()));
+    Collections.rotate(results, 1);
+    List<Expression> unified = coercer.unifyTypes("CASE", results);
+    List<Expression> arguments = new ArrayList<>();
+    for (int index = 0; index < conditions.size(); index++) {
+      arguments.add(conditions.get(index));
+      arguments.add(unified.get(index + 1));
+    }
+    arguments.add(unified.getFirst());
+    return new Call(unified.getFirst().type(), ScalarFunction.CASE, List.copyOf(arguments));
+  }
+
+  private Expression collectArray(BoundQuery query) {
+    Expression element = coercer.resolveUnknown(query.fields().getFirst().getPlainValue());
+    Variable array = context.createVariable("array", ArrayFunctions.createArrayType(element.type()));
+    AggregateCall call =
+        new AggregateCall(
+            array, AggregateFunction.ARRAY_AGG, List.of(element), false, null, query.order());
+    return createCall(
+        array.type(),
+        ScalarFunction.COALESCE,
+        new Subquery.Scalar(new PlanNode.Aggregate(query.plan(), List.of(), List.of(call))),
+        new Literal(array.type(), List.of()));
+  }
+
+  private BoundQuery bindSingleColumnQuery(ParsedQuery parsed) {
+    BoundQuery query = bindQuery(parsed);
+    if (query.fields().size() != 1) {
+      throw createError(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    return query;
+  }
+
+  private BoundQuery bindQuery(ParsedQuery query) {
+    return new QueryBinder(context).bindQuery(query, scope);
+  }
+}

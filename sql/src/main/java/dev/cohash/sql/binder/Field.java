@@ -1,0 +1,58 @@
+package dev.cohash.sql.binder;
+
+/** A named column of a query or of a FROM item. Only a statement's result may have roles. */
+record Field(String name, Expression value, ColumnRole role) {
+  Field(String name, Expression value) {
+    this(name, value, ColumnRole.VALUE);
+  }
+
+  /** Returns the role that the function {@code functionName}, such as cohash_low, selects. */
+  static Optional<ColumnRole> findRole(String functionName) {
+    return Arrays.stream(ColumnRole.values())
+        .filter(role -> role != ColumnRole.VALUE && role.getFunctionName().equals(functionName))
+        .findFirst();
+  }
+
+  static SqlException createRoleError(ColumnRole role) {
+    return createUnsupportedError(
+        "this use of " + role.getFunctionName(),
+        "It must be a whole select item of the outermost query, and cannot be a sort key.");
+  }
+
+  /** Returns {@code value} for use by an enclosing query. */
+  Expression getPlainValue() {
+    if (role != ColumnRole.VALUE) {
+      throw createRoleError(role);
+    }
+    return value;
+  }
+
+  static List<Field> fromVariables(List<Variable> variables) {
+    return variables.stream().map(variable -> new Field(variable.name(), variable)).toList();
+  }
+
+  static List<Expression> getValues(List<Field> fields) {
+    return Lists.transform(fields, Field::value);
+  }
+
+  /** Gives the first of {@code fields} the {@code names} that {@code owner} lists for them. */
+  static List<Field> renameFields(List<Field> fields, List<String> names, String owner) {
+    if (names.size() > fields.size()) {
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "%s has %d columns available but %d columns specified",
+          owner,
+          fields.size(),
+          names.size());
+    }
+    List<Field> renamed = new ArrayList<>(fields);
+    for (int index = 0; index < names.size(); index++) {
+      renamed.set(index, new Field(names.get(index), fields.get(index).getPlainValue()));
+    }
+    return renamed;
+  }
+
+  Field replaceValue(Expression newValue) {
+    return new Field(name, newValue, role);
+  }
+}

@@ -1,0 +1,249 @@
+package dev.cohash.sql.binder;
+
+import dev.cohash.sql.syntax.TableReference.JoinKind;
+/** Binds the items of a FROM clause. */
+final class FromBinder {
+  /** The input of a SELECT without FROM. */
+  static final PlanNode SINGLE_ROW = createValues(List.of(), List.of(List.of()));
+
+  private final StatementContext context;
+  private final Scope outer;
+
+  /** The plan of FROM items, and the names of its outputs. */
+  record Source(PlanNode plan, Namespace namespace) {}
+
+  FromBinder(StatementContext context, Scope outer) {
+    this.context = context;
+    this.outer = outer;
+  }
+
+  static PlanNode createValues(List<Variable> outputs, List<? extends List<?>> rows) {
+    return new PlanNode.Values(
+        List.copyOf(outputs), Batch.fromRows(outputs.stream().map(Variable::type).toList(), rows));
+  }
+
+  static PlanNode createCrossJoin(PlanNode left, PlanNode right) {
+    return left.equals(SINGLE_ROW)
+        ? right
+        : new PlanNode.Join(JoinType.INNER, left, right, List.of(), Literal.TRUE);
+  }
+
+  Source bindFromClause(List<TableReference> references) {
+    Limits.NESTING_DEPTH.checkCount(references.size());
+    Source source = new Source(SINGLE_ROW, Namespace.EMPTY);
+    for (TableReference reference : references) {
+      Source next = bindReference(reference, source.namespace());
+      source =
+          new Source(
+              createCrossJoin(source.plan(), next.plan()),
+              source.namespace().appendNamespace(next.namespace()));
+    }
+    return source;
+  }
+
+  /** {@code preceding} holds the names that a LATERAL item may refer to. */
+  private Source bindReference(TableReference reference, Namespace preceding) {
+    return switch (reference) {
+      case TableReference.Named named -> bindNamed(named.name());
+      case TableReference.Derived derived -> {
+        Scope scope = derived.lateral() ? outer.enterQuery(preceding, Clause.FROM, null) : outer;
+        yield projectQuery(new QueryBinder(context).bindQuery(derived.query(), scope));
+      }
+      case TableReference.Function function ->
+          bindFunction(function, function.call().name().name(), preceding);
+      case TableReference.Aliased aliased -> bindAliased(aliased, preceding);
+      case TableReference.Join join -> context.bindNested(() -> bindJoin(join, preceding));
+    };
+  }
+
+  private Source bindAliased(TableReference.Aliased aliased, Namespace preceding) {
+    Source source =
+        aliased.source() instanceof TableReference.Function function
+            ? bindFunction(function, aliased.alias(), preceding)
+            : bindReference(aliased.source(), preceding);
+    List<Field> fields =
+        Field.renameFields(
+            source.namespace().fields(), aliased.columnNames(), "table \"" + aliased.alias() + "\"");
+    List<Expression> primaryKey =
+        aliased.source() instanceof TableReference.Named
+            ? source.namespace().relations().getFirst().primaryKey()
+            : List.of();
+    return new Source(source.plan(), Namespace.fromRelation(aliased.alias(), fields, primaryKey));
+  }
+
+  private Source bindNamed(QualifiedName name) {
+    context.countRelation();
+    CommonTable commonTable =
+        name.schemaName() == null ? outer.commonTables().get(name.name()) : null;
+    if (commonTable != null) {
+      return nameSource(name.name(), projectQuery(commonTable.bindReference()));
+    }
+    
+    Optional<SystemTable> systemTable =
+        context.getFunctionContext().systemCatalog().findTable(name);
+    if (systemTable.isPresent()) {
+      return bindSystemTable(systemTable.get());
+    }
+    Optional<View> view =
+        context.getCatalog().findView(name.name()).filter(_ -> SchemaNames.isUserSchema(name));
+    return view.isPresent()
+        ? bindView(view.get())
+        : bindTable(SchemaNames.resolveTable(context.getCatalog(), name));
+  }
+
+  private Source bindSystemTable(SystemTable table) {
+    List<Variable> outputs = createVariables(table.columns());
+    return new Source(
+        createValues(outputs, table.rows().get()),
+        Namespace.fromRelation(table.name(), Field.fromVariables(outputs), List.of()));
+  }
+
+  Source bindTable(Table table) {
+    context.recordUserTable();
+    int columnCount = getVisibleColumnCount(table.name(), table.columns().size());
+    List<Variable> outputs = createVariables(table.columns().subList(0, columnCount));
+    return new Source(
+        new PlanNode.Scan(table.id(), IntStream.range(0, columnCount).boxed().toList(), outputs),
+        Namespace.fromRelation(
+            table.name(),
+            Field.fromVariables(outputs),
+            table.primaryKey().stream().<Expression>map(outputs::get).toList()));
+  }
+
+  Source bindView(View view) {
+    Command command = SqlParser.parseStatements(view.querySql()).getFirst().command();
+    BoundQuery query =
+        new QueryBinder(context).bindQuery(((Command.Query) command).query(), Scope.createRoot(view));
+    List<Field> fields =
+        Field.renameFields(query.fields(), view.columnNames(), "view \"" + view.name() + "\"")
+            .subList(0, getVisibleColumnCount(view.name(), view.columnNames().size()));
+    return nameSource(view.name(), projectQuery(new BoundQuery(query.plan(), fields)));
+  }
+
+  /** A view does not see the columns that its tables and views gained after it was created. */
+  private int getVisibleColumnCount(String relationName, int columnCount) {
+    if (outer.view() != null) {
+      return outer.view().dependencyColumnCounts().getOrDefault(relationName, columnCount);
+    }
+    context.recordDependency(relationName, columnCount);
+    return columnCount;
+  }
+
+  private Source bindFunction(TableReference.Function function, String alias, Namespace preceding) {
+    ParsedExpression.FunctionCall call = function.call();
+    String name = call.name().name();
+    if (name.equals("pg_get_keywords")) {
+      return bindNamed(call.name());
+    }
+    CallBinder binder = new CallBinder(context, outer.enterQuery(preceding, Clause.FROM, null));
+    SetFunctionRows rows = new SetFunctionRows(context);
+    boolean returnsSet = SetFunction.isSetFunction(name);
+    List<Field> fields = new ArrayList<>();
+    fields.add(
+        new Field(
+            alias,
+            returnsSet
+                ? rows.addFunction(binder.bindSetFunction(call), true)
+                : binder.bindCall(call)));
+    if (function.withOrdinality()) {
+      fields.add(
+          new Field(
+              "ordinality",
+              Expressions.createCast(
+                  returnsSet ? rows.getPosition() : createInteger(1), DataType.BIGINT)));
+    }
+    PlanNode plan = rows.repeatRows(SINGLE_ROW, UnaryOperator.identity());
+    return nameSource(alias, projectQuery(new BoundQuery(plan, fields)));
+  }
+
+  private Source bindJoin(TableReference.Join join, Namespace preceding) {
+    Source left = bindReference(join.left(), preceding);
+    // The right side of a RIGHT or FULL join cannot be evaluated per left row.
+    boolean lateral = join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT;
+    Source right =
+        bindReference(
+            join.right(), lateral ? preceding.appendNamespace(left.namespace()) : preceding);
+    Namespace both = left.namespace().appendNamespace(right.namespace());
+    List<String> usingNames =
+        join.natural()
+            ? left.namespace().fields().stream()
+                .map(Field::name)
+                .filter(Lists.transform(right.namespace().fields(), Field::name)::contains)
+                .toList()
+            : join.usingNames();
+    if (!usingNames.isEmpty()) {
+      return bindUsingJoin(join.kind(), left, right, usingNames, both);
+    }
+    Expression condition =
+        new ExpressionBinder(context, outer.enterQuery(both, Clause.JOIN, null))
+            .bindCondition(join.condition(), "JOIN/ON");
+    return new Source(createJoin(join.kind(), left, right, condition), both);
+  }
+
+  private Source bindUsingJoin(
+      JoinKind kind, Source left, Source right, List<String> names, Namespace both) {
+    if (Set.copyOf(names).size() < names.size()) {
+      throw createError(
+          SqlState.DUPLICATE_COLUMN, "a column name appears more than once in USING %s", names);
+    }
+    List<Expression> equalities = new ArrayList<>();
+    List<Expression> mergedValues = new ArrayList<>();
+    for (String name : names) {
+      List<Expression> pair =
+          List.of(getUsingColumn(left, name, "left"), getUsingColumn(right, name, "right"));
+      List<Expression> unified = context.getCoercer().unifyTypes("JOIN/USING", pair);
+      equalities.add(context.getOperators().applyOperator("=", pair));
+      mergedValues.add(
+          switch (kind) {
+            case INNER ->
+                unified.stream().filter(pair::contains).findFirst().orElse(unified.getFirst());
+            case LEFT -> unified.getFirst();
+            case RIGHT -> unified.getLast();
+            case FULL -> new Call(unified.getFirst().type(), ScalarFunction.COALESCE, unified);
+          });
+    }
+    Projection projection =
+        new Projection(context, createJoin(kind, left, right, Expressions.createAnd(equalities)));
+    List<Field> fields = new ArrayList<>();
+    for (String name : names) {
+      fields.add(new Field(name, projection.addExpression(mergedValues.get(fields.size()), name)));
+    }
+    both.fields().stream().filter(field -> !names.contains(field.name())).forEach(fields::add);
+    return new Source(projection.buildPlan(), new Namespace(both.relations(), fields));
+  }
+
+  private static Expression getUsingColumn(Source source, String name, String side) {
+    return Namespace.findField(source.namespace().fields(), name)
+        .orElseThrow(
+            () ->
+                createError(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" specified in USING clause does not exist in %s table",
+                    name,
+                    side))
+        .value();
+  }
+
+  private static PlanNode createJoin(JoinKind kind, Source left, Source right, Expression condition) {
+    return kind == JoinKind.RIGHT
+        ? new PlanNode.Join(JoinType.LEFT, right.plan(), left.plan(), List.of(), condition)
+        : new PlanNode.Join(
+            JoinType.valueOf(kind.name()), left.plan(), right.plan(), List.of(), condition);
+  }
+
+  private Source projectQuery(BoundQuery query) {
+    PlanNode plan = context.projectFields(query.plan(), query.fields());
+    return new Source(plan, new Namespace(List.of(), Field.fromVariables(plan.getOutputs())));
+  }
+
+  private static Source nameSource(String name, Source source) {
+    return new Source(
+        source.plan(), Namespace.fromRelation(name, source.namespace().fields(), List.of()));
+  }
+
+  private List<Variable> createVariables(List<Column> columns) {
+    return columns.stream()
+        .map(column -> context.createVariable(column.name(), column.type()))
+        .toList();
+  }
+}

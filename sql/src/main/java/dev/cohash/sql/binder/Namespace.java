@@ -1,0 +1,52 @@
+package dev.cohash.sql.binder;
+
+/**
+ * The names that FROM items make visible.
+ *
+ * @param fields the columns that an unqualified name can refer to, in the order of {@code *}
+ */
+record Namespace(List<Relation> relations, List<Field> fields) {
+  static final Namespace EMPTY = new Namespace(List.of(), List.of());
+
+  /**
+   * A FROM item that has a name.
+   *
+   * @param primaryKey the values of a table's primary key; empty for any other item
+   */
+  record Relation(String name, List<Field> fields, List<Expression> primaryKey) {}
+
+  static Namespace fromRelation(String name, List<Field> fields, List<Expression> primaryKey) {
+    return new Namespace(List.of(new Relation(name, fields, primaryKey)), fields);
+  }
+
+  Namespace appendNamespace(Namespace other) {
+    for (Relation relation : other.relations) {
+      if (findRelation(relation.name()).isPresent()) {
+        throw createError(
+            SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", relation.name());
+      }
+    }
+    return new Namespace(
+        Stream.concat(relations.stream(), other.relations.stream()).toList(),
+        Stream.concat(fields.stream(), other.fields.stream()).toList());
+  }
+
+  Optional<Relation> findRelation(String name) {
+    return relations.stream().filter(relation -> relation.name().equals(name)).findFirst();
+  }
+
+  /** Returns every column, including those that only a qualified name reaches. */
+  Stream<Field> streamAllFields() {
+    return Stream.concat(
+        fields.stream(), relations.stream().flatMap(relation -> relation.fields().stream()));
+  }
+
+  /** Returns the only one of {@code fields} that is called {@code name}; 42702 for several. */
+  static Optional<Field> findField(List<Field> fields, String name) {
+    List<Field> matches = fields.stream().filter(field -> field.name().equals(name)).toList();
+    if (matches.size() > 1) {
+      throw createError(SqlState.AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous", name);
+    }
+    return matches.stream().findFirst();
+  }
+}

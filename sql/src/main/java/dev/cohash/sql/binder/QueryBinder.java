@@ -1,0 +1,198 @@
+package dev.cohash.sql.binder;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+/** Binds a query: its WITH clause, its body, and the ORDER BY, LIMIT and OFFSET of the whole. */
+final class QueryBinder {
+  private final StatementContext context;
+
+  QueryBinder(StatementContext context) {
+    this.context = context;
+  }
+
+  BoundQuery bindQuery(ParsedQuery query, Scope outer) {
+    return context.bindNested(
+        () -> {
+          Scope scope = bindCommonTables(query.commonTables(), outer);
+          return applyLimit(bindBody(query, scope), query, scope);
+        });
+  }
+
+  /** Binds the rows of VALUES; {@code convertColumn} gives the values of one column one type. */
+  BoundQuery bindValues(
+      ParsedQuery.Values values,
+      Scope outer,
+      BiFunction<Integer, List<Expression>, List<Expression>> convertColumn) {
+    int columnCount = values.rows().getFirst().size();
+    Limits.COLUMN_COUNT.checkCount(columnCount);
+    if (values.rows().stream().anyMatch(row -> row.size() != columnCount)) {
+      throw createError(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length");
+    }
+    ExpressionBinder binder =
+        new ExpressionBinder(context, outer.enterQuery(Namespace.EMPTY, Clause.VALUES, null));
+    List<List<Expression>> rows = values.rows().stream().map(binder::bindExpressions).toList();
+    List<List<Expression>> columns = new ArrayList<>();
+    List<Variable> outputs = new ArrayList<>();
+    for (int index = 0; index < columnCount; index++) {
+      List<Expression> column = convertColumn.apply(index, selectElements(rows, index));
+      columns.add(column);
+      outputs.add(context.deriveVariable("column" + (index + 1), column.getFirst().type(), column));
+    }
+    List<PlanNode> inputs = new ArrayList<>();
+    List<List<@Nullable Object>> constantRows = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      List<Expression> row = selectElements(columns, index);
+      List<Literal> constants =
+          row.stream().flatMap(value -> Constants.findConstant(value).stream()).toList();
+      if (constants.size() == columnCount) {
+        constantRows.add(Lists.transform(constants, Literal::value));
+      } else {
+        context.countRelation();
+        inputs.add(
+            context.projectFields(
+                FromBinder.SINGLE_ROW, row.stream().map(value -> new Field("value", value)).toList()));
+      }
+    }
+    if (inputs.isEmpty()) {
+      return new BoundQuery(
+          FromBinder.createValues(outputs, constantRows), Field.fromVariables(outputs));
+    }
+    if (!constantRows.isEmpty()) {
+      inputs.add(
+          FromBinder.createValues(
+              outputs.stream().map(item -> context.createVariable("value", item.type())).toList(),
+              constantRows));
+    }
+    return new BoundQuery(
+        new PlanNode.UnionAll(List.copyOf(inputs), outputs), Field.fromVariables(outputs));
+  }
+
+  private static List<Expression> selectElements(List<List<Expression>> lists, int index) {
+    return lists.stream().map(list -> list.get(index)).toList();
+  }
+
+  private BoundQuery bindBody(ParsedQuery query, Scope scope) {
+    return switch (query.body()) {
+      case ParsedQuery.Select select ->
+          new SelectBinder(context, select, scope).bindSelect(query.orderBy());
+      case ParsedQuery.Values values ->
+          sortOutputs(
+              bindValues(
+                  values, scope, (_, column) -> context.getCoercer().unifyTypes("VALUES", column)),
+              query.orderBy());
+      case ParsedQuery.Nested nested ->
+          sortOutputs(bindQuery(nested.query(), scope), query.orderBy());
+      case ParsedQuery.SetOperation operation -> {
+        List<BoundQuery> operands =
+            operation.operands().stream().map(operand -> bindQuery(operand, scope)).toList();
+        yield sortOutputs(
+            new SetOperationBuilder(context, operation).buildQuery(operands), query.orderBy());
+      }
+    };
+  }
+
+  private Scope bindCommonTables(List<ParsedQuery.CommonTable> tables, Scope outer) {
+    Scope scope = outer;
+    Set<String> names = new HashSet<>();
+    for (ParsedQuery.CommonTable table : tables) {
+      context.countRelation();
+      if (!names.add(table.name())) {
+        throw createError(
+            SqlState.DUPLICATE_ALIAS,
+            "WITH query name \"%s\" specified more than once",
+            table.name());
+      }
+    }
+    for (ParsedQuery.CommonTable table : tables) {
+      if (table.recursive()) {
+        scope =
+            scope.addCommonTable(
+                table.name(),
+                () -> {
+                  throw createUnsupportedError(
+                      "the recursive or forward reference to \"" + table.name() + "\"",
+                      "Use generate_series, or a fixed number of joins.");
+                });
+      }
+    }
+    for (ParsedQuery.CommonTable table : tables) {
+      Scope definitionScope = scope;
+      // Binding now reports the errors of a query that is never referenced.
+      Queue<BoundQuery> unused = new ArrayDeque<>(List.of(bindCommonTable(table, scope)));
+      scope =
+          scope.addCommonTable(
+              table.name(),
+              () -> unused.isEmpty() ? bindCommonTable(table, definitionScope) : unused.remove());
+    }
+    return scope;
+  }
+
+  private BoundQuery bindCommonTable(ParsedQuery.CommonTable table, Scope scope) {
+    BoundQuery query = bindQuery(table.query(), scope);
+    return new BoundQuery(
+        query.plan(),
+        Field.renameFields(
+            query.fields(), table.columnNames(), "WITH query \"" + table.name() + "\""));
+  }
+
+  private BoundQuery sortOutputs(BoundQuery query, List<SortItem> orderBy) {
+    if (orderBy.isEmpty()) {
+      return query;
+    }
+    List<SortExpression> order = new ArrayList<>();
+    for (SortItem item : orderBy) {
+      Optional<Expression> output =
+          SelectBinder.findOutput(item.expression(), query.fields(), "ORDER BY");
+      if (output.isEmpty() && item.expression() instanceof ParsedExpression.ColumnReference column) {
+        Scope.createRoot(null)
+            .enterQuery(new Namespace(List.of(), query.fields()), Clause.SELECT, null)
+            .resolveColumn(column.names());
+      }
+      order.add(
+          SortExpression.fromItem(
+              item,
+              output.orElseThrow(
+                  () ->
+                      createUnsupportedError(
+                          "an expression in the ORDER BY of UNION, INTERSECT, EXCEPT or VALUES",
+                          "Use a result column's name or position, or move the query to FROM."))));
+    }
+    Projection projection = new Projection(context, query.plan());
+    List<SortKey> keys = projection.addSortKeys(order);
+    return new BoundQuery(new PlanNode.Sort(projection.buildPlan(), keys), query.fields(), keys);
+  }
+
+  private BoundQuery applyLimit(BoundQuery input, ParsedQuery query, Scope scope) {
+    Long count =
+        bindRowCount(query.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, scope);
+    Long offset =
+        bindRowCount(
+            query.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, scope);
+    if (count == null && offset == null) {
+      return input;
+    }
+    return new BoundQuery(
+        new PlanNode.Limit(input.plan(), offset == null ? 0 : offset, count),
+        input.fields(),
+        input.order());
+  }
+
+  private @Nullable Long bindRowCount(
+      @Nullable ParsedExpression parsed, String clause, SqlState negativeState, Scope scope) {
+    if (parsed == null) {
+      return null;
+    }
+    Expression expression =
+        new ExpressionBinder(context, scope.enterQuery(Namespace.EMPTY, Clause.LIMIT, null))
+            .bindExpression(parsed);
+    Long count =
+        (Long)
+            Constants.requireConstant(
+                context.getCoercer().convertArgument(expression, DataType.BIGINT, clause),
+                "a " + clause);
+    if (count != null && count < 0) {
+      throw createError(negativeState, "%s must not be negative", clause);
+    }
+    return count;
+  }
+}

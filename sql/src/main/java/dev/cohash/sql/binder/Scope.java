@@ -1,0 +1,98 @@
+package dev.cohash.sql.binder;
+
+/**
+ * What names mean at one point of a statement.
+ *
+ * @param parent the scope of the enclosing query
+ * @param calls collects the aggregate and window calls of the SELECT that this scope belongs to
+ * @param view the view whose text is being bound
+ */
+record Scope(
+    @Nullable Scope parent,
+    Namespace namespace,
+    Map<String, CommonTable> commonTables,
+    Clause clause,
+    @Nullable SelectCalls calls,
+    @Nullable View view) {
+
+  static Scope createRoot(@Nullable View view) {
+    return new Scope(null, Namespace.EMPTY, Map.of(), Clause.FROM, null, view);
+  }
+
+  /** Returns the scope of a query inside this one, whose FROM clause gives {@code names}. */
+  Scope enterQuery(Namespace names, Clause newClause, @Nullable SelectCalls newCalls) {
+    return new Scope(this, names, commonTables, newClause, newCalls, view);
+  }
+
+  Scope enterClause(Clause newClause) {
+    return new Scope(parent, namespace, commonTables, newClause, calls, view);
+  }
+
+  Scope addCommonTable(String name, CommonTable table) {
+    Map<String, CommonTable> extended = new HashMap<>(commonTables);
+    extended.put(name, table);
+    return new Scope(parent, namespace, extended, clause, calls, view);
+  }
+
+  /** Returns {@code calls} for a kind of function that only a select list or ORDER BY may call. */
+  SelectCalls getSelectCalls(SqlState errorState, String functionKind) {
+    if (calls == null || clause != Clause.SELECT) {
+      throw createError(errorState, "%s are not allowed in %s", functionKind, clause.getDescription());
+    }
+    return calls;
+  }
+
+  /** Resolves {@code [[schema.]table.]column}. */
+  Expression resolveColumn(List<String> names) {
+    String name = names.getLast();
+    if (names.size() > 1) {
+      Namespace.Relation relation = resolveRelation(names.subList(0, names.size() - 1));
+      return Namespace.findField(relation.fields(), name)
+          .orElseThrow(
+              () -> createUndefinedError(relation.name() + "." + name, name, relation.fields()))
+          .value();
+    }
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      Optional<Field> field = Namespace.findField(scope.namespace.fields(), name);
+      if (field.isPresent()) {
+        return field.get().value();
+      }
+    }
+    if (namespace.findRelation(name).isPresent()) {
+      throw createUnsupportedError("the whole-row reference \"" + name + "\"", "List the columns.");
+    }
+    throw createUndefinedError('"' + name + '"', name, namespace.fields());
+  }
+
+  /** Resolves {@code [schema.]table}. */
+  Namespace.Relation resolveRelation(List<String> qualifier) {
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      Optional<Namespace.Relation> relation = scope.namespace.findRelation(qualifier.getLast());
+      if (relation.isPresent()) {
+        return relation.get();
+      }
+    }
+    throw createError(
+        SqlState.UNDEFINED_TABLE,
+        "missing FROM-clause entry for table \"%s\"",
+        qualifier.getLast());
+  }
+
+  /** Returns the innermost scope that defines one of {@code variables}, or else this one. */
+  Scope findDefiningScope(Set<Variable> variables) {
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      if (scope.namespace.streamAllFields().anyMatch(field -> variables.contains(field.value()))) {
+        return scope;
+      }
+    }
+    return this;
+  }
+
+  private static SqlException createUndefinedError(
+      String reference, String name, List<Field> candidates) {
+    return new SqlException(
+        SqlState.UNDEFINED_COLUMN,
+        "column " + reference + " does not exist",
+        Spelling.createHint("column", name, Lists.transform(candidates, Field::name)));
+  }
+}

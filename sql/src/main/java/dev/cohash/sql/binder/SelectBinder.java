@@ -1,0 +1,234 @@
+package dev.cohash.sql.binder;
+
+import dev.cohash.sql.syntax.ParsedExpression.*;
+import dev.cohash.sql.syntax.ParsedQuery.Select;
+import dev.cohash.sql.syntax.ParsedQuery.SelectItem;
+import com.google.common.primitives.Ints;
+/** Binds one SELECT, and builds its plan in SQL's order of evaluation. */
+final class SelectBinder {
+  private final StatementContext context;
+  private final Select select;
+  private final SelectCalls calls;
+  private final FromBinder.Source source;
+  private final Scope scope;
+  private final List<Field> fields = new ArrayList<>();
+
+  /** The select items by their text, so that a subquery that is repeated is recognized. */
+  private final Map<ParsedExpression, Expression> itemValues = new HashMap<>();
+
+  SelectBinder(StatementContext context, Select select, Scope outer) {
+    this.context = context;
+    this.select = select;
+    this.calls = new SelectCalls(context, select.windows());
+    this.source = new FromBinder(context, outer).bindFromClause(select.from());
+    this.scope = outer.enterQuery(source.namespace(), Clause.SELECT, calls);
+  }
+
+  BoundQuery bindSelect(List<SortItem> orderBy) {
+    select.items().forEach(this::bindItem);
+    Limits.COLUMN_COUNT.checkCount(fields.size());
+    PlanNode plan =
+        Plans.createFilter(
+            source.plan(), createBinder(Clause.WHERE).bindCondition(select.where(), "WHERE"));
+    Expression having = createBinder(Clause.HAVING).bindCondition(select.having(), "HAVING");
+    List<SortExpression> order =
+        orderBy.stream()
+            .map(item -> SortExpression.fromItem(item, bindSortKey(item.expression(), "ORDER BY")))
+            .toList();
+    List<Expression> distinctOn =
+        select.distinctOn().stream().map(item -> bindSortKey(item, "DISTINCT ON")).toList();
+    List<Set<Expression>> groupingSets = bindGroupingSets();
+
+    UnaryOperator<Expression> rewrite = UnaryOperator.identity();
+    if (!groupingSets.isEmpty()
+        || select.having() != null
+        || !calls.aggregates().isEmpty()
+        || !calls.groupingMasks().isEmpty()) {
+      List<Expression> laterExpressions = new ArrayList<>(Field.getValues(fields));
+      laterExpressions.add(having);
+      laterExpressions.addAll(distinctOn);
+      order.forEach(item -> laterExpressions.add(item.value()));
+      laterExpressions.addAll(calls.getWindowInputs());
+      Aggregation aggregation =
+          new Aggregation(context, plan, source.namespace(), calls, groupingSets);
+      rewrite = aggregation::rewriteExpression;
+      plan = Plans.createFilter(aggregation.buildPlan(laterExpressions), rewrite.apply(having));
+    }
+    plan = WindowBinder.appendWindows(context, plan, calls, rewrite);
+    plan = calls.setFunctionRows().repeatRows(plan, rewrite);
+    for (int index = 0; index < fields.size(); index++) {
+      fields.set(index, fields.get(index).replaceValue(rewrite.apply(fields.get(index).value())));
+    }
+    return buildOutput(
+        plan, SortExpression.mapValues(order, rewrite), distinctOn.stream().map(rewrite).toList());
+  }
+
+  /** Returns the output column that a position or a bare name in {@code clause} refers to. */
+  static Optional<Expression> findOutput(ParsedExpression key, List<Field> outputs, String clause) {
+    if (key instanceof ColumnReference(List<String> names) && names.size() == 1) {
+      List<Expression> matches =
+          outputs.stream()
+              .filter(field -> field.name().equals(names.getFirst()))
+              .map(field -> getKeyValue(field, clause)).distinct()
+              .toList();
+      if (matches.size() > 1) {
+        throw createError(
+            SqlState.AMBIGUOUS_COLUMN, "%s \"%s\" is ambiguous", clause, names.getFirst());
+      }
+      return matches.stream().findFirst();
+    }
+    if (!(key instanceof NumberLiteral
+        || key instanceof UntypedLiteral
+        || key instanceof BooleanLiteral)) {
+      return Optional.empty();
+    }
+    Integer position = key instanceof NumberLiteral number ? Ints.tryParse(number.text()) : null;
+    if (position == null) {
+      throw createError(SqlState.SYNTAX_ERROR, "non-integer constant in %s", clause);
+    }
+    if (position < 1 || position > outputs.size()) {
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "%s position %d is not in select list",
+          clause,
+          position);
+    }
+    return Optional.of(getKeyValue(outputs.get(position - 1), clause));
+  }
+
+  /** BI tools group by every select item that has no aggregate, the label included. */
+  private static Expression getKeyValue(Field field, String clause) {
+    return clause.equals("GROUP BY") ? field.value() : field.getPlainValue();
+  }
+
+  private void bindItem(SelectItem item) {
+    if (item.expression() instanceof FunctionCall call
+        && Field.findRole(call.name().name()).orElse(null) instanceof ColumnRole role) {
+      fields.add(new Field(ColumnNames.getColumnName(item), bindRoleValue(call, role), role));
+    } else if (!(item.expression() instanceof Star(List<String> qualifier))) {
+      Expression value =
+          itemValues.computeIfAbsent(
+              item.expression(), createBinder(Clause.SELECT)::bindExpression);
+      fields.add(new Field(ColumnNames.getColumnName(item), value));
+    } else if (!qualifier.isEmpty()) {
+      fields.addAll(scope.resolveRelation(qualifier).fields());
+    } else if (select.from().isEmpty()) {
+      throw createError(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+    } else {
+      fields.addAll(source.namespace().fields());
+    }
+  }
+
+  /** A bound is planned as its value, and a part of the label as a NULL that the answer fills. */
+  private Expression bindRoleValue(FunctionCall call, ColumnRole role) {
+    CallBinder.checkScalarSyntax(call);
+    List<Expression> arguments = createBinder(Clause.SELECT).bindExpressions(call.arguments());
+    DataType labelType = role.getLabelType();
+    if (labelType != null && arguments.isEmpty() && call.window() == null) {
+      return Expressions.createNull(labelType);
+    }
+    if (labelType == null && arguments.size() == 1 && call.window() == null) {
+      TypeKind kind = arguments.getFirst().type().kind();
+      if (kind.isNumber() || kind.isTemporal() || kind == TypeKind.INTERVAL) {
+        return arguments.getFirst();
+      }
+    }
+    throw ScalarFunctions.createUndefinedError(role.getFunctionName(), arguments);
+  }
+
+  private Expression bindSortKey(ParsedExpression key, String clause) {
+    return findOutput(key, fields, clause).orElseGet(() -> bindKey(key, Clause.SELECT));
+  }
+
+  private Expression bindKey(ParsedExpression key, Clause clause) {
+    return itemValues.computeIfAbsent(key, createBinder(clause)::bindExpression);
+  }
+
+  private List<Set<Expression>> bindGroupingSets() {
+    List<Set<Expression>> sets = new ArrayList<>();
+    for (List<ParsedExpression> parsedSet : select.groupingSets()) {
+      Set<Expression> set = new LinkedHashSet<>();
+      parsedSet.forEach(key -> set.add(bindGroupKey(key)));
+      sets.add(set);
+    }
+    return sets;
+  }
+
+  /** Unlike in ORDER BY, a name means an input column in preference to an output column. */
+  private Expression bindGroupKey(ParsedExpression key) {
+    context.countExpression();
+    boolean namesInput =
+        key instanceof ColumnReference(List<String> names)
+            && Namespace.findField(source.namespace().fields(), names.getLast()).isPresent();
+    Expression value =
+        (namesInput ? Optional.<Expression>empty() : findOutput(key, fields, "GROUP BY"))
+            .orElseGet(() -> bindKey(key, Clause.GROUP_BY));
+    Set<Variable> variables = Expressions.getVariables(value);
+    if (!Collections.disjoint(variables, calls.aggregates().values())
+        || !Collections.disjoint(variables, calls.groupingMasks().values())) {
+      throw createError(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+    }
+    if (!Collections.disjoint(variables, calls.windows().values())) {
+      throw createError(SqlState.WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
+    }
+    if (calls.setFunctionRows().isReadBy(variables)) {
+      throw createUnsupportedError(
+          "a set-returning function in GROUP BY", "Move the function to the FROM clause.");
+    }
+    if (Coercer.isUnknown(value)) {
+      // Grouping gives the select item its default type.
+      Expression typed = context.getCoercer().resolveUnknown(value);
+      fields.replaceAll(field -> field.value().equals(value) ? field.replaceValue(typed) : field);
+      return typed;
+    }
+    return value;
+  }
+
+  /** Projects the select list, and applies DISTINCT and ORDER BY. */
+  private BoundQuery buildOutput(
+      PlanNode input, List<SortExpression> order, List<Expression> distinctOn) {
+    Projection projection = new Projection(context, input);
+    List<Field> outputs =
+        fields.stream()
+            .map(
+                field ->
+                    Coercer.isUnknown(field.value()) && !select.distinct()
+                        ? field
+                        : field.replaceValue(projection.addExpression(field.value(), field.name())))
+            .toList();
+    List<SortKey> sortKeys = projection.addSortKeys(order);
+    List<Variable> sortVariables = Plans.getSortVariables(sortKeys);
+    List<Variable> distinctKeys =
+        projection.addKeys(select.distinct() ? Field.getValues(fields) : distinctOn);
+    PlanNode plan = projection.buildPlan();
+    if (select.distinct()) {
+      if (!distinctKeys.containsAll(sortVariables)) {
+        throw createError(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+      }
+      plan = new PlanNode.Aggregate(plan, distinctKeys, List.of());
+    } else if (!distinctKeys.isEmpty()) {
+      int prefixLength = Math.min(distinctKeys.size(), sortKeys.size());
+      if (!distinctKeys.containsAll(sortVariables.subList(0, prefixLength))) {
+        throw createError(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+      }
+      plan = keepFirstRows(plan, distinctKeys, sortKeys.subList(prefixLength, sortKeys.size()));
+    }
+    return new BoundQuery(
+        sortKeys.isEmpty() ? plan : new PlanNode.Sort(plan, sortKeys), outputs, sortKeys);
+  }
+
+  private PlanNode keepFirstRows(PlanNode input, List<Variable> keys, List<SortKey> order) {
+    Variable rowNumber = context.createVariable("row_number", DataType.BIGINT);
+    return new PlanNode.Filter(
+        WindowBinder.numberRows(input, keys, List.copyOf(order), rowNumber),
+        Expressions.createComparison(ScalarFunction.EQUAL, rowNumber, Expressions.createBigint(1)));
+  }
+
+  private ExpressionBinder createBinder(Clause clause) {
+    return new ExpressionBinder(context, scope.enterClause(clause));
+  }
+}

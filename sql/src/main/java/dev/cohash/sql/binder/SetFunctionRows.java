@@ -1,0 +1,81 @@
+package dev.cohash.sql.binder;
+
+/**
+ * Produces the rows of set-returning functions that run in step, by a join with the positions 1, 2,
+ * and so on, up to the largest of their row counts.
+ */
+final class SetFunctionRows {
+  private final StatementContext context;
+  private final List<Expression> rowCounts = new ArrayList<>();
+  private final Supplier<Variable> position;
+
+  SetFunctionRows(StatementContext context) {
+    this.context = context;
+    this.position = Suppliers.memoize(() -> context.createVariable("position", DataType.INTEGER));
+  }
+
+  Variable getPosition() {
+    return position.get();
+  }
+
+  List<Expression> getRowCounts() {
+    return rowCounts;
+  }
+
+  boolean isReadBy(Set<Variable> variables) {
+    return !rowCounts.isEmpty() && variables.contains(getPosition());
+  }
+
+  /** Returns the value of {@code function} in the current row: NULL past its last row. */
+  Expression addFunction(SetFunction function, boolean onlyFunction) {
+    rowCounts.add(function.rowCount());
+    Expression value = function.valueAtPosition().apply(getPosition());
+    return onlyFunction
+        ? value
+        : createCall(
+            value.type(),
+            ScalarFunction.CASE,
+            createRangeCheck(function.rowCount()),
+            value,
+            Expressions.createNull(value.type()));
+  }
+
+  /** Repeats each row of {@code input} once per position; {@code rewrite} adapts the arguments. */
+  PlanNode repeatRows(PlanNode input, UnaryOperator<Expression> rewrite) {
+    if (rowCounts.isEmpty()) {
+      return input;
+    }
+    Expression rowCount =
+        rewrite.apply(Expressions.createSelection(ScalarFunction.GREATEST, rowCounts));
+    Optional<Literal> constant = Constants.findConstant(rowCount);
+    if (constant.isPresent()) {
+      double count = constant.get().value() instanceof Number number ? number.doubleValue() : 0;
+      Limits.CONSTANT_SERIES_LENGTH.checkCount((long) count);
+      return FromBinder.createCrossJoin(input, createPositions((long) count));
+    }
+    Limits limit = Limits.VARIABLE_SERIES_LENGTH;
+    Expression checkedCount =
+        Expressions.createCase(
+            Expressions.createComparison(
+                ScalarFunction.GREATER, rowCount, createInteger(limit.getMaximum())),
+            createCall(
+                rowCount.type(),
+                ScalarFunction.RAISE_ERROR,
+                createText(SqlState.PROGRAM_LIMIT_EXCEEDED.getCode()),
+                createText(limit.getMessage())),
+            rowCount);
+    return new PlanNode.Filter(
+        FromBinder.createCrossJoin(input, createPositions(limit.getMaximum())),
+        createRangeCheck(checkedCount));
+  }
+
+  private Expression createRangeCheck(Expression rowCount) {
+    return Expressions.createComparison(ScalarFunction.LESS_OR_EQUAL, getPosition(), rowCount);
+  }
+
+  private PlanNode createPositions(long count) {
+    context.countRelation();
+    return FromBinder.createValues(
+        List.of(getPosition()), LongStream.rangeClosed(1, count).mapToObj(List::of).toList());
+  }
+}

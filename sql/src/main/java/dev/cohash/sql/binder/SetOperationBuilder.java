@@ -1,0 +1,97 @@
+package dev.cohash.sql.binder;
+
+import dev.cohash.sql.syntax.ParsedQuery.SetOperator;
+/** Builds UNION from a concatenation, and INTERSECT and EXCEPT from a semi-join or anti-join. */
+final class SetOperationBuilder {
+  private final StatementContext context;
+  private final SetOperator operator;
+  private final boolean all;
+
+  SetOperationBuilder(StatementContext context, ParsedQuery.SetOperation operation) {
+    this.context = context;
+    this.operator = operation.operator();
+    this.all = operation.all();
+  }
+
+  BoundQuery buildQuery(List<BoundQuery> operands) {
+    List<PlanNode> inputs = projectOperands(operands);
+    if (operator != SetOperator.UNION) {
+      return joinInputs(inputs.getFirst(), inputs.getLast());
+    }
+    List<List<Variable>> inputOutputs = inputs.stream().map(PlanNode::getOutputs).toList();
+    List<Variable> outputs = new ArrayList<>();
+    for (Variable first : inputOutputs.getFirst()) {
+      int index = outputs.size();
+      outputs.add(
+          context.deriveVariable(
+              first.name(), first.type(), Lists.transform(inputOutputs, list -> list.get(index))));
+    }
+    return new BoundQuery(
+        removeDuplicates(new PlanNode.UnionAll(inputs, List.copyOf(outputs))),
+        Field.fromVariables(outputs));
+  }
+
+  /** Converts the columns of every operand to their common types. */
+  private List<PlanNode> projectOperands(List<BoundQuery> operands) {
+    List<Field> firstFields = operands.getFirst().fields();
+    if (operands.stream().anyMatch(operand -> operand.fields().size() != firstFields.size())) {
+      throw createError(
+          SqlState.SYNTAX_ERROR, "each %s query must have the same number of columns", operator);
+    }
+    List<List<Expression>> columns =
+        IntStream.range(0, firstFields.size())
+            .mapToObj(
+                index ->
+                    context
+                        .getCoercer()
+                        .unifyTypes(
+                            operator.name(),
+                            Lists.transform(operands, item -> item.fields().get(index).getPlainValue())))
+            .toList();
+    List<PlanNode> inputs = new ArrayList<>();
+    for (BoundQuery operand : operands) {
+      List<Field> fields = new ArrayList<>();
+      for (Field field : firstFields) {
+        fields.add(field.replaceValue(columns.get(fields.size()).get(inputs.size())));
+      }
+      inputs.add(context.projectFields(operand.plan(), fields));
+    }
+    return List.copyOf(inputs);
+  }
+
+  /** With ALL, the n-th copy of a row on the left is matched with the n-th copy on the right. */
+  private BoundQuery joinInputs(PlanNode left, PlanNode right) {
+    PlanNode probe = all ? numberCopies(left) : removeDuplicates(left);
+    PlanNode build = all ? numberCopies(right) : right;
+    List<Variable> probeOutputs = probe.getOutputs();
+    List<Variable> buildOutputs = build.getOutputs();
+    Expression condition =
+        Expressions.createAnd(
+            IntStream.range(0, probeOutputs.size())
+                .mapToObj(
+                    index ->
+                        createCall(
+                            DataType.BOOLEAN,
+                            ScalarFunction.IS_NOT_DISTINCT,
+                            probeOutputs.get(index),
+                            buildOutputs.get(index)))
+                .toList());
+    return new BoundQuery(
+        new PlanNode.Join(
+            operator == SetOperator.INTERSECT ? JoinType.SEMI : JoinType.ANTI,
+            probe,
+            build,
+            List.of(),
+            condition),
+        Field.fromVariables(left.getOutputs()));
+  }
+
+  private PlanNode numberCopies(PlanNode input) {
+    return WindowBinder.numberRows(
+        input, input.getOutputs(), List.of(), context.createVariable("copy", DataType.BIGINT));
+  }
+
+  private PlanNode removeDuplicates(PlanNode input) {
+    return all ? input : new PlanNode.Aggregate(input, input.getOutputs(), List.of());
+  }
+}

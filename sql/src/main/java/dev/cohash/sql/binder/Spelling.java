@@ -1,0 +1,25 @@
+package dev.cohash.sql.binder;
+
+import java.util.function.ToIntFunction;
+import org.apache.commons.text.similarity.LevenshteinDistance;
+/** Suggests the name that a misspelled one may stand for. */
+final class Spelling {
+  private static final int MAX_EDIT_COUNT = 2;
+
+  private Spelling() {}
+
+  /** Returns a hint that names the closest of {@code candidates}, or null if none is close. */
+  static @Nullable String createHint(String objectKind, String name, List<String> candidates) {
+    LevenshteinDistance distance = LevenshteinDistance.getDefaultInstance();
+    ToIntFunction<String> countEdits =
+        candidate ->
+            distance.apply(name.toLowerCase(Locale.ROOT), candidate.toLowerCase(Locale.ROOT));
+    return candidates.stream()
+        .min(Comparator.comparingInt(countEdits))
+        .filter(
+            candidate ->
+                countEdits.applyAsInt(candidate) <= Math.min(MAX_EDIT_COUNT, name.length() / 2))
+        .map(candidate -> "Perhaps you meant the %s \"%s\".".formatted(objectKind, candidate))
+        .orElse(null);
+  }
+}

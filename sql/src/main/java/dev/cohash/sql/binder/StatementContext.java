@@ -1,0 +1,133 @@
+package dev.cohash.sql.binder;
+
+/** The state that all parts of the binder share while they bind one statement. */
+final class StatementContext {
+  private final FunctionContext functionContext;
+  private final Parameters parameters;
+  private final VariableAllocator variables = new VariableAllocator();
+  private final Set<Variable> aggregateDependents = new HashSet<>();
+  private final Map<String, Integer> dependencyColumnCounts = new TreeMap<>();
+  private boolean readsUserTable;
+  private int nestingDepth;
+  private int expressionCount;
+  private int relationCount;
+
+  StatementContext(BindContext session, Parameters parameters) {
+    SystemCatalog systemCatalog = new SystemCatalog(session);
+    this.parameters = parameters;
+    this.functionContext =
+        new FunctionContext(
+            session,
+            systemCatalog,
+            new Coercer(
+                session.timeZone(),
+                session.getDateOrder(),
+                parameters,
+                new CatalogNames(systemCatalog)));
+  }
+
+  FunctionContext getFunctionContext() {
+    return functionContext;
+  }
+
+  Catalog getCatalog() {
+    return functionContext.session().catalog();
+  }
+
+  Coercer getCoercer() {
+    return functionContext.coercer();
+  }
+
+  Operators getOperators() {
+    return new Operators(functionContext);
+  }
+
+  Parameters getParameters() {
+    return parameters;
+  }
+
+  Variable createVariable(String name, DataType type) {
+    return variables.createVariable(name, type);
+  }
+
+  /** Creates a variable whose values come from {@code sources}. */
+  Variable deriveVariable(String name, DataType type, List<? extends Expression> sources) {
+    return sources.stream().anyMatch(this::dependsOnAggregate)
+        ? createAggregateVariable(name, type)
+        : createVariable(name, type);
+  }
+
+  /** Creates the output of an aggregate or window function of the query text. */
+  Variable createAggregateVariable(String name, DataType type) {
+    Variable variable = createVariable(name, type);
+    aggregateDependents.add(variable);
+    return variable;
+  }
+
+  boolean dependsOnAggregate(Expression expression) {
+    return Expressions.containsMatch(
+        expression,
+        operand ->
+            switch (operand) {
+              case Variable variable -> aggregateDependents.contains(variable);
+              case Subquery.Exists _, Literal _, Call _ -> false;
+              case Subquery subquery ->
+                  subquery.plan().getOutputs().stream().anyMatch(aggregateDependents::contains);
+            });
+  }
+
+  void recordUserTable() {
+    readsUserTable = true;
+  }
+
+  /** Records a table or view that the statement's own text names. */
+  void recordDependency(String name, int columnCount) {
+    dependencyColumnCounts.put(name, columnCount);
+  }
+
+  Map<String, Integer> getDependencyColumnCounts() {
+    return dependencyColumnCounts;
+  }
+
+  void countExpression() {
+    Limits.EXPRESSION_COUNT.checkCount(++expressionCount);
+  }
+
+  void countRelation() {
+    Limits.RELATION_COUNT.checkCount(++relationCount);
+  }
+
+  /** Runs {@code binding} one nesting level deeper. */
+  <T> T bindNested(Supplier<T> binding) {
+    Limits.NESTING_DEPTH.checkCount(++nestingDepth);
+    T result = binding.get();
+    nestingDepth--;
+    return result;
+  }
+
+  /** Returns the plan of a whole query, whose outputs are {@code outputs}. */
+  QueryPlan createQueryPlan(PlanNode input, List<Field> outputs) {
+    return new QueryPlan(
+        projectFields(
+            input, outputs.stream().map(field -> new Field(field.name(), field.value())).toList()),
+        outputs.stream()
+            .map(
+                field ->
+                    new QueryPlan.OutputColumn(
+                        field.name(), dependsOnAggregate(field.value()), field.role()))
+            .toList(),
+        readsUserTable,
+        variables);
+  }
+
+  /** Returns a plan that outputs one new variable for each of {@code fields}. */
+  PlanNode projectFields(PlanNode input, List<Field> fields) {
+    List<Assignment> assignments = new ArrayList<>();
+    for (Field field : fields) {
+      Expression value = getCoercer().resolveUnknown(field.getPlainValue());
+      assignments.add(
+          new Assignment(deriveVariable(field.name(), value.type(), List.of(value)), value));
+    }
+    return new PlanNode.Project(input, List.copyOf(assignments));
+  }
+}

@@ -1,0 +1,213 @@
+package dev.cohash.sql.binder;
+
+/** Validates table definitions. */
+final class TableBinder {
+  private final Catalog catalog;
+
+  TableBinder(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  Statement bindCreateTable(Command.CreateTable create) {
+    String name = SchemaNames.getUserObjectName(create.name());
+    Limits.COLUMN_COUNT.checkCount(create.columns().size());
+    SchemaNames.checkDistinctColumns(
+        Lists.transform(create.columns(), Command.ColumnDefinition::name));
+    List<String> keyNames = getPrimaryKeyNames(create);
+    List<Column> columns =
+        create.columns().stream()
+            .map(column -> bindColumn(column, keyNames.contains(column.name())))
+            .toList();
+    // The columns alone suffice to resolve the names in the constraints.
+    Table draft = new Table(0, name, columns, List.of(), List.of(), new Distribution.Replicated());
+    List<Integer> primaryKey = keyNames.isEmpty() ? List.of() : resolveKey(draft, keyNames);
+    Set<ForeignKey> foreignKeys = new LinkedHashSet<>();
+    for (Command.Constraint constraint : create.constraints()) {
+      if (constraint instanceof Command.References references) {
+        foreignKeys.add(bindForeignKey(draft, references));
+      }
+    }
+    Distribution distribution =
+        switch (create.distribution()) {
+          case null -> chooseDistribution(draft, primaryKey, foreignKeys);
+          case Command.Replicated _ -> new Distribution.Replicated();
+          case Command.DistributedBy clause -> bindHashKey(draft, primaryKey, clause.columnNames());
+          case Command.ColocateWith clause -> bindParentKey(draft, clause);
+        };
+    if (distribution instanceof Distribution.Colocated(ForeignKey parentKey)) {
+      foreignKeys.add(parentKey);
+    }
+    Table table = new Table(0, name, columns, primaryKey, List.copyOf(foreignKeys), distribution);
+    checkReplicatedReferences(table);
+    List<String> notices =
+        create.distribution() != null || catalog.findTable(name).isPresent()
+            ? List.of()
+            : List.of(
+                "table \"%s\" has no distribution clause and gets %s; declare a small dimension table DISTRIBUTED REPLICATED"
+                    .formatted(name, Definitions.describeDistribution(catalog, table)));
+    return new Statement.ChangeCatalog(
+        new CatalogChange.CreateTable(table, create.ifNotExists()), notices);
+  }
+
+  Statement bindAddColumn(Command.AddColumn add) {
+    Table table = SchemaNames.resolveTable(catalog, add.table());
+    Limits.COLUMN_COUNT.checkCount(table.columns().size() + 1L);
+    if (add.column().notNull()) {
+      throw createUnsupportedError(
+          "adding a NOT NULL column", "Existing rows read the new column as NULL.");
+    }
+    return new Statement.ChangeCatalog(
+        new CatalogChange.AddColumn(table.id(), bindColumn(add.column(), false), add.ifNotExists()),
+        List.of());
+  }
+
+  private static Column bindColumn(Command.ColumnDefinition column, boolean inPrimaryKey) {
+    DataType type = Types.resolveType(column.type());
+    if (type.kind() == TypeKind.ARRAY
+        || type.kind() == TypeKind.INTERVAL
+        || type.precision() < DataType.UNSPECIFIED
+        || type.equals(DataType.NUMERIC)
+        || type.equals(DataType.createChar(DataType.UNSPECIFIED))) {
+      throw createUnsupportedError(
+          "type %s for column \"%s\"".formatted(Types.describeType(type), column.name()),
+          "The column types are boolean, smallint, integer, bigint, numeric(precision, scale),"
+              + " real, double precision, text, varchar(n), char(n), date, timestamp and"
+              + " timestamptz.");
+    }
+    return new Column(column.name(), type, !column.notNull() && !inPrimaryKey);
+  }
+
+  private static List<String> getPrimaryKeyNames(Command.CreateTable create) {
+    List<Command.PrimaryKey> keys =
+        List.copyOf(
+            Lists.newArrayList(Iterables.filter(create.constraints(), Command.PrimaryKey.class)));
+    if (keys.size() > 1) {
+      throw createError(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"%s\" are not allowed",
+          create.name());
+    }
+    return keys.isEmpty() ? List.of() : keys.getFirst().columnNames();
+  }
+
+  private static List<Integer> resolveKey(Table table, List<String> names) {
+    Limits.KEY_COLUMN_COUNT.checkCount(names.size());
+    List<Integer> indexes = SchemaNames.resolveColumns(table, names);
+    for (int index : indexes) {
+      Column column = table.columns().get(index);
+      if (column.type().kind().isFloatingPoint()) {
+        throw createUnsupportedError(
+            "the floating-point key column \"" + column.name() + "\"",
+            "Use an integer, numeric, text or date type.");
+      }
+    }
+    return indexes;
+  }
+
+  private ForeignKey bindForeignKey(Table table, Command.References references) {
+    if (references.table().name().equals(table.name())) {
+      throw createUnsupportedError(
+          "a foreign key from table \"" + table.name() + "\" to itself", "Omit the constraint.");
+    }
+    Table referenced = SchemaNames.resolveTable(catalog, references.table());
+    List<Integer> columnIndexes = resolveKey(table, references.columnNames());
+    List<Integer> referencedIndexes =
+        references.referencedNames().isEmpty()
+            ? referenced.primaryKey()
+            : SchemaNames.resolveColumns(referenced, references.referencedNames());
+    if (referenced.primaryKey().isEmpty()
+        || columnIndexes.size() != referencedIndexes.size()
+        || !Set.copyOf(referencedIndexes).equals(Set.copyOf(referenced.primaryKey()))) {
+      throw createError(
+          SqlState.INVALID_FOREIGN_KEY,
+          "columns (%s) must reference the whole primary key of table \"%s\", %s",
+          String.join(", ", references.columnNames()),
+          referenced.name(),
+          referenced.primaryKey().isEmpty()
+              ? "which has none"
+              : "which is " + Definitions.listColumns(referenced, referenced.primaryKey()));
+    }
+    List<Integer> orderedIndexes = new ArrayList<>();
+    for (int keyIndex : referenced.primaryKey()) {
+      int index = columnIndexes.get(referencedIndexes.indexOf(keyIndex));
+      checkKeyTypes(table.columns().get(index), referenced.columns().get(keyIndex));
+      orderedIndexes.add(index);
+    }
+    return new ForeignKey(List.copyOf(orderedIndexes), referenced.id());
+  }
+
+  /** Keys are hashed and compared in their stored encoding, so both sides must have the same. */
+  private static void checkKeyTypes(Column column, Column referenced) {
+    if (!(column.type().kind().isInteger() && referenced.type().kind().isInteger())
+        && !CommonTypes.isSameRepresentation(column.type(), referenced.type())) {
+      throw createError(
+          SqlState.DATATYPE_MISMATCH,
+          "key columns \"%s\" and \"%s\" are of incompatible types: %s and %s",
+          column.name(),
+          referenced.name(),
+          column.type(),
+          referenced.type());
+    }
+  }
+
+  private static Distribution bindHashKey(
+      Table table, List<Integer> primaryKey, List<String> columnNames) {
+    List<Integer> hashKey = resolveKey(table, columnNames);
+    if (!primaryKey.isEmpty() && !primaryKey.containsAll(hashKey)) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "DISTRIBUTED BY %s must be a subset of the primary key %s"
+              .formatted(
+                  Definitions.listColumns(table, hashKey), Definitions.listColumns(table, primaryKey)),
+          "Add the columns to the primary key, or use COLOCATE WITH parent (columns).");
+    }
+    return new Distribution.Hashed(hashKey);
+  }
+
+  private Distribution bindParentKey(Table table, Command.ColocateWith clause) {
+    ForeignKey parentKey =
+        bindForeignKey(
+            table, new Command.References(clause.columnNames(), clause.parent(), List.of()));
+    if (!isPartitioned(parentKey)) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot colocate with table \"%s\", which is replicated".formatted(clause.parent()),
+          "Every table joins locally with a replicated one. Use DISTRIBUTED BY (columns).");
+    }
+    return new Distribution.Colocated(parentKey);
+  }
+
+  /** The default is never replication, which would copy a large table to every node. */
+  private Distribution chooseDistribution(
+      Table table, List<Integer> primaryKey, Set<ForeignKey> foreignKeys) {
+    List<ForeignKey> parentKeys = foreignKeys.stream().filter(this::isPartitioned).toList();
+    if (parentKeys.size() > 1) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "table \"%s\" references several partitioned tables, so it needs a distribution clause"
+              .formatted(table.name()),
+          "Add COLOCATE WITH parent (columns), and declare dimension tables DISTRIBUTED"
+              + " REPLICATED.");
+    }
+    if (parentKeys.size() == 1) {
+      return new Distribution.Colocated(parentKeys.getFirst());
+    }
+    return new Distribution.Hashed(
+        primaryKey.isEmpty() ? SchemaNames.resolveColumns(table, List.of()) : primaryKey);
+  }
+
+  private void checkReplicatedReferences(Table table) {
+    for (ForeignKey key : table.foreignKeys()) {
+      if (table.isReplicated() && isPartitioned(key)) {
+        throw createUnsupportedError(
+            "a foreign key from replicated table \"%s\" to partitioned table \"%s\""
+                .formatted(table.name(), catalog.getTable(key.referencedTableId()).name()),
+            "Use COLOCATE WITH instead of DISTRIBUTED REPLICATED, or omit the constraint.");
+      }
+    }
+  }
+
+  private boolean isPartitioned(ForeignKey key) {
+    return !catalog.getTable(key.referencedTableId()).isReplicated();
+  }
+}

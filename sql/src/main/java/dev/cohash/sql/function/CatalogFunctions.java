@@ -1,0 +1,219 @@
+package dev.cohash.sql.function;
+
+import static dev.cohash.common.type.DataType.BIGINT;
+import static dev.cohash.common.type.DataType.BOOLEAN;
+import static dev.cohash.common.type.DataType.INTEGER;
+import static dev.cohash.common.type.DataType.TEXT;
+import static dev.cohash.sql.system.CatalogNames.createLookup;
+import static dev.cohash.sql.type.PseudoTypes.REGCLASS;
+
+/** The system information functions, which clients call to inspect the session and the schema. */
+final class CatalogFunctions {
+  private static final int VARLENA_HEADER_BYTES = 4;
+
+  private CatalogFunctions() {}
+
+  static void addOverloads(Overloads table) {
+    addSessionFunctions(table);
+    addDefinitionFunctions(table);
+    addAbsentFeatures(table);
+    table.addOverload("format_type", CatalogFunctions::formatType, BIGINT, INTEGER);
+    table.addOverload(
+        "pg_table_is_visible",
+        (arguments, context) ->
+            createLookup(
+                arguments.getFirst(),
+                BOOLEAN,
+                context.systemCatalog().getRelations().stream()
+                    .collect(Collectors.toMap(Relation::oid, Relation::isVisible))),
+        BIGINT);
+    for (String name : List.of("regclass", "regtype", "regnamespace")) {
+      table.addOverload(
+          "to_" + name,
+          (arguments, context) ->
+              new CatalogNames(context.systemCatalog())
+                  .findReference(arguments.getFirst(), Types.findType(name).orElseThrow()),
+          TEXT);
+    }
+    // Every role may read every table, and the session refuses a write that its role may not make.
+    for (DataType object : List.of(TEXT, BIGINT)) {
+      String names =
+          "has_table_privilege has_schema_privilege has_database_privilege has_any_column_privilege pg_has_role";
+      addConstant(table, names, Literal.TRUE, object, TEXT);
+      addConstant(table, names, Literal.TRUE, TEXT, object, TEXT);
+    }
+    addConstant(table, "pg_type_is_visible pg_collation_is_visible", Literal.TRUE, BIGINT);
+  }
+
+  private static void addSessionFunctions(Overloads table) {
+    addConstant(
+        table, "version", createText("PostgreSQL " + BindContext.SERVER_VERSION + " (Cohash)"));
+    addConstant(table, "current_database current_catalog", createText(BindContext.DATABASE_NAME));
+    addConstant(table, "current_schema", createText(SystemCatalog.USER_SCHEMA));
+    addConstant(table, "pg_encoding_to_char", createText("UTF8"), INTEGER);
+    addConstant(table, "pg_client_encoding getdatabaseencoding", createText("UTF8"));
+    addConstant(table, "pg_is_in_recovery", Literal.FALSE);
+    Overloads.Implementation getUser = (_, context) -> createText(context.session().userName());
+    table.addOverload("current_user session_user current_role user", getUser);
+    table.addOverload("pg_get_userbyid", getUser, BIGINT);
+    DataType names = DataType.createArray(TEXT);
+    table.addOverload(
+        "current_schemas",
+        (arguments, _) ->
+            Expressions.createCase(
+                arguments.getFirst(),
+                new Literal(names, SystemCatalog.SEARCH_PATH),
+                new Literal(names, List.of(SystemCatalog.USER_SCHEMA))),
+        BOOLEAN);
+    table.addOverload("current_setting", CatalogFunctions::getSetting, TEXT);
+    table.addOverload("current_setting", CatalogFunctions::getSetting, TEXT, BOOLEAN);
+  }
+
+  private static void addDefinitionFunctions(Overloads table) {
+    Overloads.Implementation getConstraint =
+        (arguments, context) ->
+            createLookup(
+                arguments.getFirst(),
+                TEXT,
+                context.systemCatalog().getConstraints().stream()
+                    .collect(Collectors.toMap(Constraint::oid, Constraint::getDefinition)));
+    table.addOverload("pg_get_constraintdef", getConstraint, BIGINT);
+    table.addOverload("pg_get_constraintdef", getConstraint, BIGINT, BOOLEAN);
+    table.addOverload("pg_get_indexdef", CatalogFunctions::getIndexDefinition, BIGINT);
+    table.addOverload(
+        "pg_get_indexdef", CatalogFunctions::getIndexDefinition, BIGINT, INTEGER, BOOLEAN);
+    Overloads.Implementation getView =
+        (arguments, context) ->
+            createLookup(
+                arguments.getFirst(),
+                TEXT,
+                context.session().catalog().views().stream()
+                    .collect(Collectors.toMap(context.systemCatalog()::getViewOid, View::querySql)));
+    table.addOverload("pg_get_viewdef", getView, REGCLASS);
+    table.addOverload("pg_get_viewdef", getView, REGCLASS, BOOLEAN);
+    Overloads.Implementation getDescription =
+        (arguments, context) -> {
+          Catalog catalog = context.session().catalog();
+          return createLookup(
+              arguments.getFirst(),
+              TEXT,
+              catalog.tables().stream()
+                  .collect(
+                      Collectors.toMap(
+                          SystemCatalog::getTableOid,
+                          item -> Definitions.describeDistribution(catalog, item))));
+        };
+    table.addOverload("obj_description", getDescription, BIGINT);
+    table.addOverload("obj_description", getDescription, BIGINT, TEXT);
+  }
+
+  /** Functions that describe defaults, comments, triggers, routines and the like give NULL. */
+  private static void addAbsentFeatures(Overloads table) {
+    Literal noText = createText(null);
+    String definitions =
+        "pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_statisticsobjdef_columns"
+            + " pg_get_function_result pg_get_function_arguments pg_get_functiondef"
+            + " pg_get_function_identity_arguments pg_tablespace_location";
+    addConstant(table, definitions, noText, BIGINT);
+    addConstant(table, definitions, noText, BIGINT, BOOLEAN);
+    addConstant(table, "pg_get_expr", noText, TEXT, BIGINT);
+    addConstant(table, "pg_get_expr", noText, TEXT, BIGINT, BOOLEAN);
+    addConstant(table, "col_description", noText, BIGINT, INTEGER);
+    addConstant(table, "shobj_description", noText, BIGINT, TEXT);
+    addConstant(table, "pg_get_serial_sequence", noText, TEXT, TEXT);
+    addConstant(table, "pg_function_is_visible pg_relation_is_publishable", Literal.FALSE, BIGINT);
+    // The catalog does not know sizes, which only the data nodes have.
+    addConstant(
+        table,
+        "pg_table_size pg_relation_size pg_total_relation_size pg_indexes_size",
+        Expressions.createNull(BIGINT),
+        REGCLASS);
+    addConstant(table, "pg_database_size", Expressions.createNull(BIGINT), TEXT);
+    table.addOverload("pg_size_pretty", (arguments, _) -> formatSize(arguments.getFirst()), BIGINT);
+  }
+
+  private static Expression formatSize(Expression byteCount) {
+    List<String> units = List.of(" bytes", " kB", " MB", " GB", " TB", " PB");
+    Expression text = createText(null);
+    for (int power = units.size() - 1; power >= 0; power--) {
+      Expression count =
+          Expressions.createCast(
+              Expressions.createArithmetic(
+                  ScalarFunction.DIVIDE,
+                  Expressions.createCast(byteCount, DataType.NUMERIC),
+                  Expressions.createBigint(1L << (10 * power))),
+              BIGINT);
+      text =
+          Expressions.createCase(
+              Expressions.createComparison(ScalarFunction.LESS, count, createInteger(10_240)),
+              concatenateParts(count, createText(units.get(power))),
+              text);
+    }
+    return text;
+  }
+
+  private static Expression getSetting(List<Expression> arguments, FunctionContext context) {
+    if (!(Constants.requireConstant(arguments.getFirst(), "a setting name") instanceof String name)) {
+      return createText(null);
+    }
+    String value = context.session().settings().get(name.toLowerCase(Locale.ROOT));
+    if (value == null && (arguments.size() == 1 || arguments.getLast().equals(Literal.FALSE))) {
+      throw createError(
+          SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", name);
+    }
+    return createText(value);
+  }
+
+  /** Column number 0 selects the whole definition, and any other the name of a key column. */
+  private static Expression getIndexDefinition(List<Expression> arguments, FunctionContext context) {
+    Map<String, String> definitions = new HashMap<>();
+    for (Table table : context.session().catalog().tables()) {
+      long oid = SystemCatalog.getIndexOid(table);
+      definitions.put(oid + ".0", SystemCatalog.getIndexDefinition(table));
+      for (int index = 0; index < table.primaryKey().size(); index++) {
+        definitions.put(
+            oid + "." + (index + 1),
+            Definitions.quoteName(table.columns().get(table.primaryKey().get(index)).name()));
+      }
+    }
+    Expression columnNumber = arguments.size() == 1 ? createInteger(0) : arguments.get(1);
+    return createLookup(
+        concatenateParts(arguments.getFirst(), createText("."), columnNumber), TEXT, definitions);
+  }
+
+  /** Decodes the modifier as {@link PgType#getTypeModifier} encodes it. */
+  private static Expression formatType(List<Expression> arguments, FunctionContext context) {
+    Expression oid = arguments.getFirst();
+    Expression modifier =
+        Expressions.createArithmetic(
+            ScalarFunction.SUBTRACT, arguments.getLast(), createInteger(VARLENA_HEADER_BYTES));
+    Expression radix = createInteger(1 << Short.SIZE);
+    Expression modifiers =
+        Expressions.createCase(
+            Expressions.createComparison(
+                ScalarFunction.EQUAL, oid, createInteger(PgType.NUMERIC.getOid())),
+            concatenateParts(
+                Expressions.createArithmetic(ScalarFunction.DIVIDE, modifier, radix),
+                createText(","),
+                Expressions.createArithmetic(ScalarFunction.MODULO, modifier, radix)),
+            concatenateParts(modifier));
+    return concatenateParts(
+        context.coercer().convertValue(Expressions.createCast(oid, PseudoTypes.REGTYPE), TEXT),
+        Expressions.createCase(
+            Expressions.createComparison(ScalarFunction.GREATER, modifier, createInteger(0)),
+            concatenateParts(createText("("), modifiers, createText(")")),
+            createText("")));
+  }
+
+  private static Expression concatenateParts(Expression... parts) {
+    return new Call(
+        TEXT,
+        ScalarFunction.CONCAT_STRICT,
+        Arrays.stream(parts).map(part -> Expressions.createCast(part, TEXT)).toList());
+  }
+
+  private static void addConstant(
+      Overloads table, String names, Literal value, DataType... parameterTypes) {
+    table.addOverload(names, (_, _) -> value, parameterTypes);
+  }
+}

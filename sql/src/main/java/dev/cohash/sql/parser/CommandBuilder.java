@@ -1,0 +1,258 @@
+package dev.cohash.sql.parser;
+
+import org.antlr.v4.runtime.ParserRuleContext;
+import static dev.cohash.sql.parser.Tokens.readName;
+import static dev.cohash.sql.parser.Tokens.readNames;
+import static dev.cohash.sql.parser.Tokens.readQualifiedName;
+/** Builds the syntax tree of one statement from its parse tree. */
+final class CommandBuilder {
+  /** The options of EXPLAIN that select details which Cohash's plans always or never have. */
+  private static final Set<String> DETAIL_OPTIONS =
+      Set.of("verbose", "costs", "buffers", "timing", "summary", "settings");
+
+  private final QueryBuilder queries = new QueryBuilder();
+  private final ExpressionBuilder expressions = queries.getExpressionBuilder();
+
+  Command buildCommand(SqlGrammar.StatementContext context) {
+    return switch (context) {
+      case SqlGrammar.QueryStatementContext query ->
+          new Command.Query(queries.buildQuery(query.query()));
+      case SqlGrammar.ExplainContext explain -> buildExplain(explain);
+      case SqlGrammar.InsertContext insert -> buildInsert(insert);
+      case SqlGrammar.DeleteContext delete -> {
+        QualifiedName table = readQualifiedName(delete.qualifiedName());
+        yield new Command.Delete(
+            table,
+            delete.alias == null ? table.name() : readName(delete.alias),
+            queries.buildFromList(delete.tableReference()),
+            expressions.buildOptional(delete.expression()));
+      }
+      case SqlGrammar.CopyFromContext copy ->
+          new Command.CopyFrom(
+              readQualifiedName(copy.qualifiedName()),
+              readNames(copy.nameList()),
+              readCopyOptions(copy.copyOptions()));
+      case SqlGrammar.CopyToContext copy ->
+          new Command.CopyTo(
+              copy.query() != null
+                  ? queries.buildQuery(copy.query())
+                  : ParsedQuery.fromBody(
+                      QueryBuilder.selectColumns(
+                          readQualifiedName(copy.qualifiedName()), readNames(copy.nameList()))),
+              readCopyOptions(copy.copyOptions()));
+      case SqlGrammar.CreateTableContext create -> buildCreateTable(create);
+      case SqlGrammar.AddColumnContext add -> buildAddColumn(add);
+      case SqlGrammar.CreateViewContext create ->
+          new Command.CreateView(
+              readQualifiedName(create.qualifiedName()),
+              create.REPLACE() != null,
+              readNames(create.nameList()),
+              queries.buildQuery(create.query()),
+              Tokens.getSourceText(create.query()));
+      case SqlGrammar.DropContext drop ->
+          new Command.Drop(
+              drop.VIEW() != null,
+              drop.qualifiedName().stream().map(Tokens::readQualifiedName).toList(),
+              drop.EXISTS() != null,
+              drop.CASCADE() != null);
+      default -> new Command.Utility(buildUtility(context));
+    };
+  }
+
+  private static Statement buildUtility(SqlGrammar.StatementContext context) {
+    return switch (context) {
+      case SqlGrammar.SetContext set -> buildSet(set);
+      case SqlGrammar.SetTransactionContext set ->
+          new Statement.SetTransaction(readReadOnly(set.transactionModes()), set.SESSION() != null);
+      case SqlGrammar.ShowContext show ->
+          new Statement.Show(show.ALL() != null ? null : readSettingName(show.settingName()));
+      case SqlGrammar.ResetContext reset ->
+          new Statement.Reset(reset.ALL() != null ? null : readSettingName(reset.settingName()));
+      case SqlGrammar.BeginContext begin -> new Statement.Begin(readReadOnly(begin.transactionModes()));
+      case SqlGrammar.CommitContext _ -> new Statement.Commit();
+      case SqlGrammar.RollbackContext _ -> new Statement.Rollback();
+      case SqlGrammar.DeallocateContext deallocate ->
+          new Statement.Deallocate(deallocate.ALL() != null ? null : readName(deallocate.name()));
+      case SqlGrammar.DiscardContext _ -> new Statement.Discard();
+      default -> throw new IllegalArgumentException("unhandled " + context.getClass());
+    };
+  }
+
+  private Command buildExplain(SqlGrammar.ExplainContext explain) {
+    boolean analyze = explain.ANALYZE() != null;
+    for (SqlGrammar.OptionContext option : explain.option()) {
+      String name = readName(option.label());
+      String value = String.join(",", readOptionValues(option));
+      if (name.equals("analyze")) {
+        analyze =
+            value.isEmpty()
+                || (Boolean) TextFormat.parseValue(DataType.BOOLEAN, value, ZoneOffset.UTC);
+      } else if (!DETAIL_OPTIONS.contains(name) && !(name.equals("format") && value.equals("text"))) {
+        throw createUnsupportedError("EXPLAIN option " + (name + " " + value).strip());
+      }
+    }
+    return new Command.Explain(queries.buildQuery(explain.query()), analyze);
+  }
+
+  private Command buildInsert(SqlGrammar.InsertContext insert) {
+    QualifiedName table = readQualifiedName(insert.qualifiedName());
+    Command.OnConflict onConflict = null;
+    if (insert.onConflict() != null) {
+      Map<String, ParsedExpression> assignments = new HashMap<>();
+      for (SqlGrammar.AssignmentContext assignment : insert.onConflict().assignment()) {
+        putOnce(
+            assignments,
+            readName(assignment.name()),
+            expressions.buildExpression(assignment.expression()));
+      }
+      onConflict =
+          new Command.OnConflict(
+              readNames(insert.onConflict().nameList()),
+              assignments,
+              expressions.buildOptional(insert.onConflict().expression()));
+    }
+    return new Command.Insert(
+        table,
+        insert.alias == null ? table.name() : readName(insert.alias),
+        readNames(insert.nameList()),
+        queries.buildQuery(insert.query()),
+        onConflict);
+  }
+
+  private static Command buildCreateTable(SqlGrammar.CreateTableContext create) {
+    List<Command.ColumnDefinition> columns = new ArrayList<>();
+    List<Command.Constraint> constraints = new ArrayList<>();
+    for (SqlGrammar.TableElementContext element : create.tableElement()) {
+      SqlGrammar.TableConstraintContext constraint = element.tableConstraint();
+      if (constraint == null) {
+        columns.add(buildColumn(element.columnDefinition(), constraints));
+      } else {
+        constraints.add(buildConstraint(readNames(constraint.nameList()), constraint.reference()));
+      }
+    }
+    SqlGrammar.DistributionContext clause = create.distribution();
+    Command.DistributionClause distribution = null;
+    if (clause != null) {
+      distribution =
+          switch (clause.getChild(TerminalNode.class, 1).getSymbol().getType()) {
+            case SqlLexer.REPLICATED -> new Command.Replicated();
+            case SqlLexer.BY -> new Command.DistributedBy(readNames(clause.nameList()));
+            default ->
+                new Command.ColocateWith(
+                    readQualifiedName(clause.qualifiedName()), readNames(clause.nameList()));
+          };
+    }
+    return new Command.CreateTable(
+        readQualifiedName(create.qualifiedName()),
+        create.EXISTS() != null,
+        columns,
+        constraints,
+        distribution);
+  }
+
+  private static Command buildAddColumn(SqlGrammar.AddColumnContext add) {
+    List<Command.Constraint> constraints = new ArrayList<>();
+    Command.ColumnDefinition column = buildColumn(add.columnDefinition(), constraints);
+    if (!constraints.isEmpty()) {
+      throw createUnsupportedError("adding a key column", "Keys are declared by CREATE TABLE.");
+    }
+    return new Command.AddColumn(readQualifiedName(add.qualifiedName()), column, add.EXISTS() != null);
+  }
+
+  /** Returns the column, and adds its key constraints to {@code constraints}. */
+  private static Command.ColumnDefinition buildColumn(
+      SqlGrammar.ColumnDefinitionContext column, List<Command.Constraint> constraints) {
+    String name = readName(column.name(0));
+    boolean notNull = false;
+    for (SqlGrammar.ColumnConstraintContext constraint : column.columnConstraint()) {
+      notNull |= constraint.NOT() != null;
+      if (constraint.NULL() == null) {
+        constraints.add(buildConstraint(List.of(name), constraint.reference()));
+      }
+    }
+    return new Command.ColumnDefinition(name, Tokens.readTypeName(column.typeName()), notNull);
+  }
+
+  private static Command.Constraint buildConstraint(
+      List<String> columnNames, SqlGrammar.@Nullable ReferenceContext reference) {
+    return reference == null
+        ? new Command.PrimaryKey(columnNames)
+        : new Command.References(
+            columnNames, readQualifiedName(reference.qualifiedName()), readNames(reference.nameList()));
+  }
+
+  private static Statement buildSet(SqlGrammar.SetContext set) {
+    String value =
+        set.optionValue().stream().map(CommandBuilder::readOptionValue).collect(joining(", "));
+    boolean useDefault = set.DEFAULT() != null || (set.ZONE() != null && value.equals("local"));
+    return new Statement.Set(
+        set.ZONE() != null ? "timezone" : readSettingName(set.settingName()),
+        useDefault ? null : value,
+        set.LOCAL() != null);
+  }
+
+  private static String readSettingName(SqlGrammar.SettingNameContext setting) {
+    if (setting.name().isEmpty()) {
+      return switch (setting.start.getType()) {
+        case SqlLexer.TIME -> "timezone";
+        case SqlLexer.TRANSACTION -> "transaction_isolation";
+        default -> "session_authorization";
+      };
+    }
+    return Ascii.toLowerCase(setting.name().stream().map(Tokens::readName).collect(joining(".")));
+  }
+
+  private static @Nullable Boolean readReadOnly(SqlGrammar.@Nullable TransactionModesContext modes) {
+    if (modes == null) {
+      return null;
+    }
+    Boolean readOnly = null;
+    for (SqlGrammar.TransactionModeContext mode : modes.transactionMode()) {
+      if (mode.REPEATABLE() != null || mode.SERIALIZABLE() != null) {
+        throw createUnsupportedError(
+            Ascii.toUpperCase(Tokens.getSourceText(mode)),
+            "Each query reads the latest version. SET cohash.load_version to pin one.");
+      }
+      if (mode.ONLY() != null || mode.WRITE() != null) {
+        readOnly = mode.ONLY() != null;
+      }
+    }
+    return readOnly;
+  }
+
+  private static Map<String, List<String>> readCopyOptions(SqlGrammar.CopyOptionsContext context) {
+    Map<String, List<String>> options = new HashMap<>();
+    for (SqlGrammar.OptionContext option : context.option()) {
+      putOnce(options, readName(option.label()), readOptionValues(option));
+    }
+    for (SqlGrammar.LegacyCopyOptionContext option : context.legacyCopyOption()) {
+      if (option.string() != null) {
+        putOnce(options, readName(option), List.of(Tokens.readString(option.string())));
+      } else if (option.HEADER() != null) {
+        putOnce(options, "header", List.of());
+      } else {
+        putOnce(options, "format", List.of(readName(option)));
+      }
+    }
+    return options;
+  }
+
+  private static List<String> readOptionValues(SqlGrammar.OptionContext option) {
+    return option.optionValue() == null
+        ? readNames(option.nameList())
+        : List.of(readOptionValue(option.optionValue()));
+  }
+
+  private static String readOptionValue(SqlGrammar.OptionValueContext value) {
+    if (value.string() != null) {
+      return Tokens.readString(value.string());
+    }
+    return value.NUMBER() != null ? value.getText() : readName(value);
+  }
+
+  private static <T> void putOnce(Map<String, T> map, String name, T value) {
+    if (map.put(name, value) != null) {
+      throw createError(SqlState.SYNTAX_ERROR, "\"%s\" is specified more than once", name);
+    }
+  }
+}

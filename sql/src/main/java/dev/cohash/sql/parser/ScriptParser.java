@@ -1,0 +1,119 @@
+package dev.cohash.sql.parser;
+
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.Lexer;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.atn.ParserATNSimulator;
+import org.antlr.v4.runtime.atn.PredictionContextCache;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.dfa.DFA;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
+import java.util.concurrent.atomic.AtomicReference;
+/** Runs the generated lexer and parser within the size limits. */
+public final class ScriptParser {
+  private static final AtomicReference<PredictionCache> PREDICTION_CACHE =
+      new AtomicReference<>(new PredictionCache());
+
+  private ScriptParser() {}
+
+  /** The lookahead decisions that all parsers share. ANTLR's own cache has no bound. */
+  private static final class PredictionCache {
+    private static final int MAX_STATE_COUNT = 20_000;
+
+    private final PredictionContextCache contexts = new PredictionContextCache();
+    private final DFA[] decisions =
+        IntStream.range(0, SqlGrammar._ATN.getNumberOfDecisions())
+            .mapToObj(index -> new DFA(SqlGrammar._ATN.getDecisionState(index), index))
+            .toArray(DFA[]::new);
+
+    boolean isFull() {
+      return Arrays.stream(decisions).mapToInt(dfa -> dfa.states.size()).sum() > MAX_STATE_COUNT;
+    }
+  }
+
+  /** Bounds the recursion that needs no brackets, as in nested NOT, CASE and JOIN. */
+  private static final class DepthLimitedParser extends SqlGrammar {
+    /** A pair of brackets enters two recursive rules, expression and operand. */
+    private static final int RULES_PER_LEVEL = 2;
+
+    DepthLimitedParser(List<Token> tokens) {
+      super(new CommonTokenStream(new ListTokenSource(tokens)));
+    }
+
+    @Override
+    public void enterRule(ParserRuleContext context, int state, int ruleIndex) {
+      if (ruleIndex == RULE_join) {
+        Limits.NESTING_DEPTH.checkCount(context.depth() / RULES_PER_LEVEL);
+      }
+      super.enterRule(context, state, ruleIndex);
+    }
+
+    @Override
+    public void enterRecursionRule(
+        ParserRuleContext context, int state, int ruleIndex, int precedence) {
+      Limits.NESTING_DEPTH.checkCount(_precedenceStack.size() / RULES_PER_LEVEL);
+      super.enterRecursionRule(context, state, ruleIndex, precedence);
+    }
+  }
+
+  public static List<ParsedStatement> parseScript(String sql) {
+    Limits.SQL_LENGTH.checkCount(sql.length());
+    List<Token> tokens = readTokens(sql);
+    SqlGrammar parser = new DepthLimitedParser(tokens);
+    PredictionCache cache =
+        PREDICTION_CACHE.updateAndGet(current -> current.isFull() ? new PredictionCache() : current);
+    parser.setInterpreter(
+        new ParserATNSimulator(parser, SqlGrammar._ATN, cache.decisions, cache.contexts));
+    // The grammar is written so that prediction never needs the parser's stack.
+    parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
+    parser.setErrorHandler(new BailErrorStrategy());
+    parser.removeErrorListeners();
+    try {
+      return parser.script().statement().stream()
+          .map(statement -> buildStatement(statement, tokens))
+          .toList();
+    } catch (ParseCancellationException e) {
+      Token offending = ((RecognitionException) requireNonNull(e.getCause())).getOffendingToken();
+      throw SyntaxErrors.explainError(tokens, offending.getTokenIndex());
+    }
+  }
+
+  private static List<Token> readTokens(String sql) {
+    SqlLexer lexer = new SqlLexer(CharStreams.fromString(sql));
+    List<Token> tokens = new ArrayList<>();
+    int depth = 0;
+    Token token;
+    do {
+      token = lexer.nextToken();
+      tokens.add(token);
+      Limits.TOKEN_COUNT.checkCount(tokens.size());
+      switch (token.getType()) {
+        case SqlLexer.LEFT_PARENTHESIS, SqlLexer.LEFT_BRACKET ->
+            Limits.NESTING_DEPTH.checkCount(++depth);
+        case SqlLexer.RIGHT_PARENTHESIS, SqlLexer.RIGHT_BRACKET -> depth--;
+        default -> {}
+      }
+    } while (token.getType() != Token.EOF);
+    if (lexer._mode != Lexer.DEFAULT_MODE) {
+      throw createError(SqlState.SYNTAX_ERROR, "unterminated /* comment");
+    }
+    return tokens;
+  }
+
+  private static ParsedStatement buildStatement(
+      SqlGrammar.StatementContext statement, List<Token> tokens) {
+    int parameterCount =
+        tokens.subList(statement.start.getTokenIndex(), statement.stop.getTokenIndex() + 1).stream()
+            .filter(token -> token.getType() == SqlLexer.PARAMETER)
+            .mapToInt(Tokens::readParameterNumber)
+            .max()
+            .orElse(0);
+    return new ParsedStatement(
+        Tokens.getSourceText(statement), parameterCount, new CommandBuilder().buildCommand(statement));
+  }
+}

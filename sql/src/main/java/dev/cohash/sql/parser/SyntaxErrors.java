@@ -1,0 +1,99 @@
+package dev.cohash.sql.parser;
+
+import org.antlr.v4.runtime.Token;
+/** Tells syntax that PostgreSQL has and the grammar lacks (0A000) from syntax errors (42601). */
+final class SyntaxErrors {
+  private static final String DEFAULT_HINT = "docs/sql.md lists the supported SQL.";
+  private static final int MAX_QUOTED_LENGTH = 60;
+
+  /** The statements of which the grammar has no form. */
+  private static final Set<String> STATEMENT_WORDS =
+      splitWords(
+          "analyze call checkpoint close cluster comment declare do execute fetch grant import"
+              + " listen load lock merge move notify prepare reassign refresh reindex release"
+              + " revoke savepoint security truncate unlisten update vacuum");
+
+  /** The statements of which the grammar has few forms, which their first words select. */
+  private static final Set<String> DEFINITION_WORDS = splitWords("create alter drop discard");
+
+  private static final Set<String> CLAUSE_WORDS =
+      splitWords(
+          "check current_time cycle deferrable exclude force generated inherits into localtime"
+              + " overlaps placing program returning search tablesample ties unique variadic");
+  private static final Set<String> TABLE_CLAUSE_WORDS =
+      splitWords("as collate default like match on partition randomly tablespace using with");
+  private static final Map<String, String> HINTS =
+      Map.of(
+          "update", "Use INSERT ... ON CONFLICT (key) DO UPDATE, or COPY with ON_CONFLICT update.",
+          "truncate", "Use DELETE, or drop the table and create it again.",
+          "savepoint", "A transaction is one load batch, which commits or fails as a whole.",
+          "index", "Queries use the primary key, the join index and block statistics.",
+          "tablesample", "SET cohash.sample_percent, which also gives confidence intervals.",
+          "unique", "Only the primary key can be unique.",
+          "default", "A column that a load omits is NULL.");
+
+  private SyntaxErrors() {}
+
+  static SqlException explainError(List<Token> tokens, int errorIndex) {
+    int startIndex = errorIndex;
+    while (startIndex > 0 && tokens.get(startIndex - 1).getType() != SqlLexer.SEMICOLON) {
+      startIndex--;
+    }
+    List<String> words =
+        tokens.subList(startIndex, errorIndex + 1).stream()
+            .map(token -> token.getText().toLowerCase(Locale.ROOT))
+            .toList();
+    Token token = tokens.get(errorIndex);
+    String construct = token.getType() == Token.EOF ? null : findUnsupportedConstruct(words);
+    if (construct != null) {
+      return createUnsupportedError(
+          construct.toUpperCase(Locale.ROOT), HINTS.getOrDefault(words.getLast(), DEFAULT_HINT));
+    }
+    if (token.getType() == Token.EOF) {
+      return createError(SqlState.SYNTAX_ERROR, "syntax error at end of input");
+    }
+    String text = token.getText();
+    return new SqlException(
+        SqlState.SYNTAX_ERROR,
+        "%s at or near \"%s\""
+            .formatted(
+                token.getType() == SqlLexer.INVALID && "'\"$".contains(text.substring(0, 1))
+                    ? "unterminated quotation"
+                    : "syntax error",
+                Ascii.truncate(text, MAX_QUOTED_LENGTH, "...")),
+        "The error is in line %d, at character %d."
+            .formatted(token.getLine(), token.getCharPositionInLine() + 1));
+  }
+
+  /** {@code words} are the tokens of a statement, up to the first that the grammar rejects. */
+  private static @Nullable String findUnsupportedConstruct(List<String> words) {
+    String first = words.getFirst();
+    String last = words.getLast();
+    String previous = words.get(Math.max(words.size() - 2, 0));
+    if (STATEMENT_WORDS.contains(first)) {
+      return first;
+    }
+    if (DEFINITION_WORDS.contains(first) && words.size() <= 2) {
+      return String.join(" ", words);
+    }
+    if (first.equals("alter")) {
+      return "ALTER TABLE ... " + last;
+    }
+    if (first.equals("copy") && (previous.equals("from") || previous.equals("to"))) {
+      return "COPY with a file or program on the server (use STDIN, STDOUT or psql's \\copy)";
+    }
+    if (CLAUSE_WORDS.contains(last)
+        || (first.equals("create") && TABLE_CLAUSE_WORDS.contains(last) && !words.contains("view"))
+        || (first.equals("create") && previous.equals("default"))
+        || ((first.equals("explain") || first.equals("with"))
+            && Set.of("insert", "update", "delete").contains(last))
+        || (first.equals("rollback") && last.equals("to"))) {
+      return previous.equals("default") ? previous : first + " ... " + last;
+    }
+    return last.equals("for") ? "FOR UPDATE or FOR SHARE" : null;
+  }
+
+  private static Set<String> splitWords(String words) {
+    return Set.of(words.split(" ", -1));
+  }
+}

@@ -1,0 +1,5 @@
+/** Runs the parser that ANTLR generates from SqlGrammar.g4, and builds syntax trees. */
+@NullMarked
+package dev.cohash.sql.parser;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,97 @@
+package dev.cohash.sql.system;
+
+import com.google.common.primitives.Longs;
+/** Converts between object names and ids, with lookup tables that become array literals. */
+public final class CatalogNames implements ObjectNames {
+  private final SystemCatalog catalog;
+
+  public CatalogNames(SystemCatalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Returns an expression for the value that {@code table} has for {@code key}, or NULL. */
+  public static Expression createLookup(Expression key, DataType valueType, Map<?, ?> table) {
+    if (key instanceof Literal(_, Object constant)) {
+      return new Literal(valueType, constant == null ? null : table.get(constant));
+    }
+    Literal keys =
+        new Literal(
+            DataType.createArray(key.type().kind().isText() ? DataType.TEXT : DataType.BIGINT),
+            List.copyOf(table.keySet()));
+    return createCall(
+        valueType,
+        ScalarFunction.ARRAY_SUBSCRIPT,
+        new Literal(DataType.createArray(valueType), List.copyOf(table.values())),
+        createCall(DataType.INTEGER, ScalarFunction.ARRAY_POSITION, keys, key));
+  }
+
+  @Override
+  public Expression createName(Expression reference) {
+    return createLookup(reference, DataType.TEXT, getNames(reference.type()));
+  }
+
+  @Override
+  public Expression createReference(Expression name, DataType referenceType) {
+    Expression reference = findReference(name, referenceType);
+    if (name instanceof Literal(_, String text) && reference.equals(new Literal(referenceType, null))) {
+      Long oid = Longs.tryParse(text);
+      if (oid != null) {
+        return new Literal(referenceType, oid);
+      }
+      throw referenceType.equals(PseudoTypes.REGCLASS)
+          ? createError(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", text)
+          : createError(SqlState.UNDEFINED_OBJECT, "object \"%s\" does not exist", text);
+    }
+    return reference;
+  }
+
+  /** Like {@link #createReference}, but NULL if there is no such object. */
+  public Expression findReference(Expression name, DataType referenceType) {
+    Map<String, Long> oids = new HashMap<>();
+    if (referenceType.equals(PseudoTypes.REGCLASS)) {
+      for (Relation relation : catalog.getRelations()) {
+        for (String spelling : getSpellings(relation.name())) {
+          getSpellings(relation.schemaName())
+              .forEach(schema -> oids.put(schema + "." + spelling, relation.oid()));
+          if (relation.isVisible()) {
+            oids.putIfAbsent(spelling, relation.oid());
+          }
+        }
+      }
+    } else {
+      getNames(referenceType).forEach((oid, text) -> oids.put(text, oid));
+    }
+    if (referenceType.equals(PseudoTypes.REGTYPE)) {
+      Arrays.stream(PgType.values()).forEach(type -> oids.put(type.getTypeName(), (long) type.getOid()));
+    }
+    return createLookup(
+        name instanceof Literal(_, String text) && !text.contains("\"")
+            ? createText(text.toLowerCase(Locale.ROOT))
+            : name,
+        referenceType,
+        oids);
+  }
+
+  private static List<String> getSpellings(String name) {
+    return List.of(name, '"' + name.replace("\"", "\"\"") + '"');
+  }
+
+  private Map<Long, String> getNames(DataType referenceType) {
+    Map<Long, String> names = new TreeMap<>();
+    if (referenceType.equals(PseudoTypes.REGCLASS)) {
+      catalog.getRelations().forEach(item -> names.put(item.oid(), item.getDisplayName()));
+    } else if (referenceType.equals(PseudoTypes.REGNAMESPACE)) {
+      catalog.getSchemaOids().forEach((name, oid) -> names.put(oid, name));
+    } else {
+      for (PgType type : PgType.values()) {
+        String name =
+            PgType.fromDataType(type.getDataType()) == type
+                ? type.getDataType().toString()
+                : type.getTypeName();
+        names.put((long) type.getOid(), name);
+        names.put((long) type.getArrayOid(), name + "[]");
+      }
+    }
+    return names;
+  }
+}

@@ -1,0 +1,26 @@
+package dev.cohash.sql.system;
+
+/**
+ * A row of pg_constraint.
+ *
+ * @param referencedTable null for a primary key
+ */
+public record Constraint(
+    long oid,
+    String name,
+    Table table,
+    List<Integer> columnIndexes,
+    @Nullable Table referencedTable) {
+
+  /** Returns the text of {@code pg_get_constraintdef}. */
+  public String getDefinition() {
+    String columns = Definitions.listColumns(table, columnIndexes);
+    return referencedTable == null
+        ? "PRIMARY KEY " + columns
+        : "FOREIGN KEY %s REFERENCES %s%s"
+            .formatted(
+                columns,
+                Definitions.quoteName(referencedTable.name()),
+                Definitions.listColumns(referencedTable, referencedTable.primaryKey()));
+  }
+}

@@ -1,0 +1,35 @@
+package dev.cohash.sql.system;
+
+import dev.cohash.engine.expression.ConstantEvaluator;
+/** Writes parts of table definitions as SQL. */
+public final class Definitions {
+  private Definitions() {}
+
+  /** Returns the clause of CREATE TABLE that gives {@code table} its distribution. */
+  public static String describeDistribution(Catalog catalog, Table table) {
+    return switch (table.distribution()) {
+      case Distribution.Replicated _ -> "DISTRIBUTED REPLICATED";
+      case Distribution.Hashed hashed ->
+          "DISTRIBUTED BY " + listColumns(table, hashed.columnIndexes());
+      case Distribution.Colocated(ForeignKey key) ->
+          "COLOCATE WITH %s %s"
+              .formatted(
+                  quoteName(catalog.getTable(key.referencedTableId()).name()),
+                  listColumns(table, key.columnIndexes()));
+    };
+  }
+
+  /** Returns the names of the columns in parentheses. */
+  public static String listColumns(Table table, List<Integer> columnIndexes) {
+    return columnIndexes.stream()
+        .map(index -> quoteName(table.columns().get(index).name()))
+        .collect(joining(", ", "(", ")"));
+  }
+
+  public static String quoteName(String name) {
+    return (String)
+        requireNonNull(
+            ConstantEvaluator.evaluateConstant(
+                createCall(DataType.TEXT, ScalarFunction.QUOTE_IDENT, createText(name))));
+  }
+}

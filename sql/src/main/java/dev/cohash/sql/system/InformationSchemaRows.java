@@ -1,0 +1,132 @@
+package dev.cohash.sql.system;
+
+/** Computes the rows of information_schema. */
+final class InformationSchemaRows {
+  private final SystemCatalog catalog;
+
+  InformationSchemaRows(SystemCatalog catalog) {
+    this.catalog = catalog;
+  }
+
+  Stream<Row> streamRows(String tableName) {
+    Stream<Row> rows =
+        switch (tableName) {
+          case "schemata" ->
+              catalog.getSchemaOids().keySet().stream()
+                  .map(
+                      name ->
+                          new Row()
+                              .setValue("schema_name", name)
+                              .setValue("schema_owner", catalog.getSession().userName()));
+          case "tables" -> streamRelations().map(InformationSchemaRows::describeRelation);
+          case "columns" -> streamRelations().flatMap(InformationSchemaRows::describeColumns);
+          case "views" ->
+              catalog.getSession().catalog().views().stream()
+                  .map(
+                      view ->
+                          new Row()
+                              .setValue("table_name", view.name())
+                              .setValue("view_definition", view.querySql()));
+          case "table_constraints" ->
+              catalog.getConstraints().stream().map(InformationSchemaRows::describeConstraint);
+          case "referential_constraints" ->
+              catalog.getConstraints().stream()
+                  .filter(constraint -> constraint.referencedTable() != null)
+                  .map(InformationSchemaRows::describeConstraint);
+          case "key_column_usage" ->
+              catalog.getConstraints().stream()
+                  .flatMap(item -> describeKeyColumns(item, item.table(), item.columnIndexes()));
+          case "constraint_column_usage" ->
+              catalog.getConstraints().stream()
+                  .flatMap(
+                      item -> {
+                        Table table = Objects.requireNonNullElse(item.referencedTable(), item.table());
+                        return describeKeyColumns(item, table, table.primaryKey());
+                      });
+          default -> Stream.of();
+        };
+    return rows.map(
+        row ->
+            row.setValue(
+                "catalog_name table_catalog udt_catalog constraint_catalog unique_constraint_catalog",
+                BindContext.DATABASE_NAME));
+  }
+
+  private Stream<Relation> streamRelations() {
+    return catalog.getRelations().stream().filter(relation -> !relation.kind().equals("i"));
+  }
+
+  private static Row describeRelation(Relation relation) {
+    return new Row()
+        .setValue("table_schema", relation.schemaName())
+        .setValue("table_name", relation.name())
+        .setValue("table_type", relation.kind().equals("v") ? "VIEW" : "BASE TABLE")
+        .setValue("is_insertable_into is_updatable", formatFlag(relation.table() != null));
+  }
+
+  private static Stream<Row> describeColumns(Relation relation) {
+    return IntStream.range(0, relation.columns().size())
+        .mapToObj(
+            index -> {
+              Column column = relation.columns().get(index);
+              return describeType(describeRelation(relation), column.type())
+                  .setValue("column_name", column.name())
+                  .setValue("ordinal_position", index + 1)
+                  .setValue("is_nullable", formatFlag(column.nullable()));
+            });
+  }
+
+  private static Row describeType(Row row, DataType type) {
+    TypeKind kind = type.kind();
+    boolean array = kind == TypeKind.ARRAY;
+    Integer precision = type.precision() < 0 ? null : type.precision();
+    row.setValue("data_type", array ? "ARRAY" : kind.getSqlName())
+        .setValue("udt_name", (array ? "_" : "") + PgType.fromDataType(type).getTypeName());
+    return switch (kind) {
+      case SMALLINT, INTEGER, BIGINT ->
+          row.setValue("numeric_precision", PgType.fromDataType(type).getByteLength() * Byte.SIZE)
+              .setValue("numeric_precision_radix", 2)
+              .setValue("numeric_scale", 0);
+      case REAL, DOUBLE ->
+          row.setValue("numeric_precision", kind == TypeKind.REAL ? Float.PRECISION : Double.PRECISION)
+              .setValue("numeric_precision_radix", 2);
+      case NUMERIC ->
+          row.setValue("numeric_precision", precision)
+              .setValue("numeric_precision_radix", 10)
+              .setValue("numeric_scale", precision == null ? null : type.scale());
+      case VARCHAR, CHAR -> row.setValue("character_maximum_length", precision);
+      case DATE -> row.setValue("datetime_precision", 0);
+      case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> row.setValue("datetime_precision", 6);
+      case BOOLEAN, TEXT, ARRAY -> row;
+    };
+  }
+
+  private static Row describeConstraint(Constraint constraint) {
+    Table referenced = constraint.referencedTable();
+    return new Row()
+        .setValue("constraint_name", constraint.name())
+        .setValue("table_name", constraint.table().name())
+        .setValue("constraint_type", referenced == null ? "PRIMARY KEY" : "FOREIGN KEY")
+        .setValue(
+            "unique_constraint_name",
+            referenced == null ? null : SystemCatalog.getKeyName(referenced));
+  }
+
+  private static Stream<Row> describeKeyColumns(
+      Constraint constraint, Table table, List<Integer> columnIndexes) {
+    return IntStream.range(0, columnIndexes.size())
+        .mapToObj(
+            index ->
+                describeConstraint(constraint)
+                    .setValue("table_name", table.name())
+                    .setValue("column_name", table.columns().get(columnIndexes.get(index)).name())
+                    .setValue("ordinal_position", index + 1)
+                    .setValue(
+                        "position_in_unique_constraint",
+                        constraint.referencedTable() == null ? null : index + 1));
+  }
+
+  private static String formatFlag(boolean value) {
+    return value ? "YES" : "NO";
+  }
+}

@@ -1,0 +1,167 @@
+package dev.cohash.sql.system;
+
+/** Computes the rows of pg_catalog. A table for a feature that Cohash lacks has none. */
+final class PgCatalogRows {
+  private static final long HEAP_OID = 2;
+  private static final long BTREE_OID = 403;
+  private static final long DEFAULT_COLLATION_OID = 100;
+
+  private final SystemCatalog catalog;
+  private final BindContext session;
+  private final Map<String, Long> schemaOids;
+
+  PgCatalogRows(SystemCatalog catalog) {
+    this.catalog = catalog;
+    this.session = catalog.getSession();
+    this.schemaOids = catalog.getSchemaOids();
+  }
+
+  Stream<Row> streamRows(String tableName) {
+    return switch (tableName) {
+      case "pg_namespace" ->
+          schemaOids.entrySet().stream()
+              .map(entry -> createNamedRow(entry.getValue(), "nspname", entry.getKey()));
+      case "pg_class" -> catalog.getRelations().stream().map(this::describeRelation);
+      case "pg_attribute" -> catalog.getRelations().stream().flatMap(PgCatalogRows::describeColumns);
+      case "pg_type" -> Arrays.stream(PgType.values()).flatMap(PgCatalogRows::describeType);
+      case "pg_constraint" ->
+          catalog.getConstraints().stream().map(PgCatalogRows::describeConstraint);
+      case "pg_index", "pg_indexes" ->
+          session.catalog().tables().stream()
+              .filter(table -> !table.primaryKey().isEmpty())
+              .map(PgCatalogRows::describeIndex);
+      case "pg_tables", "pg_stat_user_tables", "pg_description" ->
+          session.catalog().tables().stream().map(this::describeTable);
+      case "pg_views" -> session.catalog().views().stream().map(this::describeView);
+      case "pg_am" ->
+          Stream.of(
+              createNamedRow(HEAP_OID, "amname", "columnar").setValue("amtype", "t"),
+              createNamedRow(BTREE_OID, "amname", "btree").setValue("amtype", "i"));
+      case "pg_collation" -> Stream.of(createNamedRow(DEFAULT_COLLATION_OID, "collname", "default"));
+      case "pg_database" -> Stream.of(new Row().setValue("datname", BindContext.DATABASE_NAME));
+      case "pg_tablespace" -> Stream.of(new Row());
+      case "pg_roles", "pg_user" ->
+          Stream.of(new Row().setValue("rolname usename", session.userName()));
+      case "pg_settings" -> describeSettings();
+      case "pg_get_keywords" ->
+          Tokens.getReservedWords().stream().map(word -> new Row().setValue("word", word));
+      default -> Stream.of();
+    };
+  }
+
+  private static Row createNamedRow(long oid, String nameColumn, String name) {
+    return new Row().setValue("oid", oid).setValue(nameColumn, name);
+  }
+
+  private Row describeRelation(Relation relation) {
+    Table table = relation.kind().equals("r") ? relation.table() : null;
+    return createNamedRow(relation.oid(), "relname", relation.name())
+        .setValue("relnamespace", schemaOids.get(relation.schemaName()))
+        .setValue("relkind", relation.kind())
+        .setValue("relam", Map.of("r", HEAP_OID, "i", BTREE_OID).get(relation.kind()))
+        .setValue("relnatts", relation.columns().size())
+        .setValue("relhasindex", table != null && !table.primaryKey().isEmpty())
+        // psql lists foreign keys only for a table with triggers, which enforce them in PostgreSQL.
+        .setValue("relhastriggers", table != null);
+  }
+
+  private static Stream<Row> describeColumns(Relation relation) {
+    return IntStream.range(0, relation.columns().size())
+        .mapToObj(
+            index -> {
+              Column column = relation.columns().get(index);
+              DataType type = column.type();
+              boolean array = type.kind() == TypeKind.ARRAY;
+              return new Row()
+                  .setValue("attrelid", relation.oid())
+                  .setValue("attname", column.name())
+                  .setValue("attnum", index + 1)
+                  .setValue("atttypid", PgType.getTypeOid(type))
+                  .setValue("atttypmod", PgType.getTypeModifier(type))
+                  .setValue("attlen", array ? -1 : PgType.fromDataType(type).getByteLength())
+                  .setValue("attnotnull", !column.nullable())
+                  .setValue("attcollation", type.kind().isText() ? DEFAULT_COLLATION_OID : 0);
+            });
+  }
+
+  private static Stream<Row> describeType(PgType type) {
+    TypeKind kind = type.getDataType().kind();
+    String category =
+        switch (kind) {
+          case BOOLEAN -> "B";
+          case INTERVAL -> "T";
+          default -> kind.isNumber() ? "N" : kind.isText() ? "S" : "D";
+        };
+    return Stream.of(
+        createNamedRow(type.getOid(), "typname", type.getTypeName())
+            .setValue("typlen", type.getByteLength())
+            .setValue("typcategory", category)
+            .setValue("typarray", type.getArrayOid())
+            .setValue("typinput", type.getTypeName() + "in")
+            .setValue("typcollation", kind.isText() ? DEFAULT_COLLATION_OID : 0),
+        createNamedRow(type.getArrayOid(), "typname", "_" + type.getTypeName())
+            .setValue("typcategory", "A")
+            .setValue("typelem", type.getOid())
+            .setValue("typinput", "array_in")
+            .setValue("typreceive", "array_recv"));
+  }
+
+  private static Row describeConstraint(Constraint constraint) {
+    Table referenced = constraint.referencedTable();
+    Row row =
+        createNamedRow(constraint.oid(), "conname", constraint.name())
+            .setValue("conrelid", SystemCatalog.getTableOid(constraint.table()))
+            .setValue("conkey", getColumnNumbers(constraint.columnIndexes()));
+    return referenced == null
+        ? row.setValue("contype", "p")
+            .setValue("conindid", SystemCatalog.getIndexOid(constraint.table()))
+        : row.setValue("contype", "f")
+            .setValue("conindid", SystemCatalog.getIndexOid(referenced))
+            .setValue("confrelid", SystemCatalog.getTableOid(referenced))
+            .setValue("confkey", getColumnNumbers(referenced.primaryKey()))
+            .setValue("confupdtype confdeltype", "a")
+            .setValue("confmatchtype", "s");
+  }
+
+  private static Row describeIndex(Table table) {
+    return new Row()
+        .setValue("indexrelid", SystemCatalog.getIndexOid(table))
+        .setValue("indrelid", SystemCatalog.getTableOid(table))
+        .setValue("indnatts indnkeyatts", table.primaryKey().size())
+        .setValue("indkey", getColumnNumbers(table.primaryKey()))
+        .setValue(
+            "indoption indcollation indclass", Collections.nCopies(table.primaryKey().size(), 0L))
+        .setValue("tablename", table.name())
+        .setValue("indexname", SystemCatalog.getKeyName(table))
+        .setValue("indexdef", SystemCatalog.getIndexDefinition(table));
+  }
+
+  /** The description of a table is its distribution clause. */
+  private Row describeTable(Table table) {
+    return new Row()
+        .setValue("relid objoid", SystemCatalog.getTableOid(table))
+        .setValue("classoid", catalog.getRelationOid("pg_class"))
+        .setValue("description", Definitions.describeDistribution(session.catalog(), table))
+        .setValue("tablename relname", table.name())
+        .setValue("tableowner", session.userName())
+        .setValue("hasindexes", !table.primaryKey().isEmpty());
+  }
+
+  private Row describeView(View view) {
+    return new Row()
+        .setValue("viewname", view.name())
+        .setValue("viewowner", session.userName())
+        .setValue("definition", view.querySql());
+  }
+
+  private Stream<Row> describeSettings() {
+    Map<String, String> settings = new TreeMap<>(session.settings());
+    settings.put("max_index_keys", String.valueOf(Limits.KEY_COLUMN_COUNT.getMaximum()));
+    return settings.entrySet().stream()
+        .map(entry -> new Row().setValue("name", entry.getKey()).setValue("setting", entry.getValue()));
+  }
+
+  private static List<Long> getColumnNumbers(List<Integer> columnIndexes) {
+    return columnIndexes.stream().map(index -> index + 1L).toList();
+  }
+}

@@ -1,0 +1,26 @@
+package dev.cohash.sql.system;
+
+/**
+ * A row of pg_class.
+ *
+ * @param kind {@code r} for a table, {@code v} for a view and {@code i} for a primary key's index
+ * @param table the user table that this relation is or indexes
+ */
+public record Relation(
+    long oid,
+    String schemaName,
+    String name,
+    String kind,
+    List<Column> columns,
+    @Nullable Table table) {
+
+  /** Returns whether the search path finds this relation by its name alone. */
+  public boolean isVisible() {
+    return SystemCatalog.SEARCH_PATH.contains(schemaName);
+  }
+
+  /** Returns the name that regclass displays. */
+  String getDisplayName() {
+    return (isVisible() ? "" : schemaName + ".") + Definitions.quoteName(name);
+  }
+}

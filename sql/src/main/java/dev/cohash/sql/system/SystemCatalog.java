@@ -1,0 +1,140 @@
+package dev.cohash.sql.system;
+
+/** Gives the objects of a catalog PostgreSQL's names and ids, and serves the system tables. */
+public final class SystemCatalog {
+  public static final String USER_SCHEMA = "public";
+  public static final String SYSTEM_SCHEMA = "pg_catalog";
+  public static final List<String> SEARCH_PATH = List.of(SYSTEM_SCHEMA, USER_SCHEMA);
+
+  
+
+  private static final long FIRST_SCHEMA_OID = 9_000;
+  private static final long FIRST_SYSTEM_TABLE_OID = 10_000;
+  private static final long FIRST_TABLE_OID = 16_384;
+  private static final long FIRST_VIEW_OID = 1_000_000_000;
+  private static final long FIRST_CONSTRAINT_OID = 1_500_000_000;
+
+  private final BindContext session;
+
+  public SystemCatalog(BindContext session) {
+    this.session = session;
+  }
+
+  BindContext getSession() {
+    return session;
+  }
+
+  /** Finds a system table. One that the session supplies overrides the built-in one. */
+  public Optional<SystemTable> findTable(QualifiedName name) {
+    String schemaName = Objects.requireNonNullElse(name.schemaName(), SYSTEM_SCHEMA);
+    return streamSystemTables()
+        .filter(table -> table.name().equals(name.name()) && table.schemaName().equals(schemaName))
+        .findFirst();
+  }
+
+  /** Returns the id of each schema by its name. */
+  public Map<String, Long> getSchemaOids() {
+    Map<String, Long> oids = new LinkedHashMap<>(Map.of(SYSTEM_SCHEMA, 11L));
+    oids.put(USER_SCHEMA, 2_200L);
+    streamSystemTables()
+        .forEach(table -> oids.putIfAbsent(table.schemaName(), FIRST_SCHEMA_OID + oids.size()));
+    return oids;
+  }
+
+  public List<Relation> getRelations() {
+    List<Relation> relations = new ArrayList<>();
+    Set<String> systemNames = new HashSet<>();
+    for (SystemTable table : streamSystemTables().toList()) {
+      if (systemNames.add(table.schemaName() + "." + table.name())) {
+        long oid = FIRST_SYSTEM_TABLE_OID + relations.size();
+        relations.add(
+            new Relation(oid, table.schemaName(), table.name(), "r", table.columns(), null));
+      }
+    }
+    for (Table table : session.catalog().tables()) {
+      relations.add(
+          new Relation(getTableOid(table), USER_SCHEMA, table.name(), "r", table.columns(), table));
+      if (!table.primaryKey().isEmpty()) {
+        List<Column> key = table.primaryKey().stream().map(table.columns()::get).toList();
+        relations.add(
+            new Relation(getIndexOid(table), USER_SCHEMA, getKeyName(table), "i", key, table));
+      }
+    }
+    for (View view : session.catalog().views()) {
+      relations.add(new Relation(getViewOid(view), USER_SCHEMA, view.name(), "v", view.columns(), null));
+    }
+    return relations;
+  }
+
+  public List<Constraint> getConstraints() {
+    List<Constraint> constraints = new ArrayList<>();
+    for (Table table : session.catalog().tables()) {
+      if (!table.primaryKey().isEmpty()) {
+        long oid = FIRST_CONSTRAINT_OID + constraints.size();
+        constraints.add(new Constraint(oid, getKeyName(table), table, table.primaryKey(), null));
+      }
+      for (ForeignKey key : table.foreignKeys()) {
+        constraints.add(
+            new Constraint(
+                FIRST_CONSTRAINT_OID + constraints.size(),
+                key.columnIndexes().stream()
+                    .map(index -> table.columns().get(index).name())
+                    .collect(joining("_", table.name() + "_", "_fkey")),
+                table,
+                key.columnIndexes(),
+                session.catalog().getTable(key.referencedTableId())));
+      }
+    }
+    return constraints;
+  }
+
+  long getRelationOid(String name) {
+    return getRelations().stream().filter(item -> item.name().equals(name)).findFirst().orElseThrow().oid();
+  }
+
+  public long getViewOid(View view) {
+    return FIRST_VIEW_OID + session.catalog().views().indexOf(view);
+  }
+
+  public static long getTableOid(Table table) {
+    return FIRST_TABLE_OID + 2L * table.id();
+  }
+
+  public static long getIndexOid(Table table) {
+    return getTableOid(table) + 1;
+  }
+
+  /** Returns the text of {@code pg_get_indexdef} for the primary key of {@code table}. */
+  public static String getIndexDefinition(Table table) {
+    return "CREATE UNIQUE INDEX %s ON %s.%s USING btree %s"
+        .formatted(
+            Definitions.quoteName(getKeyName(table)),
+            USER_SCHEMA,
+            Definitions.quoteName(table.name()),
+            Definitions.listColumns(table, table.primaryKey()));
+  }
+
+  /** Returns the name of the primary key constraint, and of its index. */
+  static String getKeyName(Table table) {
+    return table.name() + "_pkey";
+  }
+
+  private Stream<SystemTable> streamSystemTables() {
+    return Stream.concat(
+        session.systemTables().stream(),
+        TableDefinition.ALL.stream()
+            .map(
+                definition ->
+                    new SystemTable(
+                        definition.schemaName(),
+                        definition.name(),
+                        definition.columns(),
+                        () -> computeRows(definition).map(definition::createRow).toList())));
+  }
+
+  private Stream<Row> computeRows(TableDefinition definition) {
+    return definition.schemaName().equals(SYSTEM_SCHEMA)
+        ? new PgCatalogRows(this).streamRows(definition.name())
+        : new InformationSchemaRows(this).streamRows(definition.name());
+  }
+}
