@@ -1,9 +1,9 @@
 package dev.cohash.sql;
 
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.type.DataType;
+import dev.cohash.sql.binder.CommandBinder;
+import dev.cohash.sql.type.Parameters;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,8 @@ public final class Binder {
    */
   public static Statement bindStatement(
       ParsedStatement statement, BindContext context, List<Literal> parameters) {
-    return new CommandBinder(context, Parameters.fromValues(parameters)).bindCommand(statement.command());
+    return new CommandBinder(context, Parameters.fromValues(parameters))
+        .bindCommand(statement.command());
   }
 
   /**
@@ -35,7 +36,7 @@ public final class Binder {
   public static StatementDescription describeStatement(
       ParsedStatement statement, BindContext context, List<@Nullable DataType> declaredTypes) {
     Parameters parameters = Parameters.fromTypes(declaredTypes, statement.parameterCount());
-Statement bound = new CommandBinder(context, parameters).bindCommand(statement.command());
-return new StatementDescription(parameters.getTypes(), bound);
+    Statement bound = new CommandBinder(context, parameters).bindCommand(statement.command());
+    return new StatementDescription(parameters.getTypes(), bound);
   }
 }

@@ -1,5 +1,7 @@
 package dev.cohash.sql;
 
+import dev.cohash.sql.syntax.Command;
+
 /**
  * One syntactically valid statement. It is immutable and may be bound any number of times.
  *
@@ -25,8 +27,14 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
       case Command.Utility(Statement.Commit _), Command.Utility(Statement.Rollback _) ->
           Category.TRANSACTION_END;
       case Command.Utility _ -> Category.SESSION;
-      case Command.Insert _, Command.Delete _, Command.CopyFrom _, Command.CreateTable _,
-          Command.AddColumn _, Command.CreateView _, Command.Drop _ -> Category.WRITE;
+      case Command.Insert _,
+          Command.Delete _,
+          Command.CopyFrom _,
+          Command.CreateTable _,
+          Command.AddColumn _,
+          Command.CreateView _,
+          Command.Drop _ ->
+          Category.WRITE;
     };
   }
 }

@@ -1,5 +1,8 @@
 package dev.cohash.sql;
 
+import dev.cohash.sql.parser.ScriptParser;
+import java.util.List;
+
 /** Parses PostgreSQL text. Thread-safe. */
 public final class SqlParser {
   private SqlParser() {}

@@ -1,5 +1,33 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.type.Constants.createInteger;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Subquery;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Builds the aggregation of one SELECT, and rewrites expressions to read its outputs. */
 final class Aggregation {
   private final StatementContext context;

@@ -1,5 +1,9 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.SortKey;
+import java.util.List;
+
 /**
  * A query before its final projection, so that its consumer can still give untyped literals a type.
  *

@@ -1,6 +1,37 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.sql.syntax.ParsedExpression.*;
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Subquery;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.ColumnRole;
+import dev.cohash.common.type.DataType;
+import dev.cohash.sql.function.AggregateFunctions;
+import dev.cohash.sql.function.AggregateSink;
+import dev.cohash.sql.function.ScalarFunctions;
+import dev.cohash.sql.function.SetFunction;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedExpression.FunctionCall;
+import dev.cohash.sql.syntax.ParsedExpression.NamedArgument;
+import dev.cohash.sql.syntax.ParsedExpression.NumberLiteral;
+import dev.cohash.sql.syntax.ParsedExpression.Operation;
+import dev.cohash.sql.syntax.ParsedExpression.Star;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
 /** Binds a function call of any kind: scalar, aggregate, window or set-returning. */
 final class CallBinder {
   private static final List<String> INTERVAL_PARAMETERS =
@@ -19,7 +50,7 @@ final class CallBinder {
 
   Expression bindCall(FunctionCall call) {
     String name = call.name().name();
-    
+
     if (call.window() != null) {
       return new WindowBinder(context, scope).bindCall(call, call.window());
     }
@@ -32,9 +63,12 @@ final class CallBinder {
     }
     checkScalarSyntax(call);
     Optional<ColumnRole> role = Field.findRole(name);
-if (role.isPresent()) { throw Field.createRoleError(role.get()); }
+    if (role.isPresent()) {
+      throw Field.createRoleError(role.get());
+    }
     if (SetFunction.isSetFunction(name)) {
-      return scope.getSelectCalls(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions")
+      return scope
+          .getSelectCalls(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions")
           .setFunctionRows()
           .addFunction(bindSetFunction(call), false);
     }
@@ -81,7 +115,11 @@ if (role.isPresent()) { throw Field.createRoleError(role.get()); }
   private Expression bindAggregate(FunctionCall call) {
     String name = call.name().name();
     if (AggregateFunctions.isOrderedSetAggregate(name) != call.withinGroup()) {
-      throw createError(SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is %s for aggregate %s", call.withinGroup() ? "not allowed" : "required", name);
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          "WITHIN GROUP is %s for aggregate %s",
+          call.withinGroup() ? "not allowed" : "required",
+          name);
     }
     ExpressionBinder inner =
         new ExpressionBinder(context, scope.enterClause(Clause.AGGREGATE_ARGUMENT));
@@ -166,14 +204,14 @@ if (role.isPresent()) { throw Field.createRoleError(role.get()); }
     return owner.calls();
   }
 
-  
-
   private Expression bindNullIf(List<ParsedExpression> arguments) {
     Expression condition = binder.bindExpression(new Operation("=", arguments));
     Expression compared = ((Call) condition).arguments().getFirst();
     // A second binding gives a subquery in the value a plan of its own.
     Expression value =
-        context.getCoercer().convertValue(binder.bindExpression(arguments.getFirst()), compared.type());
+        context
+            .getCoercer()
+            .convertValue(binder.bindExpression(arguments.getFirst()), compared.type());
     return createCall(
         value.type(), ScalarFunction.CASE, condition, Expressions.createNull(value.type()), value);
   }

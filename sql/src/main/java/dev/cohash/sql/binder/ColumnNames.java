@@ -1,6 +1,19 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.sql.syntax.ParsedExpression.*;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedExpression.ArrayConstructor;
+import dev.cohash.sql.syntax.ParsedExpression.ArraySubquery;
+import dev.cohash.sql.syntax.ParsedExpression.Case;
+import dev.cohash.sql.syntax.ParsedExpression.Cast;
+import dev.cohash.sql.syntax.ParsedExpression.ColumnReference;
+import dev.cohash.sql.syntax.ParsedExpression.Exists;
+import dev.cohash.sql.syntax.ParsedExpression.FieldSelection;
+import dev.cohash.sql.syntax.ParsedExpression.FunctionCall;
+import dev.cohash.sql.syntax.ParsedExpression.ScalarSubquery;
+import dev.cohash.sql.syntax.ParsedExpression.Subscript;
+import dev.cohash.sql.syntax.ParsedQuery;
+import org.jspecify.annotations.Nullable;
+
 /** Names a select item that has no alias, as PostgreSQL does. */
 final class ColumnNames {
   private ColumnNames() {}

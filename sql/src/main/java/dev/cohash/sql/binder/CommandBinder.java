@@ -1,5 +1,24 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.View;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.sql.BindContext;
+import dev.cohash.sql.Statement;
+import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.type.Parameters;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Binds one statement of any kind. */
 public final class CommandBinder {
   private final StatementContext context;

@@ -1,8 +1,26 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.load.CopyOptions.Format;
 import dev.cohash.common.load.CopyOptions.Header;
-import com.google.common.base.Ascii;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.sql.Statement;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
 /** Validates the options of one COPY statement. */
 final class CopyBinder {
   private static final Set<String> CSV_OPTIONS =
@@ -77,7 +95,8 @@ final class CopyBinder {
     if (!options.isEmpty()) {
       throw createUnsupportedError("COPY option \"" + options.keySet().iterator().next() + "\"");
     }
-    String reserved = result.nullString() + (csv ? quote : "\\.abcdefghijklmnopqrstuvwxyz0123456789");
+    String reserved =
+        result.nullString() + (csv ? quote : "\\.abcdefghijklmnopqrstuvwxyz0123456789");
     if (reserved.indexOf(result.delimiter()) >= 0) {
       throw createError(
           SqlState.INVALID_PARAMETER_VALUE,

@@ -1,11 +1,63 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.sql.syntax.ParsedExpression.*;
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+import static dev.cohash.sql.type.Constants.createInteger;
+
 import com.google.common.primitives.Longs;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Subquery;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.function.ArrayFunctions;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedExpression.ArrayComparison;
+import dev.cohash.sql.syntax.ParsedExpression.ArrayConstructor;
+import dev.cohash.sql.syntax.ParsedExpression.ArraySubquery;
+import dev.cohash.sql.syntax.ParsedExpression.BooleanLiteral;
+import dev.cohash.sql.syntax.ParsedExpression.Case;
+import dev.cohash.sql.syntax.ParsedExpression.Cast;
+import dev.cohash.sql.syntax.ParsedExpression.ColumnReference;
+import dev.cohash.sql.syntax.ParsedExpression.DefaultValue;
+import dev.cohash.sql.syntax.ParsedExpression.Exists;
+import dev.cohash.sql.syntax.ParsedExpression.FieldSelection;
+import dev.cohash.sql.syntax.ParsedExpression.FunctionCall;
+import dev.cohash.sql.syntax.ParsedExpression.NamedArgument;
+import dev.cohash.sql.syntax.ParsedExpression.NumberLiteral;
+import dev.cohash.sql.syntax.ParsedExpression.Operation;
+import dev.cohash.sql.syntax.ParsedExpression.Parameter;
+import dev.cohash.sql.syntax.ParsedExpression.Predicate;
+import dev.cohash.sql.syntax.ParsedExpression.Row;
+import dev.cohash.sql.syntax.ParsedExpression.ScalarSubquery;
+import dev.cohash.sql.syntax.ParsedExpression.Star;
+import dev.cohash.sql.syntax.ParsedExpression.SubqueryComparison;
+import dev.cohash.sql.syntax.ParsedExpression.Subscript;
+import dev.cohash.sql.syntax.ParsedExpression.UntypedLiteral;
+import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.syntax.SortItem;
+import dev.cohash.sql.type.Coercer;
+import dev.cohash.sql.type.Constants;
+import dev.cohash.sql.type.PseudoTypes;
+import dev.cohash.sql.type.Types;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Binds value expressions in one scope. */
 final class ExpressionBinder {
-  
 
   private final StatementContext context;
   private final Coercer coercer;
@@ -92,7 +144,8 @@ final class ExpressionBinder {
   private static Literal parseNumber(String text) {
     Long integer = Longs.tryParse(text);
     if (integer != null) {
-      return new Literal(integer == integer.intValue() ? DataType.INTEGER : DataType.BIGINT, integer);
+      return new Literal(
+          integer == integer.intValue() ? DataType.INTEGER : DataType.BIGINT, integer);
     }
     return Constants.createLiteral(
         DataType.NUMERIC, TextFormat.parseValue(DataType.NUMERIC, text, ZoneOffset.UTC));
@@ -151,7 +204,8 @@ final class ExpressionBinder {
 
   private Expression collectArray(BoundQuery query) {
     Expression element = coercer.resolveUnknown(query.fields().getFirst().getPlainValue());
-    Variable array = context.createVariable("array", ArrayFunctions.createArrayType(element.type()));
+    Variable array =
+        context.createVariable("array", ArrayFunctions.createArrayType(element.type()));
     AggregateCall call =
         new AggregateCall(
             array, AggregateFunction.ARRAY_AGG, List.of(element), false, null, query.order());

@@ -1,5 +1,19 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.collect.Lists;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.ColumnRole;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
 /** A named column of a query or of a FROM item. Only a statement's result may have roles. */
 record Field(String name, Expression value, ColumnRole role) {
   Field(String name, Expression value) {

@@ -1,6 +1,39 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.type.Constants.createInteger;
+
+import com.google.common.collect.Lists;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.sql.SqlParser;
+import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.function.SetFunction;
+import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.syntax.TableReference;
 import dev.cohash.sql.syntax.TableReference.JoinKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
 /** Binds the items of a FROM clause. */
 final class FromBinder {
   /** The input of a SELECT without FROM. */
@@ -63,7 +96,9 @@ final class FromBinder {
             : bindReference(aliased.source(), preceding);
     List<Field> fields =
         Field.renameFields(
-            source.namespace().fields(), aliased.columnNames(), "table \"" + aliased.alias() + "\"");
+            source.namespace().fields(),
+            aliased.columnNames(),
+            "table \"" + aliased.alias() + "\"");
     List<Expression> primaryKey =
         aliased.source() instanceof TableReference.Named
             ? source.namespace().relations().getFirst().primaryKey()
@@ -78,7 +113,7 @@ final class FromBinder {
     if (commonTable != null) {
       return nameSource(name.name(), projectQuery(commonTable.bindReference()));
     }
-    
+
     Optional<SystemTable> systemTable =
         context.getFunctionContext().systemCatalog().findTable(name);
     if (systemTable.isPresent()) {
@@ -113,7 +148,8 @@ final class FromBinder {
   Source bindView(View view) {
     Command command = SqlParser.parseStatements(view.querySql()).getFirst().command();
     BoundQuery query =
-        new QueryBinder(context).bindQuery(((Command.Query) command).query(), Scope.createRoot(view));
+        new QueryBinder(context)
+            .bindQuery(((Command.Query) command).query(), Scope.createRoot(view));
     List<Field> fields =
         Field.renameFields(query.fields(), view.columnNames(), "view \"" + view.name() + "\"")
             .subList(0, getVisibleColumnCount(view.name(), view.columnNames().size()));
@@ -224,7 +260,8 @@ final class FromBinder {
         .value();
   }
 
-  private static PlanNode createJoin(JoinKind kind, Source left, Source right, Expression condition) {
+  private static PlanNode createJoin(
+      JoinKind kind, Source left, Source right, Expression condition) {
     return kind == JoinKind.RIGHT
         ? new PlanNode.Join(JoinType.LEFT, right.plan(), left.plan(), List.of(), condition)
         : new PlanNode.Join(

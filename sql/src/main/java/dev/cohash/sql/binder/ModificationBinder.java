@@ -1,6 +1,38 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.sql.syntax.ParsedExpression.*;
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.collect.Lists;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.sql.Statement;
+import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedExpression.ColumnReference;
+import dev.cohash.sql.syntax.ParsedExpression.DefaultValue;
+import dev.cohash.sql.syntax.ParsedExpression.Exists;
+import dev.cohash.sql.syntax.ParsedExpression.UntypedLiteral;
+import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.syntax.TableReference;
+import dev.cohash.sql.system.SystemCatalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
 /** Binds INSERT and DELETE to the queries that compute their rows. */
 final class ModificationBinder {
   private static final String PROPOSED_ROW_NAME = "excluded";
@@ -67,7 +99,9 @@ final class ModificationBinder {
             throw createError(
                 SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
           }
-          return context.getCoercer().assignValue(value, table.columns().get(targets.get(position)));
+          return context
+              .getCoercer()
+              .assignValue(value, table.columns().get(targets.get(position)));
         };
     QueryBinder binder = new QueryBinder(context);
     BoundQuery source =
@@ -75,7 +109,8 @@ final class ModificationBinder {
             ? binder.bindValues(
                 new ParsedQuery.Values(
                     Lists.transform(
-                        values.rows(), row -> Lists.transform(row, ModificationBinder::applyDefault))),
+                        values.rows(),
+                        row -> Lists.transform(row, ModificationBinder::applyDefault))),
                 rootScope,
                 (position, column) ->
                     column.stream().map(value -> assignValue.apply(position, value)).toList())
@@ -117,7 +152,8 @@ final class ModificationBinder {
             (name, value) -> {
               int index = SchemaNames.resolveColumns(table, List.of(name)).getFirst();
               if (table.primaryKey().contains(index)
-                  && !value.equals(createReference(PROPOSED_ROW_NAME, table.columns().get(index)))) {
+                  && !value.equals(
+                      createReference(PROPOSED_ROW_NAME, table.columns().get(index)))) {
                 throw createUnsupportedError(
                     "updating the primary key column \"" + name + "\"",
                     "Delete the row, and insert it with the new key.");
@@ -146,7 +182,8 @@ final class ModificationBinder {
     Namespace namespace =
         Namespace.fromRelation(alias, Field.fromVariables(stored), List.of())
             .appendNamespace(
-                Namespace.fromRelation(PROPOSED_ROW_NAME, Field.fromVariables(proposed), List.of()));
+                Namespace.fromRelation(
+                    PROPOSED_ROW_NAME, Field.fromVariables(proposed), List.of()));
     ExpressionBinder binder =
         new ExpressionBinder(context, rootScope.enterQuery(namespace, Clause.UPDATE, null));
     Expression isNew = Expressions.createIsNull(stored.get(table.primaryKey().getFirst()));
@@ -163,7 +200,11 @@ final class ModificationBinder {
           new Field(
               column.name(),
               createCall(
-                  column.type(), ScalarFunction.CASE, isNew, proposed.get(fields.size()), updated)));
+                  column.type(),
+                  ScalarFunction.CASE,
+                  isNew,
+                  proposed.get(fields.size()),
+                  updated)));
     }
     Expression sameKey =
         Expressions.createAnd(

@@ -1,5 +1,13 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 /**
  * The names that FROM items make visible.
  *
@@ -23,7 +31,9 @@ record Namespace(List<Relation> relations, List<Field> fields) {
     for (Relation relation : other.relations) {
       if (findRelation(relation.name()).isPresent()) {
         throw createError(
-            SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", relation.name());
+            SqlState.DUPLICATE_ALIAS,
+            "table name \"%s\" specified more than once",
+            relation.name());
       }
     }
     return new Namespace(

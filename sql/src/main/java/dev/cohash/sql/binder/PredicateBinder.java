@@ -1,6 +1,37 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.sql.syntax.ParsedExpression.*;
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Subquery;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.function.ArrayFunctions;
+import dev.cohash.sql.function.Operators;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedExpression.ArrayComparison;
+import dev.cohash.sql.syntax.ParsedExpression.Operation;
+import dev.cohash.sql.syntax.ParsedExpression.Predicate;
+import dev.cohash.sql.syntax.ParsedExpression.PredicateKind;
+import dev.cohash.sql.syntax.ParsedExpression.Row;
+import dev.cohash.sql.syntax.ParsedExpression.SubqueryComparison;
+import dev.cohash.sql.type.Coercer;
+import dev.cohash.sql.type.Constants;
+import dev.cohash.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
 /** Binds operators, logical predicates, and comparisons with rows, lists, arrays and subqueries. */
 final class PredicateBinder {
   private static final Map<String, String> NEGATED_SYMBOLS =
@@ -174,7 +205,9 @@ final class PredicateBinder {
     List<Expression> unified = new ArrayList<>(coercer.unifyTypes("IN", operands));
     DataType type = unified.getFirst().type();
     if (!Coercer.isUnknown(value)
-        && (value.type().kind() == type.kind() || type.kind().isInteger() || type.kind().isText())) {
+        && (value.type().kind() == type.kind()
+            || type.kind().isInteger()
+            || type.kind().isText())) {
       unified.set(0, value);
     }
     return new Call(DataType.BOOLEAN, ScalarFunction.IN, List.copyOf(unified));

@@ -1,5 +1,20 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Subquery;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /** Turns expressions into variables, for the plan nodes whose keys are variables. */
 final class Projection {
   private final StatementContext context;

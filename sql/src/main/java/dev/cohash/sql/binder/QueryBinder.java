@@ -1,7 +1,30 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.type.DataType;
+import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.syntax.SortItem;
+import dev.cohash.sql.type.Constants;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
 /** Binds a query: its WITH clause, its body, and the ORDER BY, LIMIT and OFFSET of the whole. */
 final class QueryBinder {
   private final StatementContext context;
@@ -45,12 +68,13 @@ final class QueryBinder {
       List<Literal> constants =
           row.stream().flatMap(value -> Constants.findConstant(value).stream()).toList();
       if (constants.size() == columnCount) {
-        constantRows.add(Lists.transform(constants, Literal::value));
+        constantRows.add(constants.stream().<@Nullable Object>map(Literal::value).toList());
       } else {
         context.countRelation();
         inputs.add(
             context.projectFields(
-                FromBinder.SINGLE_ROW, row.stream().map(value -> new Field("value", value)).toList()));
+                FromBinder.SINGLE_ROW,
+                row.stream().map(value -> new Field("value", value)).toList()));
       }
     }
     if (inputs.isEmpty()) {
@@ -143,7 +167,8 @@ final class QueryBinder {
     for (SortItem item : orderBy) {
       Optional<Expression> output =
           SelectBinder.findOutput(item.expression(), query.fields(), "ORDER BY");
-      if (output.isEmpty() && item.expression() instanceof ParsedExpression.ColumnReference column) {
+      if (output.isEmpty()
+          && item.expression() instanceof ParsedExpression.ColumnReference column) {
         Scope.createRoot(null)
             .enterQuery(new Namespace(List.of(), query.fields()), Clause.SELECT, null)
             .resolveColumn(column.names());

@@ -1,5 +1,21 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.collect.Lists;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.system.SystemCatalog;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
 /** Resolves the names of user tables, which are all in the schema {@code public}. */
 final class SchemaNames {
   private SchemaNames() {}
@@ -52,7 +68,9 @@ final class SchemaNames {
                                 "column \"%s\" of relation \"%s\" does not exist"
                                     .formatted(name, table.name()),
                                 Spelling.createHint(
-                                    "column", name, Lists.transform(table.columns(), Column::name)))))
+                                    "column",
+                                    name,
+                                    Lists.transform(table.columns(), Column::name)))))
         .toList();
   }
 

@@ -1,5 +1,21 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.collect.Lists;
+import dev.cohash.common.catalog.View;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What names mean at one point of a statement.
  *
@@ -37,7 +53,8 @@ record Scope(
   /** Returns {@code calls} for a kind of function that only a select list or ORDER BY may call. */
   SelectCalls getSelectCalls(SqlState errorState, String functionKind) {
     if (calls == null || clause != Clause.SELECT) {
-      throw createError(errorState, "%s are not allowed in %s", functionKind, clause.getDescription());
+      throw createError(
+          errorState, "%s are not allowed in %s", functionKind, clause.getDescription());
     }
     return calls;
   }

@@ -1,9 +1,43 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.sql.syntax.ParsedExpression.*;
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.primitives.Ints;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.ColumnRole;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.function.ScalarFunctions;
+import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedExpression.BooleanLiteral;
+import dev.cohash.sql.syntax.ParsedExpression.ColumnReference;
+import dev.cohash.sql.syntax.ParsedExpression.FunctionCall;
+import dev.cohash.sql.syntax.ParsedExpression.NumberLiteral;
+import dev.cohash.sql.syntax.ParsedExpression.Star;
+import dev.cohash.sql.syntax.ParsedExpression.UntypedLiteral;
 import dev.cohash.sql.syntax.ParsedQuery.Select;
 import dev.cohash.sql.syntax.ParsedQuery.SelectItem;
-import com.google.common.primitives.Ints;
+import dev.cohash.sql.syntax.SortItem;
+import dev.cohash.sql.type.Coercer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
 /** Binds one SELECT, and builds its plan in SQL's order of evaluation. */
 final class SelectBinder {
   private final StatementContext context;
@@ -69,7 +103,8 @@ final class SelectBinder {
       List<Expression> matches =
           outputs.stream()
               .filter(field -> field.name().equals(names.getFirst()))
-              .map(field -> getKeyValue(field, clause)).distinct()
+              .map(field -> getKeyValue(field, clause))
+              .distinct()
               .toList();
       if (matches.size() > 1) {
         throw createError(

@@ -1,5 +1,16 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.sql.syntax.WindowDefinition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The calls in one SELECT that need a plan node of their own. Expressions refer to their results by
  * variables; equal calls share one.

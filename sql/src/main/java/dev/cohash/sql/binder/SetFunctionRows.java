@@ -1,5 +1,29 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.sql.type.Constants.createInteger;
+import static dev.cohash.sql.type.Constants.createText;
+
+import com.google.common.base.Suppliers;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.DataType;
+import dev.cohash.sql.function.SetFunction;
+import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.type.Constants;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+
 /**
  * Produces the rows of set-returning functions that run in step, by a join with the positions 1, 2,
  * and so on, up to the largest of their row counts.

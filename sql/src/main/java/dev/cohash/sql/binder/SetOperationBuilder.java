@@ -1,6 +1,23 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.sql.syntax.Errors.createError;
+
+import com.google.common.collect.Lists;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.DataType;
+import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.ParsedQuery.SetOperator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Builds UNION from a concatenation, and INTERSECT and EXCEPT from a semi-join or anti-join. */
 final class SetOperationBuilder {
   private final StatementContext context;
@@ -46,7 +63,8 @@ final class SetOperationBuilder {
                         .getCoercer()
                         .unifyTypes(
                             operator.name(),
-                            Lists.transform(operands, item -> item.fields().get(index).getPlainValue())))
+                            Lists.transform(
+                                operands, item -> item.fields().get(index).getPlainValue())))
             .toList();
     List<PlanNode> inputs = new ArrayList<>();
     for (BoundQuery operand : operands) {

@@ -1,5 +1,10 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.common.expression.Expression;
+import dev.cohash.sql.syntax.SortItem;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
 /** A bound item of ORDER BY. */
 record SortExpression(Expression value, boolean descending, boolean nullsFirst) {
   static SortExpression fromItem(SortItem item, Expression value) {
@@ -9,7 +14,8 @@ record SortExpression(Expression value, boolean descending, boolean nullsFirst) 
   static List<SortExpression> mapValues(
       List<SortExpression> order, UnaryOperator<Expression> rewrite) {
     return order.stream()
-        .map(item -> new SortExpression(rewrite.apply(item.value), item.descending, item.nullsFirst))
+        .map(
+            item -> new SortExpression(rewrite.apply(item.value), item.descending, item.nullsFirst))
         .toList();
   }
 }

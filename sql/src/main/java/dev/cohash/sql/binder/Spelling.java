@@ -1,7 +1,12 @@
 package dev.cohash.sql.binder;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.ToIntFunction;
 import org.apache.commons.text.similarity.LevenshteinDistance;
+import org.jspecify.annotations.Nullable;
+
 /** Suggests the name that a misspelled one may stand for. */
 final class Spelling {
   private static final int MAX_EDIT_COUNT = 2;

@@ -1,5 +1,33 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Subquery;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.expression.VariableAllocator;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.type.DataType;
+import dev.cohash.sql.BindContext;
+import dev.cohash.sql.function.FunctionContext;
+import dev.cohash.sql.function.Operators;
+import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.system.CatalogNames;
+import dev.cohash.sql.system.SystemCatalog;
+import dev.cohash.sql.type.Coercer;
+import dev.cohash.sql.type.Parameters;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
 /** The state that all parts of the binder share while they bind one statement. */
 final class StatementContext {
   private final FunctionContext functionContext;

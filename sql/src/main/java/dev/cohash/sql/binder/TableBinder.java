@@ -1,5 +1,31 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.type.CommonTypes;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.Statement;
+import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.system.Definitions;
+import dev.cohash.sql.type.Types;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Validates table definitions. */
 final class TableBinder {
   private final Catalog catalog;
@@ -158,7 +184,8 @@ final class TableBinder {
           SqlState.INVALID_TABLE_DEFINITION,
           "DISTRIBUTED BY %s must be a subset of the primary key %s"
               .formatted(
-                  Definitions.listColumns(table, hashKey), Definitions.listColumns(table, primaryKey)),
+                  Definitions.listColumns(table, hashKey),
+                  Definitions.listColumns(table, primaryKey)),
           "Add the columns to the primary key, or use COLOCATE WITH parent (columns).");
     }
     return new Distribution.Hashed(hashKey);

@@ -1,9 +1,44 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.plan.WindowCall.BoundKind;
 import dev.cohash.common.plan.WindowCall.Function;
 import dev.cohash.common.plan.WindowCall.Unit;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.Interval;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.function.AggregateFunctions;
+import dev.cohash.sql.function.AggregateSink;
+import dev.cohash.sql.function.ScalarFunctions;
+import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.ParsedExpression.FunctionCall;
+import dev.cohash.sql.syntax.WindowDefinition;
+import dev.cohash.sql.type.Coercer;
+import dev.cohash.sql.type.Constants;
+import dev.cohash.sql.type.PseudoTypes;
+import dev.cohash.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** Binds calls that have an OVER clause, and adds their plan nodes. */
 final class WindowBinder {
   private static final Set<Function> AGGREGATES =
@@ -293,7 +328,8 @@ final class WindowBinder {
         || (value instanceof Number number && number.doubleValue() < 0)
         || (value instanceof Interval interval && interval.getComparisonMicros().signum() < 0)) {
       throw createError(
-          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be null or negative");
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+          "frame offset must not be null or negative");
     }
     return new Literal(offset.type(), value);
   }

@@ -25,8 +25,17 @@ import org.jspecify.annotations.Nullable;
 public final class AggregateFunctions {
   private static final Set<String> NAMES =
       Set.of(
-          "count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "array_agg",
-          "string_agg", "any_value");
+          "count",
+          "sum",
+          "avg",
+          "min",
+          "max",
+          "bool_and",
+          "bool_or",
+          "every",
+          "array_agg",
+          "string_agg",
+          "any_value");
   private static final Set<String> ORDERED_SET_NAMES =
       Set.of("percentile_cont", "percentile_disc", "mode");
 
@@ -117,13 +126,16 @@ public final class AggregateFunctions {
       AggregateFunction function, Expression value, @Nullable Object fraction, boolean descending) {
     if (fraction instanceof Double number && !(number >= 0 && number <= 1)) {
       throw createError(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "percentile value %s is not between 0 and 1", number);
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "percentile value %s is not between 0 and 1",
+          number);
     }
     // A NULL fraction gives NULL, which is the percentile of no values.
     List<Expression> arguments =
         fraction == null
             ? List.of(Expressions.createNull(value.type()), Expressions.createDouble(0))
-            : List.of(descending ? negateValue(value) : value, new Literal(DataType.DOUBLE, fraction));
+            : List.of(
+                descending ? negateValue(value) : value, new Literal(DataType.DOUBLE, fraction));
     Expression result = sink.addAggregate(function, Types.removePrecision(value.type()), arguments);
     return descending ? negateValue(result) : result;
   }
@@ -142,8 +154,7 @@ public final class AggregateFunctions {
     return switch (name) {
       case "sum" -> summable ? sink.addSum(value) : null;
       case "avg" -> summable ? lowerAverage(value) : null;
-      case "min", "max" ->
-          kind == TypeKind.BOOLEAN ? null : addExtremum(name.equals("min"), value);
+      case "min", "max" -> kind == TypeKind.BOOLEAN ? null : addExtremum(name.equals("min"), value);
       case "bool_and", "every", "bool_or" ->
           kind == TypeKind.BOOLEAN
               ? Expressions.createComparison(
@@ -202,7 +213,9 @@ public final class AggregateFunctions {
   private Expression addExtremum(boolean minimum, Expression value) {
     return sink.addAggregate(
         minimum ? AggregateFunction.MIN : AggregateFunction.MAX,
-        value.type().kind() == TypeKind.VARCHAR ? DataType.TEXT : Types.removePrecision(value.type()),
+        value.type().kind() == TypeKind.VARCHAR
+            ? DataType.TEXT
+            : Types.removePrecision(value.type()),
         List.of(value));
   }
 }

@@ -4,8 +4,38 @@ import static dev.cohash.common.type.DataType.BIGINT;
 import static dev.cohash.common.type.DataType.BOOLEAN;
 import static dev.cohash.common.type.DataType.INTEGER;
 import static dev.cohash.common.type.DataType.TEXT;
+import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.system.CatalogNames.createLookup;
+import static dev.cohash.sql.type.Constants.createInteger;
+import static dev.cohash.sql.type.Constants.createText;
 import static dev.cohash.sql.type.PseudoTypes.REGCLASS;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.PgType;
+import dev.cohash.sql.BindContext;
+import dev.cohash.sql.system.CatalogNames;
+import dev.cohash.sql.system.Constraint;
+import dev.cohash.sql.system.Definitions;
+import dev.cohash.sql.system.Relation;
+import dev.cohash.sql.system.SystemCatalog;
+import dev.cohash.sql.type.Constants;
+import dev.cohash.sql.type.PseudoTypes;
+import dev.cohash.sql.type.Types;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The system information functions, which clients call to inspect the session and the schema. */
 final class CatalogFunctions {
@@ -88,7 +118,8 @@ final class CatalogFunctions {
                 arguments.getFirst(),
                 TEXT,
                 context.session().catalog().views().stream()
-                    .collect(Collectors.toMap(context.systemCatalog()::getViewOid, View::querySql)));
+                    .collect(
+                        Collectors.toMap(context.systemCatalog()::getViewOid, View::querySql)));
     table.addOverload("pg_get_viewdef", getView, REGCLASS);
     table.addOverload("pg_get_viewdef", getView, REGCLASS, BOOLEAN);
     Overloads.Implementation getDescription =
@@ -153,7 +184,8 @@ final class CatalogFunctions {
   }
 
   private static Expression getSetting(List<Expression> arguments, FunctionContext context) {
-    if (!(Constants.requireConstant(arguments.getFirst(), "a setting name") instanceof String name)) {
+    if (!(Constants.requireConstant(arguments.getFirst(), "a setting name")
+        instanceof String name)) {
       return createText(null);
     }
     String value = context.session().settings().get(name.toLowerCase(Locale.ROOT));
@@ -165,7 +197,8 @@ final class CatalogFunctions {
   }
 
   /** Column number 0 selects the whole definition, and any other the name of a key column. */
-  private static Expression getIndexDefinition(List<Expression> arguments, FunctionContext context) {
+  private static Expression getIndexDefinition(
+      List<Expression> arguments, FunctionContext context) {
     Map<String, String> definitions = new HashMap<>();
     for (Table table : context.session().catalog().tables()) {
       long oid = SystemCatalog.getIndexOid(table);

@@ -58,7 +58,8 @@ final class DateFunctions {
         (arguments, context) ->
             context
                 .coercer()
-                .convertValue(new Call(TIMESTAMP, ScalarFunction.DATE_TRUNC, arguments), TIMESTAMPTZ),
+                .convertValue(
+                    new Call(TIMESTAMP, ScalarFunction.DATE_TRUNC, arguments), TIMESTAMPTZ),
         TEXT,
         DATE);
     for (DataType type : List.of(INTEGER, BIGINT, NUMERIC, REAL, DOUBLE, TIMESTAMP)) {
@@ -71,7 +72,10 @@ final class DateFunctions {
           "timezone",
           (arguments, _) ->
               createCall(
-                  otherType, ScalarFunction.AT_TIME_ZONE, arguments.getLast(), arguments.getFirst()),
+                  otherType,
+                  ScalarFunction.AT_TIME_ZONE,
+                  arguments.getLast(),
+                  arguments.getFirst()),
           TEXT,
           type);
       table.addOverload("age", DateFunctions::computeAge, type, type);

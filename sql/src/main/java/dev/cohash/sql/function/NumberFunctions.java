@@ -31,7 +31,9 @@ final class NumberFunctions {
           "abs",
           (arguments, _) ->
               new Call(
-                  Types.removePrecision(arguments.getFirst().type()), ScalarFunction.ABS, arguments),
+                  Types.removePrecision(arguments.getFirst().type()),
+                  ScalarFunction.ABS,
+                  arguments),
           type);
     }
     for (DataType type : List.of(NUMERIC, DOUBLE)) {
@@ -52,9 +54,15 @@ final class NumberFunctions {
     table.addCall("log", NUMERIC, ScalarFunction.LOG, NUMERIC, NUMERIC);
     table.addCall("cbrt", DOUBLE, ScalarFunction.CBRT, DOUBLE);
     table.addOverload(
-        "round", (arguments, _) -> roundToDigits(ScalarFunction.ROUND, arguments), NUMERIC, INTEGER);
+        "round",
+        (arguments, _) -> roundToDigits(ScalarFunction.ROUND, arguments),
+        NUMERIC,
+        INTEGER);
     table.addOverload(
-        "trunc", (arguments, _) -> roundToDigits(ScalarFunction.TRUNC, arguments), NUMERIC, INTEGER);
+        "trunc",
+        (arguments, _) -> roundToDigits(ScalarFunction.TRUNC, arguments),
+        NUMERIC,
+        INTEGER);
     table.addOverload("pi", (_, _) -> Expressions.createDouble(Math.PI));
     table.addOverload("div", (arguments, _) -> divideTruncating(arguments), NUMERIC, NUMERIC);
   }

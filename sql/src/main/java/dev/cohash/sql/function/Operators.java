@@ -94,7 +94,8 @@ public final class Operators {
                 type.kind().isInteger()
                         || (operand.type().kind() == type.kind() && type.kind() != TypeKind.ARRAY)
                     ? operand
-                    : coercer.convertValue(operand, type.kind() == TypeKind.NUMERIC ? NUMERIC : type))
+                    : coercer.convertValue(
+                        operand, type.kind() == TypeKind.NUMERIC ? NUMERIC : type))
         .toList();
   }
 

@@ -83,7 +83,8 @@ final class Overloads {
       Expression argument = arguments.get(index);
       DataType type = signature.parameterTypes().get(index);
       boolean accepted =
-          isExact(argument, type) || (argument.type().kind().isInteger() && type.kind().isInteger());
+          isExact(argument, type)
+              || (argument.type().kind().isInteger() && type.kind().isInteger());
       converted.add(accepted ? argument : context.coercer().convertValue(argument, type));
     }
     return Optional.of(
@@ -139,8 +140,7 @@ final class Overloads {
 
   private static boolean isExact(Expression argument, DataType type) {
     TypeKind kind = argument.type().kind();
-    return !isUnknown(argument)
-        && (kind == type.kind() || (kind.isText() && type.kind().isText()));
+    return !isUnknown(argument) && (kind == type.kind() || (kind.isText() && type.kind().isText()));
   }
 
   private static boolean isPreferred(DataType type) {

@@ -7,6 +7,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.syntax.Errors;
+import dev.cohash.sql.type.Constants;
 import dev.cohash.sql.type.Types;
 import java.util.List;
 import java.util.Locale;

@@ -12,7 +12,6 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
-import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.type.Coercer;
@@ -121,7 +120,9 @@ public record SetFunction(Expression rowCount, UnaryOperator<Expression> valueAt
               createArithmetic(ScalarFunction.SUBTRACT, position, Expressions.createBigint(1));
           return Expressions.createCast(
               createArithmetic(
-                  ScalarFunction.ADD, start, createArithmetic(ScalarFunction.MULTIPLY, index, step)),
+                  ScalarFunction.ADD,
+                  start,
+                  createArithmetic(ScalarFunction.MULTIPLY, index, step)),
               type);
         });
   }

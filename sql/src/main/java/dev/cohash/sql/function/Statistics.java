@@ -26,8 +26,18 @@ final class Statistics {
       Set.of("variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop");
   private static final Set<String> BINARY_NAMES =
       Set.of(
-          "covar_pop", "covar_samp", "corr", "regr_count", "regr_avgx", "regr_avgy", "regr_sxx",
-          "regr_syy", "regr_sxy", "regr_slope", "regr_intercept", "regr_r2");
+          "covar_pop",
+          "covar_samp",
+          "corr",
+          "regr_count",
+          "regr_avgx",
+          "regr_avgy",
+          "regr_sxx",
+          "regr_syy",
+          "regr_sxy",
+          "regr_slope",
+          "regr_intercept",
+          "regr_r2");
 
   private final AggregateSink sink;
   private final boolean distinct;
@@ -64,7 +74,8 @@ final class Statistics {
     Expression x = convertToNumeric(value);
     Expression count = addCount(x);
     Expression numerator = computeComoment(count, x, x);
-    Expression denominator = multiplyValues(count, name.endsWith("_pop") ? count : subtractOne(count));
+    Expression denominator =
+        multiplyValues(count, name.endsWith("_pop") ? count : subtractOne(count));
     Expression variance =
         value.type().kind().isFloatingPoint()
             ? divideAsDouble(numerator, denominator)

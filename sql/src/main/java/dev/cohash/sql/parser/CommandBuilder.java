@@ -1,9 +1,30 @@
 package dev.cohash.sql.parser;
 
-import org.antlr.v4.runtime.ParserRuleContext;
 import static dev.cohash.sql.parser.Tokens.readName;
 import static dev.cohash.sql.parser.Tokens.readNames;
 import static dev.cohash.sql.parser.Tokens.readQualifiedName;
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.DataType;
+import dev.cohash.sql.Statement;
+import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.syntax.QualifiedName;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.jspecify.annotations.Nullable;
+
 /** Builds the syntax tree of one statement from its parse tree. */
 final class CommandBuilder {
   /** The options of EXPLAIN that select details which Cohash's plans always or never have. */
@@ -68,7 +89,8 @@ final class CommandBuilder {
           new Statement.Show(show.ALL() != null ? null : readSettingName(show.settingName()));
       case SqlGrammar.ResetContext reset ->
           new Statement.Reset(reset.ALL() != null ? null : readSettingName(reset.settingName()));
-      case SqlGrammar.BeginContext begin -> new Statement.Begin(readReadOnly(begin.transactionModes()));
+      case SqlGrammar.BeginContext begin ->
+          new Statement.Begin(readReadOnly(begin.transactionModes()));
       case SqlGrammar.CommitContext _ -> new Statement.Commit();
       case SqlGrammar.RollbackContext _ -> new Statement.Rollback();
       case SqlGrammar.DeallocateContext deallocate ->
@@ -87,7 +109,8 @@ final class CommandBuilder {
         analyze =
             value.isEmpty()
                 || (Boolean) TextFormat.parseValue(DataType.BOOLEAN, value, ZoneOffset.UTC);
-      } else if (!DETAIL_OPTIONS.contains(name) && !(name.equals("format") && value.equals("text"))) {
+      } else if (!DETAIL_OPTIONS.contains(name)
+          && !(name.equals("format") && value.equals("text"))) {
         throw createUnsupportedError("EXPLAIN option " + (name + " " + value).strip());
       }
     }
@@ -156,7 +179,8 @@ final class CommandBuilder {
     if (!constraints.isEmpty()) {
       throw createUnsupportedError("adding a key column", "Keys are declared by CREATE TABLE.");
     }
-    return new Command.AddColumn(readQualifiedName(add.qualifiedName()), column, add.EXISTS() != null);
+    return new Command.AddColumn(
+        readQualifiedName(add.qualifiedName()), column, add.EXISTS() != null);
   }
 
   /** Returns the column, and adds its key constraints to {@code constraints}. */
@@ -178,7 +202,9 @@ final class CommandBuilder {
     return reference == null
         ? new Command.PrimaryKey(columnNames)
         : new Command.References(
-            columnNames, readQualifiedName(reference.qualifiedName()), readNames(reference.nameList()));
+            columnNames,
+            readQualifiedName(reference.qualifiedName()),
+            readNames(reference.nameList()));
   }
 
   private static Statement buildSet(SqlGrammar.SetContext set) {
@@ -202,7 +228,8 @@ final class CommandBuilder {
     return Ascii.toLowerCase(setting.name().stream().map(Tokens::readName).collect(joining(".")));
   }
 
-  private static @Nullable Boolean readReadOnly(SqlGrammar.@Nullable TransactionModesContext modes) {
+  private static @Nullable Boolean readReadOnly(
+      SqlGrammar.@Nullable TransactionModesContext modes) {
     if (modes == null) {
       return null;
     }

@@ -1,9 +1,29 @@
 package dev.cohash.sql.parser;
 
-import dev.cohash.sql.syntax.ParsedExpression.*;
-import org.antlr.v4.runtime.ParserRuleContext;
 import static dev.cohash.sql.parser.Tokens.readName;
-import static dev.cohash.sql.parser.Tokens.readString;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedExpression.ArrayComparison;
+import dev.cohash.sql.syntax.ParsedExpression.Cast;
+import dev.cohash.sql.syntax.ParsedExpression.FunctionCall;
+import dev.cohash.sql.syntax.ParsedExpression.NumberLiteral;
+import dev.cohash.sql.syntax.ParsedExpression.Operation;
+import dev.cohash.sql.syntax.ParsedExpression.Predicate;
+import dev.cohash.sql.syntax.ParsedExpression.PredicateKind;
+import dev.cohash.sql.syntax.ParsedExpression.SubqueryComparison;
+import dev.cohash.sql.syntax.ParsedExpression.Subscript;
+import dev.cohash.sql.syntax.SortItem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
 /** Builds operators and predicates from the parse tree of one statement. */
 final class ExpressionBuilder {
   private static final Set<String> BYTE_ORDER_COLLATIONS =
@@ -20,8 +40,8 @@ final class ExpressionBuilder {
   /** Runs {@code building} one level deeper. Left-deep chains nest without recursive parsing. */
   <T> T buildNested(Supplier<T> building) {
     // BETWEEN and CASE build an operand several times, which nesting makes exponential.
-Limits.EXPRESSION_COUNT.checkCount(++nodeCount);
-Limits.NESTING_DEPTH.checkCount(++nestingDepth);
+    Limits.EXPRESSION_COUNT.checkCount(++nodeCount);
+    Limits.NESTING_DEPTH.checkCount(++nestingDepth);
     T result = building.get();
     nestingDepth--;
     return result;
@@ -169,7 +189,8 @@ Limits.NESTING_DEPTH.checkCount(++nestingDepth);
     return switch (context) {
       case SqlGrammar.SubscriptContext subscript ->
           new Subscript(first, buildExpression(subscript.expression()));
-      case SqlGrammar.PostfixCastContext cast -> new Cast(first, Tokens.readTypeName(cast.typeName()));
+      case SqlGrammar.PostfixCastContext cast ->
+          new Cast(first, Tokens.readTypeName(cast.typeName()));
       case SqlGrammar.SignContext sign ->
           // The sign is part of a number, so that -2147483648 is an integer.
           sign.MINUS() != null && first instanceof NumberLiteral(String text)
@@ -183,7 +204,8 @@ Limits.NESTING_DEPTH.checkCount(++nestingDepth);
         }
         yield first;
       }
-      case SqlGrammar.AtTimeZoneContext _ -> FunctionCall.createCall("timezone", operands.reversed());
+      case SqlGrammar.AtTimeZoneContext _ ->
+          FunctionCall.createCall("timezone", operands.reversed());
       case SqlGrammar.ArithmeticContext arithmetic ->
           new Operation(arithmetic.operator.getText(), operands);
       case SqlGrammar.InfixOperationContext operation ->
@@ -196,7 +218,8 @@ Limits.NESTING_DEPTH.checkCount(++nestingDepth);
 
   /** Returns the symbol of an operator, which may be wrapped in {@code OPERATOR(schema.symbol)}. */
   private static String readSymbol(ParserRuleContext operator) {
-    return operator.start.getType() == SqlLexer.OPERATOR ? readSymbol(operator.getRuleContexts(ParserRuleContext.class).getLast())
+    return operator.start.getType() == SqlLexer.OPERATOR
+        ? readSymbol(operator.getRuleContexts(ParserRuleContext.class).getLast())
         : operator.getText().replace("!=", "<>");
   }
 

@@ -1,10 +1,41 @@
 package dev.cohash.sql.parser;
 
-import dev.cohash.sql.syntax.ParsedExpression.*;
-import org.antlr.v4.runtime.ParserRuleContext;
-import java.util.regex.Pattern;
 import static dev.cohash.sql.parser.Tokens.readName;
 import static dev.cohash.sql.parser.Tokens.readString;
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.base.Ascii;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedExpression.ArrayConstructor;
+import dev.cohash.sql.syntax.ParsedExpression.ArraySubquery;
+import dev.cohash.sql.syntax.ParsedExpression.BooleanLiteral;
+import dev.cohash.sql.syntax.ParsedExpression.Case;
+import dev.cohash.sql.syntax.ParsedExpression.Cast;
+import dev.cohash.sql.syntax.ParsedExpression.ColumnReference;
+import dev.cohash.sql.syntax.ParsedExpression.DefaultValue;
+import dev.cohash.sql.syntax.ParsedExpression.Exists;
+import dev.cohash.sql.syntax.ParsedExpression.FieldSelection;
+import dev.cohash.sql.syntax.ParsedExpression.FunctionCall;
+import dev.cohash.sql.syntax.ParsedExpression.NamedArgument;
+import dev.cohash.sql.syntax.ParsedExpression.NumberLiteral;
+import dev.cohash.sql.syntax.ParsedExpression.Operation;
+import dev.cohash.sql.syntax.ParsedExpression.Parameter;
+import dev.cohash.sql.syntax.ParsedExpression.Row;
+import dev.cohash.sql.syntax.ParsedExpression.ScalarSubquery;
+import dev.cohash.sql.syntax.ParsedExpression.Star;
+import dev.cohash.sql.syntax.ParsedExpression.UntypedLiteral;
+import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.syntax.TypeName;
+import dev.cohash.sql.syntax.WindowDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.antlr.v4.runtime.ParserRuleContext;
+
 /** Builds the expressions that have no operator: literals, names, calls and special forms. */
 final class PrimaryBuilder {
   private static final Pattern INTEGER = Pattern.compile("\\s*[+-]?\\d+\\s*");
@@ -20,7 +51,8 @@ final class PrimaryBuilder {
   ParsedExpression buildPrimary(SqlGrammar.PrimaryContext context) {
     return switch (context) {
       case SqlGrammar.NumberLiteralContext number -> new NumberLiteral(number.start.getText());
-      case SqlGrammar.StringLiteralContext string -> new UntypedLiteral(readString(string.string()));
+      case SqlGrammar.StringLiteralContext string ->
+          new UntypedLiteral(readString(string.string()));
       case SqlGrammar.KeywordLiteralContext keyword ->
           switch (keyword.start.getType()) {
             case SqlLexer.NULL -> new UntypedLiteral(null);
@@ -85,7 +117,9 @@ final class PrimaryBuilder {
     return new FunctionCall(
         new QualifiedName(
             call.schema == null ? null : readName(call.schema),
-            call.function != null ? readName(call.function) : call.LEFT() != null ? "left" : "right"),
+            call.function != null
+                ? readName(call.function)
+                : call.LEFT() != null ? "left" : "right"),
         call.star != null
             ? List.of(new Star(List.of()))
             : call.argument().stream().map(this::buildArgument).toList(),
@@ -148,9 +182,11 @@ final class PrimaryBuilder {
       conditions.add(
           parsedCase.value == null
               ? condition
-              : new Operation("=", List.of(expressions.buildExpression(parsedCase.value), condition)));
+              : new Operation(
+                  "=", List.of(expressions.buildExpression(parsedCase.value), condition)));
     }
-    List<ParsedExpression> results = new ArrayList<>(expressions.buildExpressions(parsedCase.results));
+    List<ParsedExpression> results =
+        new ArrayList<>(expressions.buildExpressions(parsedCase.results));
     results.add(
         Objects.requireNonNullElse(
             expressions.buildOptional(parsedCase.otherwise), new UntypedLiteral(null)));
@@ -158,7 +194,8 @@ final class PrimaryBuilder {
   }
 
   private ParsedExpression buildTrim(SqlGrammar.TrimContext trim) {
-    List<ParsedExpression> arguments = new ArrayList<>(expressions.buildList(trim.expressionList()));
+    List<ParsedExpression> arguments =
+        new ArrayList<>(expressions.buildList(trim.expressionList()));
     if (trim.characters != null) {
       arguments.add(expressions.buildExpression(trim.characters));
     }

@@ -1,13 +1,29 @@
 package dev.cohash.sql.parser;
 
+import static dev.cohash.sql.parser.Tokens.readName;
+import static dev.cohash.sql.parser.Tokens.readNames;
+import static dev.cohash.sql.syntax.Errors.createError;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.ParsedQuery.Body;
 import dev.cohash.sql.syntax.ParsedQuery.Select;
 import dev.cohash.sql.syntax.ParsedQuery.SelectItem;
 import dev.cohash.sql.syntax.ParsedQuery.SetOperator;
+import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.syntax.TableReference;
 import dev.cohash.sql.syntax.TableReference.JoinKind;
+import dev.cohash.sql.syntax.WindowDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
-import static dev.cohash.sql.parser.Tokens.readName;
-import static dev.cohash.sql.parser.Tokens.readNames;
+
 /** Builds queries and FROM items from the parse tree of one statement. */
 final class QueryBuilder {
   private static final SelectItem ALL_COLUMNS =
@@ -26,7 +42,9 @@ final class QueryBuilder {
         columnNames.isEmpty()
             ? List.of(ALL_COLUMNS)
             : columnNames.stream()
-                .map(name -> new SelectItem(new ParsedExpression.ColumnReference(List.of(name)), null))
+                .map(
+                    name ->
+                        new SelectItem(new ParsedExpression.ColumnReference(List.of(name)), null))
                 .toList(),
         List.of(new TableReference.Named(table)),
         null);
@@ -48,7 +66,8 @@ final class QueryBuilder {
       body = inner.body();
     }
     SqlGrammar.LimitContext limit = query.limit();
-    ParsedExpression rowCount = limit == null ? null : expressions.buildOptional(limit.expression());
+    ParsedExpression rowCount =
+        limit == null ? null : expressions.buildOptional(limit.expression());
     return new ParsedQuery(
         commonTables,
         body,

@@ -1,5 +1,16 @@
 package dev.cohash.sql.parser;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.sql.ParsedStatement;
+import dev.cohash.sql.syntax.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
@@ -13,7 +24,7 @@ import org.antlr.v4.runtime.atn.PredictionContextCache;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.dfa.DFA;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
-import java.util.concurrent.atomic.AtomicReference;
+
 /** Runs the generated lexer and parser within the size limits. */
 public final class ScriptParser {
   private static final AtomicReference<PredictionCache> PREDICTION_CACHE =
@@ -66,7 +77,8 @@ public final class ScriptParser {
     List<Token> tokens = readTokens(sql);
     SqlGrammar parser = new DepthLimitedParser(tokens);
     PredictionCache cache =
-        PREDICTION_CACHE.updateAndGet(current -> current.isFull() ? new PredictionCache() : current);
+        PREDICTION_CACHE.updateAndGet(
+            current -> current.isFull() ? new PredictionCache() : current);
     parser.setInterpreter(
         new ParserATNSimulator(parser, SqlGrammar._ATN, cache.decisions, cache.contexts));
     // The grammar is written so that prediction never needs the parser's stack.
@@ -114,6 +126,8 @@ public final class ScriptParser {
             .max()
             .orElse(0);
     return new ParsedStatement(
-        Tokens.getSourceText(statement), parameterCount, new CommandBuilder().buildCommand(statement));
+        Tokens.getSourceText(statement),
+        parameterCount,
+        new CommandBuilder().buildCommand(statement));
   }
 }

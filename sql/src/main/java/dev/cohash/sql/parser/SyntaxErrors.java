@@ -1,6 +1,18 @@
 package dev.cohash.sql.parser;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.base.Ascii;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
 /** Tells syntax that PostgreSQL has and the grammar lacks (0A000) from syntax errors (42601). */
 final class SyntaxErrors {
   private static final String DEFAULT_HINT = "docs/sql.md lists the supported SQL.";

@@ -1,15 +1,31 @@
 package dev.cohash.sql.parser;
 
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.sql.BindContext;
+import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.syntax.TypeName;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.misc.Interval;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the values of names and literals. */
 public final class Tokens {
   private static final Pattern ESCAPE =
@@ -46,7 +62,8 @@ public final class Tokens {
           "the cross-database reference " + String.join(".", parts),
           "The only database is " + BindContext.DATABASE_NAME + ".");
     }
-    return new QualifiedName(parts.size() == 1 ? null : parts.get(parts.size() - 2), parts.getLast());
+    return new QualifiedName(
+        parts.size() == 1 ? null : parts.get(parts.size() - 2), parts.getLast());
   }
 
   static String readString(SqlGrammar.StringContext string) {
@@ -63,7 +80,8 @@ public final class Tokens {
 
   static int readParameterNumber(Token parameter) {
     int number =
-        Objects.requireNonNullElse(Ints.tryParse(parameter.getText().substring(1)), Integer.MAX_VALUE);
+        Objects.requireNonNullElse(
+            Ints.tryParse(parameter.getText().substring(1)), Integer.MAX_VALUE);
     Limits.PARAMETER_COUNT.checkCount(number);
     return number;
   }
@@ -144,7 +162,10 @@ public final class Tokens {
     bytes.writeBytes(body.substring(position).getBytes(StandardCharsets.UTF_8));
     try {
       String value =
-          StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.toByteArray())).toString();
+          StandardCharsets.UTF_8
+              .newDecoder()
+              .decode(ByteBuffer.wrap(bytes.toByteArray()))
+              .toString();
       if (value.indexOf('\0') >= 0) {
         throw new CharacterCodingException();
       }
@@ -163,7 +184,8 @@ public final class Tokens {
     StringBuilder text = new StringBuilder();
     for (String part : Splitter.on('\\').split(escape)) {
       int codePoint = Integer.parseUnsignedInt(part.substring(1), 16);
-      text.appendCodePoint(Character.isValidCodePoint(codePoint) ? codePoint : Character.MIN_SURROGATE);
+      text.appendCodePoint(
+          Character.isValidCodePoint(codePoint) ? codePoint : Character.MIN_SURROGATE);
     }
     if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
       throw createError(SqlState.SYNTAX_ERROR, "invalid Unicode escape value \\%s", escape);
@@ -178,7 +200,8 @@ public final class Tokens {
       case "n" -> "\n";
       case "r" -> "\r";
       case "t" -> "\t";
-      case "u", "U" -> throw createError(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid Unicode escape");
+      case "u", "U" ->
+          throw createError(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid Unicode escape");
       default -> letter;
     };
   }

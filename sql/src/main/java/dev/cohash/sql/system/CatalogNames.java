@@ -1,6 +1,25 @@
 package dev.cohash.sql.system;
 
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.type.Constants.createText;
+
 import com.google.common.primitives.Longs;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.PgType;
+import dev.cohash.sql.type.ObjectNames;
+import dev.cohash.sql.type.PseudoTypes;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
 /** Converts between object names and ids, with lookup tables that become array literals. */
 public final class CatalogNames implements ObjectNames {
   private final SystemCatalog catalog;
@@ -33,7 +52,8 @@ public final class CatalogNames implements ObjectNames {
   @Override
   public Expression createReference(Expression name, DataType referenceType) {
     Expression reference = findReference(name, referenceType);
-    if (name instanceof Literal(_, String text) && reference.equals(new Literal(referenceType, null))) {
+    if (name instanceof Literal(_, String text)
+        && reference.equals(new Literal(referenceType, null))) {
       Long oid = Longs.tryParse(text);
       if (oid != null) {
         return new Literal(referenceType, oid);
@@ -62,7 +82,8 @@ public final class CatalogNames implements ObjectNames {
       getNames(referenceType).forEach((oid, text) -> oids.put(text, oid));
     }
     if (referenceType.equals(PseudoTypes.REGTYPE)) {
-      Arrays.stream(PgType.values()).forEach(type -> oids.put(type.getTypeName(), (long) type.getOid()));
+      Arrays.stream(PgType.values())
+          .forEach(type -> oids.put(type.getTypeName(), (long) type.getOid()));
     }
     return createLookup(
         name instanceof Literal(_, String text) && !text.contains("\"")

@@ -1,5 +1,9 @@
 package dev.cohash.sql.system;
 
+import dev.cohash.common.catalog.Table;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A row of pg_constraint.
  *

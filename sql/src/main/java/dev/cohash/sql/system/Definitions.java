@@ -1,6 +1,19 @@
 package dev.cohash.sql.system;
 
+import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.sql.type.Constants.createText;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.type.DataType;
 import dev.cohash.engine.expression.ConstantEvaluator;
+import java.util.List;
+
 /** Writes parts of table definitions as SQL. */
 public final class Definitions {
   private Definitions() {}

@@ -1,5 +1,16 @@
 package dev.cohash.sql.system;
 
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.PgType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.BindContext;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Computes the rows of information_schema. */
 final class InformationSchemaRows {
   private final SystemCatalog catalog;
@@ -40,7 +51,8 @@ final class InformationSchemaRows {
               catalog.getConstraints().stream()
                   .flatMap(
                       item -> {
-                        Table table = Objects.requireNonNullElse(item.referencedTable(), item.table());
+                        Table table =
+                            Objects.requireNonNullElse(item.referencedTable(), item.table());
                         return describeKeyColumns(item, table, table.primaryKey());
                       });
           default -> Stream.of();
@@ -88,7 +100,8 @@ final class InformationSchemaRows {
               .setValue("numeric_precision_radix", 2)
               .setValue("numeric_scale", 0);
       case REAL, DOUBLE ->
-          row.setValue("numeric_precision", kind == TypeKind.REAL ? Float.PRECISION : Double.PRECISION)
+          row.setValue(
+                  "numeric_precision", kind == TypeKind.REAL ? Float.PRECISION : Double.PRECISION)
               .setValue("numeric_precision_radix", 2);
       case NUMERIC ->
           row.setValue("numeric_precision", precision)

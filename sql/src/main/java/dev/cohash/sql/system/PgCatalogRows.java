@@ -1,5 +1,22 @@
 package dev.cohash.sql.system;
 
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.PgType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.BindContext;
+import dev.cohash.sql.parser.Tokens;
+import dev.cohash.sql.syntax.Limits;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Computes the rows of pg_catalog. A table for a feature that Cohash lacks has none. */
 final class PgCatalogRows {
   private static final long HEAP_OID = 2;
@@ -22,7 +39,8 @@ final class PgCatalogRows {
           schemaOids.entrySet().stream()
               .map(entry -> createNamedRow(entry.getValue(), "nspname", entry.getKey()));
       case "pg_class" -> catalog.getRelations().stream().map(this::describeRelation);
-      case "pg_attribute" -> catalog.getRelations().stream().flatMap(PgCatalogRows::describeColumns);
+      case "pg_attribute" ->
+          catalog.getRelations().stream().flatMap(PgCatalogRows::describeColumns);
       case "pg_type" -> Arrays.stream(PgType.values()).flatMap(PgCatalogRows::describeType);
       case "pg_constraint" ->
           catalog.getConstraints().stream().map(PgCatalogRows::describeConstraint);
@@ -37,7 +55,8 @@ final class PgCatalogRows {
           Stream.of(
               createNamedRow(HEAP_OID, "amname", "columnar").setValue("amtype", "t"),
               createNamedRow(BTREE_OID, "amname", "btree").setValue("amtype", "i"));
-      case "pg_collation" -> Stream.of(createNamedRow(DEFAULT_COLLATION_OID, "collname", "default"));
+      case "pg_collation" ->
+          Stream.of(createNamedRow(DEFAULT_COLLATION_OID, "collname", "default"));
       case "pg_database" -> Stream.of(new Row().setValue("datname", BindContext.DATABASE_NAME));
       case "pg_tablespace" -> Stream.of(new Row());
       case "pg_roles", "pg_user" ->
@@ -158,7 +177,9 @@ final class PgCatalogRows {
     Map<String, String> settings = new TreeMap<>(session.settings());
     settings.put("max_index_keys", String.valueOf(Limits.KEY_COLUMN_COUNT.getMaximum()));
     return settings.entrySet().stream()
-        .map(entry -> new Row().setValue("name", entry.getKey()).setValue("setting", entry.getValue()));
+        .map(
+            entry ->
+                new Row().setValue("name", entry.getKey()).setValue("setting", entry.getValue()));
   }
 
   private static List<Long> getColumnNumbers(List<Integer> columnIndexes) {

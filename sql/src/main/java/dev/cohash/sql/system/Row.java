@@ -1,5 +1,10 @@
 package dev.cohash.sql.system;
 
+import com.google.common.base.Splitter;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The values that one row of a system table sets, by column name. */
 final class Row {
   private final Map<String, Object> values = new HashMap<>();

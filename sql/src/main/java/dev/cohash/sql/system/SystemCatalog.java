@@ -1,12 +1,29 @@
 package dev.cohash.sql.system;
 
+import static java.util.stream.Collectors.joining;
+
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
+import dev.cohash.sql.BindContext;
+import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.syntax.QualifiedName;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** Gives the objects of a catalog PostgreSQL's names and ids, and serves the system tables. */
 public final class SystemCatalog {
   public static final String USER_SCHEMA = "public";
   public static final String SYSTEM_SCHEMA = "pg_catalog";
   public static final List<String> SEARCH_PATH = List.of(SYSTEM_SCHEMA, USER_SCHEMA);
-
-  
 
   private static final long FIRST_SCHEMA_OID = 9_000;
   private static final long FIRST_SYSTEM_TABLE_OID = 10_000;
@@ -61,7 +78,8 @@ public final class SystemCatalog {
       }
     }
     for (View view : session.catalog().views()) {
-      relations.add(new Relation(getViewOid(view), USER_SCHEMA, view.name(), "v", view.columns(), null));
+      relations.add(
+          new Relation(getViewOid(view), USER_SCHEMA, view.name(), "v", view.columns(), null));
     }
     return relations;
   }
@@ -89,7 +107,11 @@ public final class SystemCatalog {
   }
 
   long getRelationOid(String name) {
-    return getRelations().stream().filter(item -> item.name().equals(name)).findFirst().orElseThrow().oid();
+    return getRelations().stream()
+        .filter(item -> item.name().equals(name))
+        .findFirst()
+        .orElseThrow()
+        .oid();
   }
 
   public long getViewOid(View view) {

@@ -1,10 +1,20 @@
 package dev.cohash.sql.system;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.DataType;
+import dev.cohash.sql.syntax.TypeName;
+import dev.cohash.sql.type.Types;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The columns of a built-in system table, from the resource {@code tables.txt}.
  *
@@ -32,7 +42,11 @@ record TableDefinition(
           Resources.toString(
               Resources.getResource(TableDefinition.class, "tables.txt"), StandardCharsets.UTF_8);
       // The first paragraph describes the format.
-      return Splitter.on("\n\n").splitToStream(text).skip(1).map(TableDefinition::parseDefinition).toList();
+      return Splitter.on("\n\n")
+          .splitToStream(text)
+          .skip(1)
+          .map(TableDefinition::parseDefinition)
+          .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

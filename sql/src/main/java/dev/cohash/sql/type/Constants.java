@@ -8,6 +8,7 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.engine.expression.ConstantEvaluator;
+import dev.cohash.sql.syntax.Errors;
 import java.math.BigDecimal;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -21,7 +21,10 @@ public final class Parameters {
 
   private final boolean hasValues;
 
-private Parameters(List<@Nullable Literal> values, boolean hasValues) { this.values = values; this.hasValues = hasValues;}
+  private Parameters(List<@Nullable Literal> values, boolean hasValues) {
+    this.values = values;
+    this.hasValues = hasValues;
+  }
 
   public static Parameters fromValues(List<Literal> values) {
     return new Parameters(new ArrayList<>(values), true);
@@ -33,10 +36,13 @@ private Parameters(List<@Nullable Literal> values, boolean hasValues) { this.val
       DataType type = index < declaredTypes.size() ? declaredTypes.get(index) : null;
       values.add(type == null ? null : new Literal(type, null));
     }
-    return new Parameters(values, false); }
+    return new Parameters(values, false);
+  }
 
-/** Returns false while a statement is only described. */
-public boolean hasValues() { return hasValues; }
+  /** Returns false while a statement is only described. */
+  public boolean hasValues() {
+    return hasValues;
+  }
 
   public Expression getParameter(int number) {
     if (number < 1 || number > values.size()) {

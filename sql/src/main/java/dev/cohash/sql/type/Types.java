@@ -23,8 +23,24 @@ public final class Types {
   private static final Map<String, DataType> TYPES_BY_NAME = createNameMap();
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
-          "time", "timetz", "json", "jsonb", "uuid", "bytea", "money", "xml", "inet", "cidr", "bit",
-          "varbit", "point", "serial", "bigserial", "smallserial", "tsvector", "daterange");
+          "time",
+          "timetz",
+          "json",
+          "jsonb",
+          "uuid",
+          "bytea",
+          "money",
+          "xml",
+          "inet",
+          "cidr",
+          "bit",
+          "varbit",
+          "point",
+          "serial",
+          "bigserial",
+          "smallserial",
+          "tsvector",
+          "daterange");
 
   /** Where a cast may be applied; each context includes those before it. */
   public enum CastContext {
