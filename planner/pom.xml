@@ -15,5 +15,11 @@
       <artifactId>cohash-engine</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-sql</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,7 @@
 package dev.cohash.planner;
 
+import dev.cohash.planner.rewrite.WindowToJoin;
+import dev.cohash.planner.join.SemiJoinReducer;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
@@ -31,8 +33,7 @@ public final class Planner {
           SubqueryRewriter::rewriteSubqueries,
           PredicatePushdown::pushPredicates,
           ColumnPruner::pruneColumns,
-          MERGE_PROJECTS,
-          JoinOrderer::orderJoins,
+          WindowToJoin::replaceWindows, MERGE_PROJECTS, JoinOrderer::orderJoins, SemiJoinReducer::reduceAggregates,
           ColumnPruner::pruneColumns,
           MERGE_PROJECTS,
           ExpressionPushdown::pushExpressions,

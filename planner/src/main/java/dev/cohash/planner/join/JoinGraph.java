@@ -31,6 +31,8 @@ final class JoinGraph {
   record DependentJoin(
       JoinType type, PlanNode right, List<Expression> conjuncts, Set<Variable> leftVariables) {}
 
+  private static final int MAX_INLINED_LEVEL_COUNT = 4;
+
   final List<PlanNode> relations = new ArrayList<>();
   final List<DependentJoin> dependentJoins = new ArrayList<>();
 
@@ -57,7 +59,7 @@ final class JoinGraph {
     return switch (node) {
       case PlanNode.Join join -> join.type() != JoinType.FULL;
       case PlanNode.Filter filter -> isJoinTree(filter.input());
-      case PlanNode.Project project -> isJoinTree(project.input()) && isInlinable(project);
+      case PlanNode.Project project -> isJoinTree(project.input()) && countComputedLevels(project) <= MAX_INLINED_LEVEL_COUNT;
       default -> false;
     };
   }
@@ -68,9 +70,16 @@ final class JoinGraph {
         outputs, outputs.stream().map(this::inlineDefinitions).toList());
   }
 
-  /** Computations are inlined through only one Project at a time, which bounds their growth. */
-  private static boolean isInlinable(PlanNode.Project project) {
-    return !(project.input() instanceof PlanNode.Project);
+  /** Each level of computed columns that is inlined into the next can multiply its size. */
+  private static int countComputedLevels(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project project ->
+          countComputedLevels(project.input())
+              + (project.assignments().stream().anyMatch(item -> item.expression() instanceof Call) ? 1 : 0);
+      case PlanNode.Filter _, PlanNode.Join _ ->
+          node.getInputs().stream().mapToInt(JoinGraph::countComputedLevels).max().orElseThrow();
+      default -> 0;
+    };
   }
 
   private void addNode(PlanNode node) {

@@ -1,5 +1,6 @@
 package dev.cohash.planner.join;
 
+import dev.cohash.planner.support.RelationEstimator;
 import static dev.cohash.common.expression.Expressions.getVariables;
 
 import com.google.common.collect.Sets;

@@ -1,5 +1,6 @@
 package dev.cohash.planner.support;
 
+import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
@@ -38,10 +39,14 @@ public final class PlanCopy {
     return originals.stream().map(this::getVariable).toList();
   }
 
+  public Expression getExpression(Expression original) {
+    return Expressions.substituteVariables(original, copies);
+  }
+
   private PlanNode copyNode(PlanNode original) {
     context.recordCopiedNode();
     PlanNode node =
-        Plans.mapExpressions(original, item -> Expressions.substituteVariables(item, copies));
+        Plans.mapExpressions(original, this::getExpression);
     return switch (node) {
       case PlanNode.Scan scan ->
           new PlanNode.Scan(scan.tableId(), scan.columnIndexes(), defineAll(scan.outputs()));

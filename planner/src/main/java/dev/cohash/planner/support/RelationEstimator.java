@@ -1,4 +1,4 @@
-package dev.cohash.planner.join;
+package dev.cohash.planner.support;
 
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
@@ -7,20 +7,19 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.planner.support.PlannerContext;
 import java.util.List;
 
 /**
  * Coarse estimates about a logical plan, for ordering joins. Keys decide the shape of a join tree;
  * these estimates only choose among the orders that the keys leave open.
  */
-record RelationEstimator(PlannerContext context) {
+public record RelationEstimator(PlannerContext context) {
   private static final double EQUALITY_SELECTIVITY = 0.05;
   private static final double DEFAULT_SELECTIVITY = 1.0 / 3;
   private static final double GROUPS_PER_ROW = 0.1;
 
   /** Returns whether distribution will leave the rows of {@code node} in their partitions. */
-  boolean isLocal(PlanNode node) {
+  public boolean isLocal(PlanNode node) {
     return switch (node) {
       case PlanNode.Scan _ -> context.getProperties(node).isPartitioned();
       case PlanNode.Aggregate aggregate -> isGroupedLocally(aggregate.input(), aggregate.keys());
@@ -31,7 +30,7 @@ record RelationEstimator(PlannerContext context) {
   }
 
   /** Returns 1 for the rows of a root table, one more for each level below, and otherwise 0. */
-  int getHierarchyDepth(PlanNode node) {
+  public int getHierarchyDepth(PlanNode node) {
     return switch (node) {
       case PlanNode.Scan scan -> getTableDepth(scan.tableId());
       case PlanNode.Aggregate _, PlanNode.Limit _ -> 0;
@@ -39,11 +38,11 @@ record RelationEstimator(PlannerContext context) {
     };
   }
 
-  double estimateRowCount(PlanNode node) {
+  public double estimateRowCount(PlanNode node) {
     return estimateUnfilteredRowCount(node) * estimateSelectivity(node);
   }
 
-  double estimateUnfilteredRowCount(PlanNode node) {
+  public double estimateUnfilteredRowCount(PlanNode node) {
     return switch (node) {
       case PlanNode.Scan scan -> context.getRowCount(scan.tableId());
       case PlanNode.Values values -> values.rows().rowCount();
@@ -55,7 +54,7 @@ record RelationEstimator(PlannerContext context) {
   }
 
   /** Returns the fraction of rows that pass the filters of {@code node}. */
-  double estimateSelectivity(PlanNode node) {
+  public double estimateSelectivity(PlanNode node) {
     return switch (node) {
       case PlanNode.Filter filter ->
           estimateSelectivity(filter.input()) * estimateSelectivity(filter.predicate());

@@ -1,0 +1,61 @@
+package dev.cohash.planner;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.plan.PlanPrinter;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.sql.BindContext;
+import dev.cohash.sql.Binder;
+import dev.cohash.sql.ParsedStatement;
+import dev.cohash.sql.SqlParser;
+import dev.cohash.sql.Statement;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Plans SQL text against a catalog without rows. */
+final class PlannerFixture {
+  static final Manifest EMPTY_MANIFEST =
+      new Manifest(0, List.of(PartitionEntry.EMPTY), PartitionEntry.EMPTY);
+
+  private final List<Table> tables = new ArrayList<>();
+
+  PlannerFixture(String ddl) {
+    for (ParsedStatement statement : SqlParser.parseStatements(ddl)) {
+      CatalogChange change = ((Statement.ChangeCatalog) bindStatement(statement)).change();
+      Table table = ((CatalogChange.CreateTable) change).table();
+      tables.add(
+          new Table(
+              tables.size(),
+              table.name(),
+              table.columns(),
+              table.primaryKey(),
+              table.foreignKeys(),
+              table.distribution()));
+    }
+  }
+
+  Catalog getCatalog() {
+    return new Catalog(1, List.copyOf(tables), List.of());
+  }
+
+  QueryPlan bindQuery(String sql) {
+    return ((Statement.Query) bindStatement(SqlParser.parseStatements(sql).getFirst())).plan();
+  }
+
+  String formatPlan(String sql, Manifest manifest) {
+    QueryPlan plan = Planner.planQuery(bindQuery(sql), getCatalog(), manifest);
+    return String.join("\n", PlanPrinter.formatPlan(plan.root(), getCatalog())) + "\n";
+  }
+
+  private Statement bindStatement(ParsedStatement statement) {
+    return Binder.bindStatement(
+        statement,
+        new BindContext(getCatalog(), ZoneOffset.UTC, Instant.EPOCH, "admin", Map.of(), List.of()));
+  }
+}

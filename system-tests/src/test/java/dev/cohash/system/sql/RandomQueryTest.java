@@ -1,0 +1,118 @@
+package dev.cohash.system.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.system.Sql;
+import dev.cohash.system.TestCluster;
+import dev.cohash.system.sql.QueryGenerator.GeneratedQuery;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares seeded random queries with DuckDB. System properties select a longer run: {@code
+ * random.queryCount} per schema, {@code random.firstSeed}, and {@code random.dataSeed}.
+ */
+final class RandomQueryTest {
+  private static final int QUERY_COUNT = Integer.getInteger("random.queryCount", 300);
+  private static final long FIRST_SEED = Long.getLong("random.firstSeed", 0);
+  private static final long DATA_SEED = Long.getLong("random.dataSeed", 2);
+  private static final int REPORTED_FAILURE_COUNT = 30;
+
+  /** Every n-th query also runs on a sample, where it must give a labeled answer. */
+  private static final int SAMPLED_QUERY_INTERVAL = 4;
+
+  static Stream<Arguments> listSchemas() {
+    return Stream.of(
+        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED), 7),
+        Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED), 5),
+        Arguments.of(SyntheticSchema.createSparseSchema(DATA_SEED), 16));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSchemas")
+  void matchesDuckDb(SyntheticSchema schema, int partitionCount, @TempDir Path directory)
+      throws IOException, SQLException {
+    List<String> failures = new ArrayList<>();
+    int comparedCount = 0;
+    int nonEmptyCount = 0;
+    try (TestCluster cluster = TestCluster.start(directory, 2, partitionCount);
+        Connection cohash = cluster.openConnection();
+        Connection sampled = cluster.openConnection();
+        Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+      Sql.execute(duckDb, "SET threads = 1");
+      Sql.execute(sampled, "SET cohash.sample_percent = 50");
+      schema.loadTables(cohash, true);
+      schema.loadTables(duckDb, false);
+      for (long seed = FIRST_SEED; comparedCount < QUERY_COUNT; seed++) {
+        GeneratedQuery query = QueryGenerator.generateQuery(schema, seed);
+        Optional<ResultTable> expected = executeReference(duckDb, query);
+        assertThat(seed - FIRST_SEED - comparedCount)
+            .as("queries that DuckDB rejects")
+            .isLessThan(QUERY_COUNT / 10 + 10);
+        if (expected.isPresent()) {
+          comparedCount++;
+          nonEmptyCount += expected.get().rows().isEmpty() ? 0 : 1;
+          Optional<String> failure = findDifference(cohash, query, expected.get());
+          if (failure.isEmpty() && seed % SAMPLED_QUERY_INTERVAL == 0) {
+            failure = findSamplingError(sampled, query);
+          }
+          if (failure.isPresent()) {
+            failures.add(
+                "\n%s seed %d: %s\n%s\n".formatted(schema, seed, query.sql(), failure.get()));
+          }
+        }
+      }
+    }
+    System.out.printf(
+        "%s: %d queries, %d with rows, %d failures%n",
+        schema, comparedCount, nonEmptyCount, failures.size());
+    failures.sort(Comparator.comparingInt(String::length));
+    assertThat(failures.stream().limit(REPORTED_FAILURE_COUNT))
+        .as("the shortest of %d failures", failures.size())
+        .isEmpty();
+  }
+
+  /** Returns empty for the few shapes that DuckDB does not implement. */
+  private static Optional<ResultTable> executeReference(Connection duckDb, GeneratedQuery query) {
+    try {
+      return Optional.of(ResultTable.executeQuery(duckDb, query.sql()));
+    } catch (SQLException error) {
+      System.out.printf("DuckDB rejects %s: %s%n", query.sql(), error.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<String> findDifference(
+      Connection cohash, GeneratedQuery query, ResultTable expected) {
+    try {
+      return ResultTable.executeQuery(cohash, query.sql())
+          .selectColumns(expected.typeNames().size())
+          .findDifference(expected, query.ordered());
+    } catch (SQLException error) {
+      return Optional.of(error.getSQLState() + " " + error.getMessage());
+    }
+  }
+
+  private static Optional<String> findSamplingError(Connection sampled, GeneratedQuery query) {
+    try {
+      return Sql.queryRows(sampled, query.sql()).stream()
+              .allMatch(row -> row.get("_answer") != null)
+          ? Optional.empty()
+          : Optional.of("on a sample: a row has no label");
+    } catch (SQLException error) {
+      return Optional.of("on a sample: " + error.getSQLState() + " " + error.getMessage());
+    }
+  }
+}
