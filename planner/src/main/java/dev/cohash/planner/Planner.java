@@ -1,7 +1,5 @@
 package dev.cohash.planner;
 
-import dev.cohash.planner.rewrite.WindowToJoin;
-import dev.cohash.planner.join.SemiJoinReducer;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
@@ -10,11 +8,13 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.planner.distribution.Distributor;
 import dev.cohash.planner.join.JoinOrderer;
+import dev.cohash.planner.join.SemiJoinReducer;
 import dev.cohash.planner.rewrite.ColumnPruner;
 import dev.cohash.planner.rewrite.ExpressionPushdown;
 import dev.cohash.planner.rewrite.KeyReducer;
 import dev.cohash.planner.rewrite.PredicatePushdown;
 import dev.cohash.planner.rewrite.ProjectMerger;
+import dev.cohash.planner.rewrite.WindowToJoin;
 import dev.cohash.planner.subquery.SubqueryRewriter;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.List;
@@ -33,7 +33,10 @@ public final class Planner {
           SubqueryRewriter::rewriteSubqueries,
           PredicatePushdown::pushPredicates,
           ColumnPruner::pruneColumns,
-          WindowToJoin::replaceWindows, MERGE_PROJECTS, JoinOrderer::orderJoins, SemiJoinReducer::reduceAggregates,
+          WindowToJoin::replaceWindows,
+          MERGE_PROJECTS,
+          JoinOrderer::orderJoins,
+          SemiJoinReducer::reduceAggregates,
           ColumnPruner::pruneColumns,
           MERGE_PROJECTS,
           ExpressionPushdown::pushExpressions,

@@ -50,7 +50,10 @@ final class DimensionAggregation {
     PlanCopy copy = new PlanCopy(matches, context);
     List<JoinKey> keys =
         aggregate.keys().stream()
-            .map(key -> new JoinKey(key, copy.getVariable(key), context.getProperties(groups).isNullable(key)))
+            .map(
+                key ->
+                    new JoinKey(
+                        key, copy.getVariable(key), context.getProperties(groups).isNullable(key)))
             .toList();
     List<Assignment> results = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
@@ -63,7 +66,8 @@ final class DimensionAggregation {
                   : value));
     }
     PlanNode joined =
-        new PlanNode.Join(JoinType.LEFT, Sites.moveToCoordinator(groups), copy.getPlan(), keys, Literal.TRUE);
+        new PlanNode.Join(
+            JoinType.LEFT, Sites.moveToCoordinator(groups), copy.getPlan(), keys, Literal.TRUE);
     return Optional.of(Plans.appendAssignments(joined, results));
   }
 

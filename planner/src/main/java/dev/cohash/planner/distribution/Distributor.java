@@ -45,11 +45,12 @@ public final class Distributor {
       }
       case PlanNode.Join join ->
           joins.distributeJoin(join, distributeNode(join.left()), distributeNode(join.right()));
-      case PlanNode.Aggregate aggregate ->
-          {
- SplitPlan input = distributeNode(aggregate.input());
- yield DimensionAggregation.aggregateMatches(aggregate, input, context).map(SplitPlan::createGlobal).orElseGet(() -> groups.distributeAggregate(aggregate, input));
-}
+      case PlanNode.Aggregate aggregate -> {
+        SplitPlan input = distributeNode(aggregate.input());
+        yield DimensionAggregation.aggregateMatches(aggregate, input, context)
+            .map(SplitPlan::createGlobal)
+            .orElseGet(() -> groups.distributeAggregate(aggregate, input));
+      }
       case PlanNode.Window window ->
           groups.distributeWindow(window, distributeNode(window.input()), null);
       case PlanNode.Sort sort -> sortRows(sort, distributeNode(sort.input()));

@@ -59,7 +59,8 @@ final class JoinGraph {
     return switch (node) {
       case PlanNode.Join join -> join.type() != JoinType.FULL;
       case PlanNode.Filter filter -> isJoinTree(filter.input());
-      case PlanNode.Project project -> isJoinTree(project.input()) && countComputedLevels(project) <= MAX_INLINED_LEVEL_COUNT;
+      case PlanNode.Project project ->
+          isJoinTree(project.input()) && countComputedLevels(project) <= MAX_INLINED_LEVEL_COUNT;
       default -> false;
     };
   }
@@ -75,7 +76,9 @@ final class JoinGraph {
     return switch (node) {
       case PlanNode.Project project ->
           countComputedLevels(project.input())
-              + (project.assignments().stream().anyMatch(item -> item.expression() instanceof Call) ? 1 : 0);
+              + (project.assignments().stream().anyMatch(item -> item.expression() instanceof Call)
+                  ? 1
+                  : 0);
       case PlanNode.Filter _, PlanNode.Join _ ->
           node.getInputs().stream().mapToInt(JoinGraph::countComputedLevels).max().orElseThrow();
       default -> 0;

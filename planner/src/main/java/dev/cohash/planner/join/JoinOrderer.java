@@ -1,6 +1,5 @@
 package dev.cohash.planner.join;
 
-import dev.cohash.planner.support.RelationEstimator;
 import static dev.cohash.common.expression.Expressions.getVariables;
 
 import com.google.common.collect.Sets;
@@ -15,6 +14,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.planner.join.JoinGraph.DependentJoin;
 import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlannerContext;
+import dev.cohash.planner.support.RelationEstimator;
 import dev.cohash.planner.support.Rewrites;
 import java.util.ArrayList;
 import java.util.Collections;

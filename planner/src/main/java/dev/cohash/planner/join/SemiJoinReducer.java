@@ -39,7 +39,8 @@ public final class SemiJoinReducer {
               ? Optional.empty()
               : reducer
                   .findDimension(join.left(), key.left())
-                  .flatMap(dimension -> reducer.restrictAggregate(join.right(), key.right(), dimension));
+                  .flatMap(
+                      dimension -> reducer.restrictAggregate(join.right(), key.right(), dimension));
       if (reduced.isPresent()) {
         return join.replaceInputs(List.of(join.left(), reduced.get()));
       }
@@ -54,7 +55,8 @@ public final class SemiJoinReducer {
     if (!context.getProperties(node).isPartitioned()) {
       // A copy of a limit or a window could break ties differently.
       return Plans.containsMatch(node, PlanNode.Filter.class::isInstance)
-              && !Plans.containsMatch(node, item -> item instanceof PlanNode.Limit || item instanceof PlanNode.Window)
+              && !Plans.containsMatch(
+                  node, item -> item instanceof PlanNode.Limit || item instanceof PlanNode.Window)
           ? Optional.of(new Dimension(node, variable))
           : Optional.empty();
     }
@@ -69,7 +71,9 @@ public final class SemiJoinReducer {
         return joined;
       }
     }
-    return node.getInputs().stream().flatMap(input -> findDimension(input, variable).stream()).findFirst();
+    return node.getInputs().stream()
+        .flatMap(input -> findDimension(input, variable).stream())
+        .findFirst();
   }
 
   private Optional<PlanNode> restrictAggregate(PlanNode node, Variable key, Dimension dimension) {
@@ -92,6 +96,7 @@ public final class SemiJoinReducer {
             copy.getPlan(),
             List.of(new JoinKey(key, copy.getVariable(dimension.key()), false)),
             Literal.TRUE);
-    return Optional.of(aggregate.replaceInputs(List.of(JoinOrderer.orderJoins(restricted, context))));
+    return Optional.of(
+        aggregate.replaceInputs(List.of(JoinOrderer.orderJoins(restricted, context))));
   }
 }

@@ -51,10 +51,14 @@ public final class WindowToJoin {
                         call.arguments().toArray(Expression[]::new)))
             .map(call -> Plans.mapExpressions(call, copy::getExpression))
             .toList();
-    PlanNode totals = new PlanNode.Aggregate(copy.getPlan(), copy.getVariables(window.partitionBy()), calls);
+    PlanNode totals =
+        new PlanNode.Aggregate(copy.getPlan(), copy.getVariables(window.partitionBy()), calls);
     List<Expression> conjuncts =
         window.partitionBy().stream()
-            .map(key -> Expressions.createComparison(ScalarFunction.IS_NOT_DISTINCT, key, copy.getVariable(key)))
+            .map(
+                key ->
+                    Expressions.createComparison(
+                        ScalarFunction.IS_NOT_DISTINCT, key, copy.getVariable(key)))
             .toList();
     return Joins.createKeyedJoin(JoinType.INNER, window.input(), totals, conjuncts, context);
   }

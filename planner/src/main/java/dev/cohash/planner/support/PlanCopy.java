@@ -45,8 +45,7 @@ public final class PlanCopy {
 
   private PlanNode copyNode(PlanNode original) {
     context.recordCopiedNode();
-    PlanNode node =
-        Plans.mapExpressions(original, this::getExpression);
+    PlanNode node = Plans.mapExpressions(original, this::getExpression);
     return switch (node) {
       case PlanNode.Scan scan ->
           new PlanNode.Scan(scan.tableId(), scan.columnIndexes(), defineAll(scan.outputs()));
