@@ -30,6 +30,7 @@ final class BinaryFormat {
   private static final BigInteger NUMERIC_BASE = BigInteger.valueOf(10_000);
   private static final int NUMERIC_BASE_DIGITS = 4;
   private static final int NUMERIC_NEGATIVE = 0x4000;
+  private static final int NUMERIC_SCALE_MASK = 0x3FFF;
 
   private BinaryFormat() {}
 
@@ -131,7 +132,7 @@ final class BinaryFormat {
     int digitCount = input.getShort();
     int weight = input.getShort();
     int sign = input.getShort();
-    int displayScale = input.getShort();
+    int displayScale = input.getShort() & NUMERIC_SCALE_MASK;
     if (sign != 0 && sign != NUMERIC_NEGATIVE) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "numeric NaN and infinity are not supported");

@@ -6,6 +6,7 @@ import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.ProcessEntry;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -41,6 +42,14 @@ public record ProcessCluster(LocalCluster processes) implements AutoCloseable {
   /** Starts processes, and returns when they take part in queries. */
   public void restartProcesses(String... processIds) throws IOException {
     processes.awaitStarted(processes.startProcesses(List.of(processIds)));
+  }
+
+  public void resumeProcesses(List<String> processIds) {
+    try {
+      processes.signalProcesses(LocalCluster.Signal.CONT, processIds);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public void awaitReplication() throws IOException {

@@ -1,5 +1,8 @@
 package dev.cohash.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
@@ -10,6 +13,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.postgresql.PGConnection;
 
 /** JDBC shorthands for tests. */
@@ -28,6 +33,16 @@ public final class Sql {
         .unwrap(PGConnection.class)
         .getCopyAPI()
         .copyIn(copySql, new StringReader(data));
+  }
+
+  /** Asserts that {@code action} fails with {@code expectedState}. */
+  public static AbstractThrowableAssert<?, ?> assertSqlState(
+      String expectedState, ThrowingCallable action) {
+    return assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            error ->
+                assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(expectedState));
   }
 
   /** Returns each row as its text values by column name. */

@@ -57,6 +57,13 @@ public final class CopyParser {
     return records.finishInput();
   }
 
+  static SqlException createFieldLengthError(long lineNumber) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "line %d has a field of more than %d characters".formatted(lineNumber, MAX_FIELD_CHARS),
+        "Look for a quote that is never closed.");
+  }
+
   private static IOException explainFailure(Table table, IOException failure) {
     if (failure instanceof CharacterCodingException) {
       throw new SqlException(

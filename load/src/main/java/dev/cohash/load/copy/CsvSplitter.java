@@ -58,6 +58,10 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
       if (cause instanceof RuntimeException failure && !(cause instanceof CsvParseException)) {
         throw failure;
       }
+      // FastCSV distinguishes its failures only by message.
+      if (String.valueOf(cause.getMessage()).contains("maximum buffer size")) {
+        throw CopyParser.createFieldLengthError(lineNumber);
+      }
       throw new SqlException(
           SqlState.BAD_COPY_FILE_FORMAT,
           "malformed CSV in the record at line %d: %s".formatted(lineNumber, cause.getMessage()),

@@ -2,8 +2,6 @@ package dev.cohash.load.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.Reader;
@@ -52,10 +50,7 @@ final class TextSplitter {
         escaped = !escaped && character == '\\';
       }
       if (field.length() > CopyParser.MAX_FIELD_CHARS) {
-        throw new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "line %d has a field of more than %d characters"
-                .formatted(lineNumber, CopyParser.MAX_FIELD_CHARS));
+        throw CopyParser.createFieldLengthError(lineNumber);
       }
     }
     if (!field.isEmpty() || records.getFieldCount() > 0) {

@@ -1,0 +1,79 @@
+package dev.cohash.bench.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AnswerCheckTest {
+  private static final ResultTable TRUTH =
+      new ResultTable(
+          List.of("region", "revenue"),
+          List.of(List.of("east", "100.00"), List.of("west", "200.00"), List.of("north", "50.00")));
+
+  @Test
+  void detectsAnExactAnswerThatIsOneCentOff() {
+    assertThat(
+            checkAnswer(true, "f", "east,100.0,100.0,100.0", "west,200,200,200", "north,50,50,50")
+                .getViolations())
+        .isEmpty();
+    assertThat(
+            checkAnswer(
+                    true, "f", "east,100.01,100.01,100.01", "west,200,200,200", "north,50,50,50")
+                .getViolations())
+        .singleElement()
+        .asString()
+        .startsWith("P1");
+  }
+
+  @Test
+  void detectsAnAbsentGroupWithoutAFlag() {
+    assertThat(checkAnswer(false, "f", "east,99,98,102", "west,200,190,210").getViolations())
+        .singleElement()
+        .asString()
+        .startsWith("P5");
+    assertThat(checkAnswer(false, "t", "east,99,98,102", "west,200,190,210").getViolations())
+        .isEmpty();
+  }
+
+  @Test
+  void countsAbsentRowsAndOpenBoundsAsInfinitelyWide() {
+    AnswerCheck oneAbsent = checkAnswer(false, "t", "east,99,98,102", "west,190,180,196");
+
+    assertThat(oneAbsent.getMedianHalfWidth()).isEqualTo(0.04);
+    assertThat(oneAbsent.getIntervalCount()).isEqualTo(2);
+    assertThat(oneAbsent.getCoveringIntervalCount()).isEqualTo(1);
+    assertThat(checkAnswer(false, "t", "east,99,98,102", "west,190,180,").getMedianHalfWidth())
+        .isInfinite();
+  }
+
+  private static AnswerCheck checkAnswer(
+      boolean exact, String groupsPossiblyMissing, String... rows) {
+    int includedCount = exact ? 10 : 9;
+    String label =
+        ",%s,present,%s,%d,1"
+            .formatted(exact ? "exact" : "approximate", groupsPossiblyMissing, includedCount);
+    ResultTable table =
+        new ResultTable(
+            List.of(
+                "region",
+                "revenue",
+                "revenue_low",
+                "revenue_high",
+                "_answer",
+                "_status",
+                "_groups_possibly_missing",
+                "_partitions_included",
+                "_load_version"),
+            Stream.of(rows)
+                .map(
+                    row ->
+                        Arrays.stream((row + label).split(",", -1))
+                            .map(value -> value.isEmpty() ? null : value)
+                            .toList())
+                .toList());
+    return new AnswerCheck(new LabeledAnswer(table, exact, includedCount, 10, 1), TRUTH);
+  }
+}

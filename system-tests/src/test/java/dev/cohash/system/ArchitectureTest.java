@@ -1,0 +1,65 @@
+package dev.cohash.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.cohash");
+
+  @Test
+  void modulesHaveNoCycles() {
+    slices().matching("dev.cohash.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void dataNodeLoadsNoConsensusParserOrPlanner() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "dev.cohash.node..",
+            "dev.cohash.rpc..",
+            "dev.cohash.engine..",
+            "dev.cohash.storage..",
+            "dev.cohash.common..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "org.apache.ratis..",
+            "org.antlr..",
+            "dev.cohash.sql..",
+            "dev.cohash.planner..",
+            "dev.cohash.metadata..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void estimationAndPlanningDoNoIo() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.cohash.estimation..", "dev.cohash.planner..", "dev.cohash.sql..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "dev.cohash.rpc..", "java.net..", "java.nio.file..", "java.nio.channels..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void serversDoNotUseTheReferenceDatabase() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("dev.cohash.bench..", "dev.cohash.cli..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.duckdb..", "dev.cohash.bench..")
+        .check(CLASSES);
+  }
+}
