@@ -34,8 +34,8 @@ public final class ColumnReader {
 
   private final int columnIndex;
   private final DataType type;
-  private final LongDecoder decoder;
-  private int[] codes = {};
+  private final ColumnDecoder decoder;
+
   private double[] doubles = {};
   private @Nullable ParentKeyReader parentKeyReader;
 
@@ -43,7 +43,15 @@ public final class ColumnReader {
   public ColumnReader(int columnIndex, DataType type) {
     this.columnIndex = columnIndex;
     this.type = type;
-    this.decoder = new LongDecoder(columnIndex);
+    this.decoder =
+        new ColumnDecoder(
+            columnIndex,
+            type.kind().isText() ? ColumnDecoder.Output.INTS : ColumnDecoder.Output.LONGS);
+  }
+
+  /** Returns a reader of the join index as a column of integers, NULL for no parent. */
+  public static ColumnReader createParentOrdinalReader() {
+    return new ColumnReader(TableLayout.PARENT_COLUMN, DataType.INTEGER);
   }
 
   /** Returns rows {@code [start, start + count)}, deleted ones included. */
@@ -96,15 +104,14 @@ public final class ColumnReader {
   }
 
   private Vector wrapResult(int count) {
-    long[] values = decoder.getValues();
+    long[] values = decoder.getLongs();
     if (type.kind().isText()) {
-      codes = codes.length < count ? new int[values.length] : codes;
-      for (int index = 0; index < count; index++) {
-        codes[index] = (int) values[index];
-      }
+
       SharedDictionary shared = decoder.getSharedDictionary();
       return new TextVector(
-          codes, decoder.getNulls(), shared == null ? EMPTY_DICTIONARY : shared.getDictionary());
+          decoder.getInts(),
+          decoder.getNulls(),
+          shared == null ? EMPTY_DICTIONARY : shared.getDictionary());
     }
     if (type.kind().isFloatingPoint()) {
       doubles = doubles.length < count ? new double[values.length] : doubles;

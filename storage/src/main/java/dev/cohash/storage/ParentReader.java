@@ -8,19 +8,19 @@ import dev.cohash.storage.segment.TableLayout;
  * thread-safe.
  */
 public final class ParentReader {
-  private final LongDecoder decoder = new LongDecoder(TableLayout.PARENT_COLUMN);
-  private int[] parents = {};
+  private final ColumnDecoder decoder =
+      new ColumnDecoder(TableLayout.PARENT_COLUMN, ColumnDecoder.Output.INTS);
 
   /** Returns the parent ordinals of rows {@code [start, start + count)}. */
   public int[] readRange(TableSnapshot table, int start, int count) {
     decoder.decodeRange(table, start, count);
-    return narrowResult(count);
+    return finishResult(count);
   }
 
   /** Returns the parent ordinals of the first {@code count} {@code ordinals}; -1 gives -1. */
   public int[] gatherRows(TableSnapshot table, int[] ordinals, int count) {
     decoder.decodeRows(table, ordinals, count);
-    return narrowResult(count);
+    return finishResult(count);
   }
 
   /** Returns bounds of the parent ordinals of a range; -1 counts as NULL. */
@@ -28,17 +28,11 @@ public final class ParentReader {
     return decoder.readBounds(table, start, count);
   }
 
-  private int[] narrowResult(int count) {
-    long[] values = decoder.getValues();
-    parents = parents.length < count ? new int[values.length] : parents;
-    for (int index = 0; index < count; index++) {
-      parents[index] = (int) values[index];
-    }
+  private int[] finishResult(int count) {
+    int[] parents = decoder.getInts();
     boolean[] nulls = decoder.getNulls();
     if (nulls != null) {
-      for (int index = 0; index < count; index++) {
-        parents[index] |= nulls[index] ? -1 : 0;
-      }
+      RowPicker.clearNullOrdinals(parents, count, nulls);
     }
     return parents;
   }

@@ -4,8 +4,10 @@ import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.TableLayout;
-import java.util.Arrays;
+import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,9 @@ public final class TableSnapshot {
   private final int[] segmentStarts;
   private final Bitmap deletedRows;
   private final @Nullable TableSnapshot parent;
+  private final Map<ColumnDecoder.Key, WeakReference<ColumnDecoder>> decodedColumns =
+      new ConcurrentHashMap<>();
+  private volatile @Nullable Boolean childrenContiguous;
 
   TableSnapshot(List<Segment> segments, Bitmap deletedRows, @Nullable TableSnapshot parent) {
     this.segments = segments.toArray(new Segment[0]);
@@ -56,6 +61,24 @@ public final class TableSnapshot {
     return segments.length > 0 && segments[0].getSortColumn() == TableLayout.PARENT_COLUMN;
   }
 
+  /** Returns whether the rows of each parent are adjacent, with parents in ascending order. */
+  public boolean areChildrenContiguous() {
+    Boolean result = childrenContiguous;
+    if (result == null) {
+      result = isSortedByParent();
+      ParentReader reader = new ParentReader();
+      long previousMax = -1;
+      for (int index = 0; result && segments.length > 1 && index < segments.length; index++) {
+        ValueBounds bounds =
+            reader.readBounds(this, segmentStarts[index], segments[index].getRowCount());
+        result = bounds.min() > previousMax;
+        previousMax = Math.max(previousMax, bounds.max());
+      }
+      childrenContiguous = result;
+    }
+    return result;
+  }
+
   public boolean hasDeletedRows() {
     return deletedRows.memory().byteSize() > 0;
   }
@@ -88,13 +111,28 @@ public final class TableSnapshot {
 
   /** Returns the index of the segment that holds {@code ordinal}. */
   int findSegment(int ordinal) {
-    int index = Arrays.binarySearch(segmentStarts, ordinal);
-    return index >= 0 ? index : -index - 2;
+    int index = 0;
+    // A binary search without data-dependent branches.
+    for (int length = segments.length; length > 1; length -= length >>> 1) {
+      index += (length >>> 1) & (segmentStarts[index + (length >>> 1)] - ordinal - 1) >> 31;
+    }
+    return index;
   }
 
   /** Returns the first ordinal of the block that holds {@code ordinal}. */
   int getBlockStart(int ordinal) {
     return ordinal - (ordinal - segmentStarts[findSegment(ordinal)]) % BLOCK_ROW_COUNT;
+  }
+
+  /** Returns a whole column that some reader has decoded, if it is still in the heap. */
+  @Nullable ColumnDecoder findDecodedColumn(ColumnDecoder.Key key) {
+    WeakReference<ColumnDecoder> reference = decodedColumns.get(key);
+    return reference == null ? null : reference.get();
+  }
+
+  /** Offers a whole column, which no longer changes, to other readers. */
+  void shareDecodedColumn(ColumnDecoder.Key key, ColumnDecoder column) {
+    decodedColumns.put(key, new WeakReference<>(column));
   }
 
   Bitmap getDeletedRows() {

@@ -125,6 +125,7 @@ final class RetailRows {
                     CATALOG.getTable(tableId).getColumnTypes(),
                     columns.stream().map(VectorBuilder::build).toList(),
                     columns.getFirst().getRowCount())));
+    builders.clear();
     return batches;
   }
 

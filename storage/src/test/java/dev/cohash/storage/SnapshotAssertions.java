@@ -81,8 +81,11 @@ final class SnapshotAssertions {
           rows.get(start++).add(vector.getValue(type, index));
         }
       }
-      for (int count : new int[] {1, 5, 100, 1024}) {
+      for (int count : new int[] {1, 5, 100, 100, 1024, 3}) {
         int[] ordinals = random.ints(count, random.nextInt(-1, 1), rows.size()).toArray();
+        if (random.nextBoolean()) {
+          Arrays.sort(ordinals);
+        }
         Vector vector = reader.gatherRows(table, ordinals, count);
         assertWithinBounds(vector, count, new ValueBounds(Long.MIN_VALUE, Long.MAX_VALUE, true));
         int column = columnIndex;
@@ -202,6 +205,10 @@ final class SnapshotAssertions {
         assertThat(parentKeys.get(parents[ordinal])).isEqualTo(keys.get(ordinal));
         assertThat(table.isDeleted(ordinal) || !parent.isDeleted(parents[ordinal])).isTrue();
       }
+    }
+    if (table.areChildrenContiguous()) {
+      assertThat(IntStream.of(parents).limit(keys.size()).filter(ordinal -> ordinal >= 0).toArray())
+          .isSorted();
     }
     int[] ordinals = new Random(keys.size()).ints(7, -1, keys.size()).toArray();
     assertThat(new ParentReader().gatherRows(table, ordinals, ordinals.length))

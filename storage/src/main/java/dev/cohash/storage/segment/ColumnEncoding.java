@@ -4,7 +4,7 @@ package dev.cohash.storage.segment;
 public enum ColumnEncoding {
   /** A sequence of {@link PackedLongsWriter}. */
   LONGS,
-  /** The IEEE 754 bits of each value, as {@link #LONGS}. */
+  /** As {@link #LONGS}, with a {@link DoubleCoding} per block. */
   DOUBLES,
   /** The layout of {@link TextWriter}. */
   TEXT,

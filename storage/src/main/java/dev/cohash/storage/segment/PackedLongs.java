@@ -1,20 +1,21 @@
 package dev.cohash.storage.segment;
 
-import static dev.cohash.storage.file.Bytes.BYTE;
 import static dev.cohash.storage.file.Bytes.LONG;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 
 /** Reads a verified sequence that {@link PackedLongsWriter} wrote. */
 public final class PackedLongs {
   public static final int BLOCK_ROW_COUNT = 1024;
 
+  static final int NULLS_FLAG = 1 << 8;
+  static final int CODING_SHIFT = 9;
+
   private static final int BLOCK_SHIFT = 10;
   private static final int HEADER_SIZE = 3 * Long.BYTES;
   private static final int MAX_OFFSET = Long.BYTES;
   private static final int DESCRIPTOR_OFFSET = 2 * Long.BYTES;
-  private static final int NULLS_FLAG = 1 << 8;
 
   private final MemorySegment run;
   private final long headersOffset;
@@ -35,14 +36,12 @@ public final class PackedLongs {
     return hasNulls;
   }
 
-  /** Returns a value; for a NULL row, the minimum of its block. */
+  /** Returns a value that is not a double; for a NULL row, the minimum of its block. */
   public long readValue(int index) {
     long header = getHeaderOffset(index);
     long descriptor = run.get(LONG, header + DESCRIPTOR_OFFSET);
-    int width = (int) descriptor & 0xff;
-    int bitOffset = (index & (BLOCK_ROW_COUNT - 1)) * width;
-    long word = run.get(LONG, (descriptor >>> 16) + (bitOffset >>> 3));
-    return run.get(LONG, header) + (word >>> (bitOffset & 7) & BitUnpacker.createMask(width));
+    return run.get(LONG, header)
+        + BitUnpacker.readValue(run, getBitOffset(descriptor, index), getWidth(descriptor));
   }
 
   public boolean isNull(int index) {
@@ -50,41 +49,93 @@ public final class PackedLongs {
       return false;
     }
     long descriptor = run.get(LONG, getHeaderOffset(index) + DESCRIPTOR_OFFSET);
-    return (descriptor & NULLS_FLAG) != 0 && readNullBit(descriptor, index & (BLOCK_ROW_COUNT - 1));
+    return (descriptor & NULLS_FLAG) != 0
+        && (readNullWord(descriptor, index & (BLOCK_ROW_COUNT - 1)) >>> index & 1) != 0;
   }
 
-  /** Decodes {@code [start, start + count)} to {@code values[offset]} onward. */
-  public void decodeValues(int start, int count, long[] values, int offset) {
-    for (int index = start; index < start + count; ) {
-      int first = index & (BLOCK_ROW_COUNT - 1);
-      int length = Math.min(BLOCK_ROW_COUNT - first, start + count - index);
+  /**
+   * Decodes {@code [start, start + count)} to {@code values[offset]} onward, which needs {@link
+   * BitUnpacker#ARRAY_PADDING}, and widens {@code bounds} by the blocks that it reads.
+   */
+  public void decodeLongs(int start, int count, long[] values, int offset, BoundsBuilder bounds) {
+    for (int index = start, length; index < start + count; index += length) {
+      length = getLengthInBlock(index, start + count);
+      int target = offset + index - start;
       long header = getHeaderOffset(index);
-      long descriptor = run.get(LONG, header + DESCRIPTOR_OFFSET);
-      BitUnpacker.unpackValues(
+      long descriptor = addBlockBounds(header, bounds);
+      BitUnpacker.unpackLongs(
           run,
-          descriptor >>> 16,
-          (int) descriptor & 0xff,
+          getBitOffset(descriptor, index),
+          getWidth(descriptor),
           run.get(LONG, header),
-          first,
           length,
           values,
-          offset + index - start);
-      index += length;
+          target);
+      DoubleCoding.decodeValues(getCoding(descriptor), values, target, target + length);
     }
   }
 
-  /** Decodes the NULL flags of {@code [start, start + count)} to {@code nulls[offset]} onward. */
-  public void decodeNulls(int start, int count, boolean[] nulls, int offset) {
-    for (int index = start; index < start + count; ) {
+  /** As {@link #decodeLongs}, for codes and ordinals. */
+  public void decodeInts(int start, int count, int[] values, int offset, BoundsBuilder bounds) {
+    for (int index = start, length; index < start + count; index += length) {
+      length = getLengthInBlock(index, start + count);
+      long header = getHeaderOffset(index);
+      long descriptor = addBlockBounds(header, bounds);
+      BitUnpacker.unpackInts(
+          run,
+          getBitOffset(descriptor, index),
+          getWidth(descriptor),
+          (int) run.get(LONG, header),
+          length,
+          values,
+          offset + index - start);
+    }
+  }
+
+  /**
+   * Reads {@code ordinals[start]}, and the following ones before {@code count} while they are in
+   * its block, to the same indexes of {@code values}; returns the index at which it stopped. This
+   * sequence has the ordinals {@code [firstOrdinal, endOrdinal)}.
+   */
+  public int gatherFromBlock(
+      int[] ordinals,
+      int start,
+      int count,
+      int firstOrdinal,
+      int endOrdinal,
+      long[] values,
+      BoundsBuilder bounds) {
+    int blockStart = ordinals[start] - ((ordinals[start] - firstOrdinal) & (BLOCK_ROW_COUNT - 1));
+    int blockRowCount = Math.min(BLOCK_ROW_COUNT, endOrdinal - blockStart);
+    long header = getHeaderOffset(blockStart - firstOrdinal);
+    long descriptor = addBlockBounds(header, bounds);
+    long base = run.get(LONG, header);
+    long bitOffset = getBitOffset(descriptor, 0);
+    int width = getWidth(descriptor);
+    int index = start;
+    for (;
+        index < count && Integer.compareUnsigned(ordinals[index] - blockStart, blockRowCount) < 0;
+        index++) {
+      values[index] =
+          base
+              + BitUnpacker.readValue(
+                  run, bitOffset + (long) (ordinals[index] - blockStart) * width, width);
+    }
+    DoubleCoding.decodeValues(getCoding(descriptor), values, start, index);
+    return index;
+  }
+
+  /**
+   * Sets the flags of the NULL rows of {@code [start, start + count)}, from {@code nulls[offset]}.
+   */
+  public void markNulls(int start, int count, boolean[] nulls, int offset) {
+    for (int index = start, length; index < start + count; index += length) {
+      length = getLengthInBlock(index, start + count);
       int first = index & (BLOCK_ROW_COUNT - 1);
-      int length = Math.min(BLOCK_ROW_COUNT - first, start + count - index);
-      int target = offset + index - start;
       long descriptor = run.get(LONG, getHeaderOffset(index) + DESCRIPTOR_OFFSET);
-      Arrays.fill(nulls, target, target + length, false);
       if ((descriptor & NULLS_FLAG) != 0) {
-        markNulls(descriptor, first, first + length, nulls, target - first);
+        markBlockNulls(descriptor, first, first + length, nulls, offset + index - start - first);
       }
-      index += length;
     }
   }
 
@@ -92,34 +143,54 @@ public final class PackedLongs {
   public void addBounds(int start, int count, BoundsBuilder bounds) {
     long lastHeader = getHeaderOffset(start + count - 1);
     for (long header = getHeaderOffset(start); header <= lastHeader; header += HEADER_SIZE) {
-      bounds.addRange(run.get(LONG, header), run.get(LONG, header + MAX_OFFSET));
-      if (hasNulls && (run.get(LONG, header + DESCRIPTOR_OFFSET) & NULLS_FLAG) != 0) {
-        bounds.addNull();
-      }
+      addBlockBounds(header, bounds);
     }
+  }
+
+  /** Returns the descriptor of the block. */
+  @CanIgnoreReturnValue
+  private long addBlockBounds(long header, BoundsBuilder bounds) {
+    long descriptor = run.get(LONG, header + DESCRIPTOR_OFFSET);
+    bounds.addRange(run.get(LONG, header), run.get(LONG, header + MAX_OFFSET));
+    if ((descriptor & NULLS_FLAG) != 0) {
+      bounds.addNull();
+    }
+    return descriptor;
   }
 
   /** Visits only the set bits, since NULLs are usually few. */
-  private void markNulls(long descriptor, int start, int end, boolean[] nulls, int offset) {
-    for (int first = start & -Byte.SIZE; first < end; first += Byte.SIZE) {
-      for (int bits = readNullByte(descriptor, first); bits != 0; bits &= bits - 1) {
-        int index = first + Integer.numberOfTrailingZeros(bits);
-        if (index >= start && index < end) {
-          nulls[offset + index] = true;
-        }
+  private void markBlockNulls(long descriptor, int start, int end, boolean[] nulls, int offset) {
+    for (int first = start & -Long.SIZE; first < end; first += Long.SIZE) {
+      long bits = readNullWord(descriptor, first) & -1L << Math.max(start - first, 0);
+      bits &= -1L >>> Math.max(first + Long.SIZE - end, 0);
+      for (; bits != 0; bits &= bits - 1) {
+        nulls[offset + first + Long.numberOfTrailingZeros(bits)] = true;
       }
     }
   }
 
-  private boolean readNullBit(long descriptor, int indexInBlock) {
-    return (readNullByte(descriptor, indexInBlock) >>> (indexInBlock & 7) & 1) != 0;
-  }
-
-  private int readNullByte(long descriptor, int indexInBlock) {
-    return run.get(BYTE, (descriptor >>> 16) - 1 - (indexInBlock >>> 3)) & 0xff;
+  private long readNullWord(long descriptor, int indexInBlock) {
+    return run.get(LONG, (descriptor >>> 16) - (1L + (indexInBlock >>> 6)) * Long.BYTES);
   }
 
   private long getHeaderOffset(int index) {
     return headersOffset + (long) (index >>> BLOCK_SHIFT) * HEADER_SIZE;
+  }
+
+  private static int getLengthInBlock(int index, int end) {
+    return Math.min(BLOCK_ROW_COUNT - (index & (BLOCK_ROW_COUNT - 1)), end - index);
+  }
+
+  private static long getBitOffset(long descriptor, int index) {
+    return (descriptor >>> 16) * Byte.SIZE
+        + (long) (index & (BLOCK_ROW_COUNT - 1)) * getWidth(descriptor);
+  }
+
+  private static int getWidth(long descriptor) {
+    return (int) descriptor & 0xff;
+  }
+
+  private static int getCoding(long descriptor) {
+    return (int) descriptor >>> CODING_SHIFT & 0x7f;
   }
 }

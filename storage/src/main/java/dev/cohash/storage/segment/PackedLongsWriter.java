@@ -1,7 +1,5 @@
 package dev.cohash.storage.segment;
 
-import static dev.cohash.storage.segment.PackedLongs.BLOCK_ROW_COUNT;
-
 import dev.cohash.storage.file.ByteOutput;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * sequence   = block* header*
- * block      = [one NULL bit per row] width bits per row, least significant first
+ * block      = [a NULL bit per row, in 64-bit words, the last word first] width bits per row
  * header     = min:i64 max:i64 descriptor:i64
- * descriptor = offset of the packed values in the run (48 bits), hasNulls (8), width (8)
+ * descriptor = offset of the packed values in the run (48 bits), {@link DoubleCoding} (7),
+ *              hasNulls (1), width (8)
  * </pre>
  *
  * <p>The width is at most 56, or 64, so one unaligned 64-bit load reads any value. A NULL row holds
@@ -37,6 +36,12 @@ final class PackedLongsWriter {
   /** Writes one block; only the last may have fewer than 1,024 rows. */
   void writeBlock(long[] values, boolean @Nullable [] nulls, int start, int count) {
     encodeBlock(values, nulls, start, count, true);
+  }
+
+  /** Writes one block of the longs that {@link DoubleCoding} gave with {@code coding}. */
+  void writeDoubles(long[] values, boolean @Nullable [] nulls, int count, int coding) {
+    writeBlock(values, nulls, 0, count);
+    headers[headerWordCount - 1] |= (long) coding << PackedLongs.CODING_SHIFT;
   }
 
   /** Writes the header of a block, for a column whose values are stored elsewhere. */
@@ -78,21 +83,24 @@ final class PackedLongsWriter {
     }
     hasNulls |= nullCount > 0;
     addHeader(
-        min, max, (output.getPosition() - runStart) << 16 | (nullCount > 0 ? 1 << 8 : 0) | width);
+        min,
+        max,
+        (output.getPosition() - runStart) << 16
+            | (nullCount > 0 ? PackedLongs.NULLS_FLAG : 0)
+            | width);
     if (width > 0) {
       packValues(values, nullCount > 0 ? nulls : null, start, count, min, width);
     }
   }
 
-  /** The bits run backward from the packed values, so a reader needs no row count to find them. */
+  /** The words run backward from the packed values, so a reader needs no row count to find them. */
   private void writeNulls(boolean[] nulls, int start, int count) {
-    ByteBuffer buffer = output.reserveBytes(BLOCK_ROW_COUNT / Byte.SIZE);
-    for (int first = (count - 1) & -Byte.SIZE; first >= 0; first -= Byte.SIZE) {
-      int bits = 0;
-      for (int bit = 0; bit < Math.min(Byte.SIZE, count - first); bit++) {
-        bits |= nulls[start + first + bit] ? 1 << bit : 0;
+    for (int first = (count - 1) & -Long.SIZE; first >= 0; first -= Long.SIZE) {
+      long bits = 0;
+      for (int bit = 0; bit < Math.min(Long.SIZE, count - first); bit++) {
+        bits |= (nulls[start + first + bit] ? 1L : 0) << bit;
       }
-      buffer.put((byte) bits);
+      output.writeLong(bits);
     }
   }
 

@@ -161,10 +161,9 @@ public final class RunWriter {
       PackedLongsWriter values,
       long[] buffer) {
     if (vector instanceof DoubleVector doubles) {
-      for (int index = 0; index < count; index++) {
-        buffer[index] = Double.doubleToRawLongBits(doubles.values()[offset + index]);
-      }
-      values.writeBlock(buffer, sliceNulls(vector, offset, count), 0, count);
+      int coding =
+          DoubleCoding.encodeBlock(doubles.values(), vector.nulls(), offset, count, buffer);
+      values.writeDoubles(buffer, sliceNulls(vector, offset, count), count, coding);
     } else if (vector instanceof TextVector) {
       values.writeBounds(buffer, sliceNulls(vector, offset, count), 0, count);
     } else if (encoding == ColumnEncoding.PARENT_KEY) {

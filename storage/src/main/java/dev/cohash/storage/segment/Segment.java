@@ -75,7 +75,7 @@ public final class Segment {
 
   /** Returns the parent's column from which a column is read, or {@link TableLayout#NONE}. */
   public int findOmittedKeySource(int columnIndex) {
-    return columnIndex < columnCount
+    return columnIndex >= 0 && columnIndex < columnCount
         ? memory.get(SHORT, getEntryOffset(columnIndex) + PARENT_COLUMN_OFFSET)
         : TableLayout.NONE;
   }

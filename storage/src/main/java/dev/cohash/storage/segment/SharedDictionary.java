@@ -32,12 +32,12 @@ public final class SharedDictionary {
   }
 
   /** Returns the shared code of each of {@code entries}, or null if they do not all fit. */
-  synchronized char @Nullable [] internEntries(TextEntries entries) {
+  synchronized int @Nullable [] internEntries(TextEntries entries) {
     if (entries.entryCount() > MAX_ENTRY_COUNT) {
       return null;
     }
     // The rows of a block of NULLs decode as entry 0, even if there is none.
-    char[] codes = new char[Math.max(1, entries.entryCount())];
+    int[] codes = new int[Math.max(1, entries.entryCount())];
     TextEntries.EntryBuffer buffer = new TextEntries.EntryBuffer();
     for (int entryIndex = 0; entryIndex < entries.entryCount(); entryIndex++) {
       entries.readEntry(entryIndex, buffer);
@@ -48,7 +48,7 @@ public final class SharedDictionary {
         }
         code = interner.addEntry(buffer.getBytes(), 0, buffer.getLength());
       }
-      codes[entryIndex] = (char) code;
+      codes[entryIndex] = code;
     }
     if (dictionary.getEntryCount() != interner.getEntryCount()) {
       dictionary = interner.createDictionary();

@@ -13,7 +13,7 @@ public record StoredColumn(
     PackedLongs values,
     @Nullable TextEntries entries,
     @Nullable SharedDictionary sharedDictionary,
-    char @Nullable [] sharedCodes) {
+    int @Nullable [] sharedCodes) {
   /** Returns whether the values cannot be read as longs or as shared codes. */
   public boolean needsEntries() {
     return entries != null && sharedCodes == null;
