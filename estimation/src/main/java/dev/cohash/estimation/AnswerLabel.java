@@ -1,10 +1,9 @@
 package dev.cohash.estimation;
 
 import dev.cohash.common.query.MissingReason;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * States how much of the data an answer reflects.
@@ -45,20 +44,9 @@ public record AnswerLabel(
 
   /** Returns why the answer is not exact, such as "3 down, 1 late". */
   public String formatReasons() {
-    List<String> reasons = new ArrayList<>();
-    for (MissingReason reason : MissingReason.values()) {
-      Integer count = missingPartitionCounts.get(reason);
-      if (count != null) {
-        String name =
-            reason == MissingReason.CUT_OFF
-                ? "late while running"
-                : reason.name().toLowerCase(Locale.ROOT);
-        reasons.add(count + " " + name);
-      }
-    }
-    if (!versionHasQuorum) {
-      reasons.add("no quorum");
-    }
-    return String.join(", ", reasons);
+    return Stream.of(
+            MissingReason.formatCounts(missingPartitionCounts), versionHasQuorum ? "" : "no quorum")
+        .filter(reason -> !reason.isEmpty())
+        .collect(Collectors.joining(", "));
   }
 }

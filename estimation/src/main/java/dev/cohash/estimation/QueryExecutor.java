@@ -1,15 +1,44 @@
 package dev.cohash.estimation;
 
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
-import dev.cohash.common.plan.PlanPrinter;
+import dev.cohash.common.plan.ColumnRole;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.TextVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.Engine;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.round.PlanExplainer;
+import dev.cohash.estimation.round.QueryScope;
+import dev.cohash.estimation.round.RoundResult;
+import dev.cohash.estimation.round.RoundScheduler;
+import dev.cohash.estimation.round.Stage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /** Runs planned queries and labels their answers. */
 public final class QueryExecutor {
-  private QueryExecutor() {}
+  private final QueryPlan plan;
+  private final QueryEnvironment environment;
+  private final AnswerShape shape;
+
+  private QueryExecutor(QueryPlan plan, QueryEnvironment environment) {
+    this.plan = plan;
+    this.environment = environment;
+    this.shape = AnswerShape.deriveShape(plan, environment.answerMode());
+  }
 
   /** Returns the columns of the answer to {@code plan}, which need not have been planned. */
   public static List<ResultColumn> describeColumns(QueryPlan plan, AnswerMode mode) {
@@ -23,12 +52,148 @@ public final class QueryExecutor {
    *     answer mode requires an exact answer and there is none
    */
   public static Answer executeQuery(QueryPlan plan, QueryEnvironment environment) {
-    throw new UnsupportedOperationException();
+    return new QueryExecutor(plan, environment).computeAnswer();
   }
 
-  /** Returns the lines of EXPLAIN for a planned query: its rounds, final plan and bounds. */
+  /** Returns the lines of EXPLAIN for a planned query: its plan, rounds and bounds. */
   public static List<String> explainQuery(
       QueryPlan plan, Catalog catalog, Manifest manifest, AnswerMode mode) {
-    return PlanPrinter.formatPlan(plan.root(), catalog);
+    boolean needsEstimates = AnswerShape.deriveShape(plan, mode).allowsApproximation();
+    return PlanExplainer.explainQuery(
+        plan, new QueryScope(plan.root(), plan.variables(), catalog, manifest, needsEstimates));
+  }
+
+  private Answer computeAnswer() {
+    if (plan.readsUserTable() && !shape.allowsApproximation() && !environment.versionHasQuorum()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "no quorum confirms that load version %d is the latest; an exact answer needs one"
+              .formatted(environment.manifest().loadVersion()),
+          "Retry, connect to another coordinator, or SET cohash.answer_mode = 'best_effort'.");
+    }
+    QueryScope scope =
+        new QueryScope(
+            plan.root(),
+            plan.variables(),
+            environment.catalog(),
+            environment.manifest(),
+            shape.allowsApproximation());
+    RoundScheduler scheduler =
+        new RoundScheduler(
+            scope,
+            environment.runner(),
+            environment.executionContext(),
+            environment.deadlineNanos());
+    Stage stage = scheduler.runRounds();
+    List<RoundResult> rounds = scheduler.getRounds();
+    BoundedPlan result = stage.computeEstimates();
+    AnswerLabel label = createLabel(rounds, false);
+    Batch rows;
+    if (label.isExact() || !plan.readsUserTable()) {
+      Batch values =
+          Engine.executePlan(
+              Plans.selectOutputs(result.node(), plan.root().getOutputs()),
+              List.of(),
+              environment.executionContext());
+      rows =
+          assembleRows(
+              label,
+              values.rowCount(),
+              column ->
+                  column.role() == ColumnRole.STATUS
+                      ? repeatValue(
+                          DataType.TEXT, RowStatus.PRESENT.getSqlName(), values.rowCount())
+                      : values.columns().get(column.outputIndex()));
+    } else {
+      ApproximateRows approximation = new ApproximateRows(plan, shape, stage, result);
+      AnswerColumns columns = approximation.collectRows(environment.maxMissingGroups());
+      label = createLabel(rounds, approximation.mayMissRows());
+      if (columns.getRowCount() == 0) {
+        columns.appendNullRow();
+      }
+      rows = assembleRows(label, columns.getRowCount(), columns::buildColumn);
+    }
+    return new Answer(
+        shape.getDescriptions(),
+        rows,
+        plan.readsUserTable() ? label : null,
+        rounds.stream().map(QueryExecutor::summarizeRound).toList());
+  }
+
+  /** A partition is included only if every round counted it. */
+  private AnswerLabel createLabel(List<RoundResult> rounds, boolean groupsPossiblyMissing) {
+    int partitionCount = environment.catalog().partitionCount();
+    BitSet included = new BitSet();
+    included.set(0, partitionCount);
+    Map<MissingReason, Integer> missingCounts = new EnumMap<>(MissingReason.class);
+    for (RoundResult round : rounds) {
+      if (round.isPartitioned()) {
+        round
+            .result()
+            .missingPartitions()
+            .forEach(
+                (reason, partitions) ->
+                    missingCounts.merge(
+                        reason,
+                        (int) partitions.stream().filter(included::get).count(),
+                        Integer::sum));
+        included.and(round.result().includedPartitions());
+      }
+    }
+    missingCounts.values().removeIf(count -> count == 0);
+    return new AnswerLabel(
+        included.cardinality(),
+        partitionCount,
+        missingCounts,
+        environment.manifest().loadVersion(),
+        environment.versionHasQuorum(),
+        groupsPossiblyMissing);
+  }
+
+  /** {@code rowColumns} supplies the columns that vary by row. */
+  private Batch assembleRows(
+      AnswerLabel label, int rowCount, Function<AnswerShape.Column, Vector> rowColumns) {
+    List<Vector> vectors = new ArrayList<>();
+    for (AnswerShape.Column column : shape.columns()) {
+      Object constant =
+          switch (column.role()) {
+            case VALUE, LOW, HIGH, STATUS -> null;
+            case ANSWER -> label.getAnswerKind();
+            case GROUPS_POSSIBLY_MISSING -> label.groupsPossiblyMissing();
+            case PARTITIONS_INCLUDED -> (long) label.includedPartitionCount();
+            case PARTITIONS_TOTAL -> (long) label.totalPartitionCount();
+            case LOAD_VERSION -> label.loadVersion();
+          };
+      vectors.add(
+          constant == null
+              ? rowColumns.apply(column)
+              : repeatValue(column.description().type(), constant, rowCount));
+    }
+    return new Batch(
+        shape.getDescriptions().stream().map(ResultColumn::type).toList(), vectors, rowCount);
+  }
+
+  private static Vector repeatValue(DataType type, Object value, int rowCount) {
+    Batch single = Batch.fromRows(List.of(type), List.of(List.of(value)));
+    return single.columns().getFirst() instanceof TextVector text
+        ? new TextVector(new int[rowCount], null, text.dictionary())
+        : single.selectRows(new int[rowCount]).columns().getFirst();
+  }
+
+  private static RoundStatistics summarizeRound(RoundResult round) {
+    FragmentResult result = round.result();
+    Map<MissingReason, Integer> missingCounts = new EnumMap<>(MissingReason.class);
+    result
+        .missingPartitions()
+        .forEach((reason, partitions) -> missingCounts.put(reason, partitions.cardinality()));
+    missingCounts.values().removeIf(count -> count == 0);
+    return new RoundStatistics(
+        round.roundNumber(),
+        round.elapsedTime(),
+        round.isPartitioned() ? result.includedPartitions().cardinality() : 0,
+        missingCounts,
+        result.executionCount(),
+        result.hedgeCount(),
+        round.rowCount());
   }
 }

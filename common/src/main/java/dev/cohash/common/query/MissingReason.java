@@ -1,5 +1,10 @@
 package dev.cohash.common.query;
 
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /** Why a partition is absent from a result. */
 public enum MissingReason {
   /** The planned sample excluded it. */
@@ -9,5 +14,19 @@ public enum MissingReason {
   /** It was requested, but no replica was known to have started it by the deadline. */
   LATE,
   /** A replica was executing it at the deadline, so its absence may depend on its data. */
-  CUT_OFF,
+  CUT_OFF;
+
+  /** Returns the counts that are not zero, such as "3 down, 1 late". */
+  public static String formatCounts(Map<MissingReason, Integer> counts) {
+    return Arrays.stream(values())
+        .filter(reason -> counts.getOrDefault(reason, 0) > 0)
+        .map(
+            reason ->
+                counts.get(reason)
+                    + " "
+                    + (reason == CUT_OFF
+                        ? "late while running"
+                        : reason.name().toLowerCase(Locale.ROOT)))
+        .collect(Collectors.joining(", "));
+  }
 }

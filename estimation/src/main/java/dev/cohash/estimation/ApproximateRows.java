@@ -1,0 +1,290 @@
+package dev.cohash.estimation;
+
+import static dev.cohash.common.expression.Expressions.createNot;
+import static dev.cohash.common.expression.Expressions.createNull;
+
+import com.google.common.base.Suppliers;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.ColumnRole;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.UnseenRows;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.round.Stage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the bounded result of the final plan into the rows of an approximate answer. */
+final class ApproximateRows {
+  private final QueryPlan plan;
+  private final List<Variable> outputs;
+  private final BoundingContext context;
+  private final BoundedPlan result;
+  private final EstimatedRows rows;
+  private final Supplier<BoundedPlan> hardResult;
+  private final Supplier<EstimatedRows> hardRows;
+  private final Supplier<Map<List<@Nullable Object>, Integer>> hardRowIndexes;
+
+  /** The outputs that are NULL in a possibly missing row, so that a client's totals exclude it. */
+  private final BitSet measures = new BitSet();
+
+  private final BitSet outputsWithInterval = new BitSet();
+  private final AnswerColumns columns;
+  private boolean hasPossiblyMissingRow;
+
+  ApproximateRows(QueryPlan plan, AnswerShape shape, Stage stage, BoundedPlan result) {
+    this.plan = plan;
+    this.outputs = plan.root().getOutputs();
+    this.context = stage.createContext(BoundingContext.ERROR_RATE);
+    this.result = result;
+    rows = new EstimatedRows(result, outputs, context);
+    hardResult = Suppliers.memoize(stage::computeHardBounds);
+    hardRows = Suppliers.memoize(() -> new EstimatedRows(hardResult.get(), outputs, context));
+    hardRowIndexes = Suppliers.memoize(this::indexHardRows);
+    Set<Variable> groupKeys = findGroupKeys(plan.root());
+    for (int index = 0; index < outputs.size(); index++) {
+      measures.set(
+          index,
+          plan.columns().get(index).dependsOnAggregate()
+              && !groupKeys.contains(outputs.get(index)));
+    }
+    for (AnswerShape.Column column : shape.columns()) {
+      if (column.role() == ColumnRole.LOW || column.role() == ColumnRole.HIGH) {
+        outputsWithInterval.set(column.outputIndex());
+      }
+    }
+    columns = new AnswerColumns(outputs, outputsWithInterval);
+  }
+
+  /**
+   * Returns the ordinary rows, followed by at most {@code maxMissingGroups} possibly missing ones.
+   */
+  AnswerColumns collectRows(int maxMissingGroups) {
+    List<Integer> unseenRows = new ArrayList<>();
+    List<Integer> nearMisses = new ArrayList<>();
+    for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      if (!rows.isEstimated(rowIndex)) {
+        nearMisses.add(rowIndex);
+      } else if (isUnseenGroup(rowIndex)) {
+        unseenRows.add(rowIndex);
+      } else {
+        appendRow(rowIndex, isPresent(rowIndex) ? RowStatus.PRESENT : RowStatus.UNCERTAIN);
+      }
+    }
+    hasPossiblyMissingRow = !nearMisses.isEmpty() || !unseenRows.isEmpty();
+    nearMisses.stream()
+        .limit(maxMissingGroups)
+        .forEach(rowIndex -> appendRow(rowIndex, RowStatus.POSSIBLY_MISSING));
+    // These are in the true result, through an outer join or an Aggregate without keys.
+    unseenRows.forEach(rowIndex -> appendRow(rowIndex, RowStatus.POSSIBLY_MISSING));
+    appendUnseenNames(maxMissingGroups - nearMisses.size());
+    return columns;
+  }
+
+  /** Returns false only if hard bounds rule out that the true result has further rows. */
+  boolean mayMissRows() {
+    if (hasPossiblyMissingRow || hasUnseenRows(result) || hasUnseenRows(hardResult.get())) {
+      return true;
+    }
+    BoundedPlan hard = hardResult.get();
+    return !hard.state().estimated().equals(Literal.TRUE)
+        && context.countRows(hard.node(), createNot(hard.state().estimated())) > 0;
+  }
+
+  private boolean hasUnseenRows(BoundedPlan relation) {
+    return relation.unseenRows().stream()
+        .anyMatch(
+            unseen ->
+                unseen.names() == null || context.countRows(unseen.names(), Literal.TRUE) > 0);
+  }
+
+  private boolean isUnseenGroup(int rowIndex) {
+    boolean hasUnseenMeasure = false;
+    for (int index = measures.nextSetBit(0); index >= 0; index = measures.nextSetBit(index + 1)) {
+      if (!isUnseenValue(rowIndex, index)) {
+        return false;
+      }
+      hasUnseenMeasure = true;
+    }
+    return hasUnseenMeasure;
+  }
+
+  private boolean isUnseenValue(int rowIndex, int outputIndex) {
+    EstimatedRows.Column column = rows.getUncertainColumn(outputIndex);
+    return column != null
+        && measures.get(outputIndex)
+        && column.isUnseen()[rowIndex] == 1
+        && !isProven(rowIndex, outputIndex, column);
+  }
+
+  private boolean isPresent(int rowIndex) {
+    for (int index = 0; index < outputs.size(); index++) {
+      EstimatedRows.Column column = rows.getUncertainColumn(index);
+      boolean showsUncertainty =
+          AnswerShape.hasInterval(outputs.get(index).type())
+              && plan.columns().get(index).dependsOnAggregate();
+      if (column != null && !showsUncertainty && column.isCertain()[rowIndex] != 1) {
+        return false;
+      }
+    }
+    return rows.isCertain(rowIndex);
+  }
+
+  private void appendRow(int rowIndex, RowStatus status) {
+    for (int index = 0; index < outputs.size(); index++) {
+      Vector estimates = rows.getEstimates().columns().get(index);
+      boolean hidesEstimate =
+          (status == RowStatus.POSSIBLY_MISSING && measures.get(index))
+              || isUnseenValue(rowIndex, index);
+      columns.appendValue(index, hidesEstimate ? null : estimates, rowIndex);
+      if (outputsWithInterval.get(index)) {
+        EstimatedRows.Column column = rows.getUncertainColumn(index);
+        if (column == null || isProven(rowIndex, index, column)) {
+          columns.appendExactBounds(index, estimates, rowIndex);
+        } else {
+          columns.appendBounds(
+              index,
+              getBounds(rowIndex, index, column),
+              estimates,
+              rowIndex,
+              column.encodedEstimates()[rowIndex]);
+        }
+      }
+    }
+    columns.finishRow(status);
+  }
+
+  private boolean isProven(int rowIndex, int outputIndex, EstimatedRows.Column column) {
+    if (column.isCertain()[rowIndex] != 1) {
+      return false;
+    }
+    Range hard = getHardBounds(rowIndex, outputIndex);
+    return Double.isNaN(column.lows()[rowIndex]) || hard.low() >= hard.high();
+  }
+
+  /** Returns bounds that include the estimate, and that have a width since it is not proven. */
+  private Range getBounds(int rowIndex, int outputIndex, EstimatedRows.Column column) {
+    double estimate = column.encodedEstimates()[rowIndex];
+    double low = column.lows()[rowIndex];
+    double high = column.highs()[rowIndex];
+    Range bounds = new Range(Math.min(low, high), Math.max(low, high));
+    if (!Double.isNaN(estimate) && rows.isEstimated(rowIndex) && column.isUnseen()[rowIndex] != 1) {
+      bounds = bounds.spanRange(new Range(estimate, estimate));
+    }
+    if (bounds.low() < bounds.high()) {
+      return bounds;
+    }
+    double resolution = ValueEncoding.getResolution(column.type(), low);
+    return getHardBounds(rowIndex, outputIndex).high() > high
+        ? new Range(low, high + resolution)
+        : new Range(low - resolution, high);
+  }
+
+  private Range getHardBounds(int rowIndex, int outputIndex) {
+    Integer hardIndex = hardRowIndexes.get().get(rows.getEstimates().getRow(rowIndex));
+    if (hardIndex == null) {
+      return Range.UNBOUNDED;
+    }
+    EstimatedRows.Column column = hardRows.get().getUncertainColumn(outputIndex);
+    return column == null || column.isCertain()[hardIndex] == 1
+        ? Range.EMPTY
+        : new Range(column.lows()[hardIndex], column.highs()[hardIndex]);
+  }
+
+  /** Rows have the same estimates under hard bounds. Rows with equal estimates have no index. */
+  private Map<List<@Nullable Object>, Integer> indexHardRows() {
+    Map<List<@Nullable Object>, Integer> indexes = new HashMap<>();
+    Set<List<@Nullable Object>> duplicates = new HashSet<>();
+    Batch estimates = hardRows.get().getEstimates();
+    for (int rowIndex = 0; rowIndex < estimates.rowCount(); rowIndex++) {
+      List<@Nullable Object> row = estimates.getRow(rowIndex);
+      Integer previous = indexes.put(row, rowIndex);
+      if (previous != null && !hasSameCertainty(previous, rowIndex)) {
+        duplicates.add(row);
+      }
+    }
+    indexes.keySet().removeAll(duplicates);
+    return indexes;
+  }
+
+  private boolean hasSameCertainty(int firstRow, int secondRow) {
+    return IntStream.range(0, outputs.size())
+        .mapToObj(hardRows.get()::getUncertainColumn)
+        .allMatch(
+            column ->
+                column == null || column.isCertain()[firstRow] == column.isCertain()[secondRow]);
+  }
+
+  /**
+   * Lists the unseen groups by name, if all candidates are known and fit in {@code maxCount} rows.
+   */
+  private void appendUnseenNames(int maxCount) {
+    List<Batch> nameLists = new ArrayList<>();
+    for (UnseenRows unseen : result.unseenRows()) {
+      PlanNode names = unseen.names();
+      if (names == null || maxCount <= 0 || Collections.disjoint(names.getOutputs(), outputs)) {
+        return;
+      }
+      List<Assignment> assignments =
+          outputs.stream()
+              .map(
+                  output ->
+                      new Assignment(
+                          context.createVariable("name", output.type()),
+                          names.getOutputs().contains(output) ? output : createNull(output.type())))
+              .toList();
+      nameLists.add(
+          context.executePlan(
+              new PlanNode.Limit(new PlanNode.Project(names, assignments), 0, maxCount + 1L)));
+    }
+    if (nameLists.stream().mapToLong(Batch::rowCount).sum() > maxCount) {
+      return;
+    }
+    for (int listIndex = 0; listIndex < nameLists.size(); listIndex++) {
+      Batch names = nameLists.get(listIndex);
+      List<Range> ranges =
+          outputs.stream().map(result.unseenRows().get(listIndex)::getRange).toList();
+      for (int rowIndex = 0; rowIndex < names.rowCount(); rowIndex++) {
+        for (int index = 0; index < outputs.size(); index++) {
+          columns.appendValue(index, names.columns().get(index), rowIndex);
+          if (outputsWithInterval.get(index)) {
+            columns.appendBounds(
+                index, ranges.get(index), names.columns().get(index), rowIndex, Double.NaN);
+          }
+        }
+        columns.finishRow(RowStatus.POSSIBLY_MISSING);
+      }
+    }
+  }
+
+  /** Returns the outputs of {@code node} that are keys of its last Aggregate. */
+  private static Set<Variable> findGroupKeys(PlanNode node) {
+    if (node instanceof PlanNode.Aggregate aggregate) {
+      return Set.copyOf(aggregate.keys());
+    }
+    Set<Variable> keys = new HashSet<>();
+    node.getInputs().forEach(input -> keys.addAll(findGroupKeys(input)));
+    if (node instanceof PlanNode.Project project) {
+      project.assignments().stream()
+          .filter(item -> keys.contains(item.expression()))
+          .forEach(item -> keys.add(item.output()));
+    }
+    return keys;
+  }
+}

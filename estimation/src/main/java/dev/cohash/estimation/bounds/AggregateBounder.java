@@ -1,0 +1,418 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createCoalesce;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.expression.Expressions.createIsNull;
+import static dev.cohash.common.expression.Expressions.createNot;
+import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds an Aggregate over uncertain rows in two steps: a plain Aggregate, which may itself be
+ * estimated from some of the partitions, and the derivation of the bounds from its outputs.
+ */
+public final class AggregateBounder {
+  /** Stands for an infinite value in a percentile, where infinities would interpolate to NaN. */
+  private static final double SENTINEL = 1e150;
+
+  /** {@code placeholder} will hold one side of {@code output}, an output of the plain Aggregate. */
+  private record Placeholder(Variable placeholder, Variable output, Reduction.Side side) {}
+
+  private final PlanNode.Aggregate aggregate;
+  private final BoundedPlan input;
+  private final BoundingContext context;
+  private final List<Variable> plainKeys = new ArrayList<>();
+  private final List<AggregateCall> plainCalls = new ArrayList<>();
+  private final Map<Variable, AggregateCall> origins = new HashMap<>();
+  private final List<Placeholder> placeholders = new ArrayList<>();
+  private final List<WindowCall> poolCalls = new ArrayList<>();
+  private final Map<Expression, BoundedValue> values = new LinkedHashMap<>();
+  private final ProjectionBuilder inputColumns;
+  private final List<UnaryOperator<PlanNode>> inputWindows = new ArrayList<>();
+  private final RowState rowState;
+  private final RowState groupState;
+
+  /** Whether the keys of a row are certain. Any other row may belong to another group. */
+  private final Expression hasCertainKeys;
+
+  private @Nullable AggregateCall currentCall;
+
+  public AggregateBounder(
+      PlanNode.Aggregate aggregate, BoundedPlan input, BoundingContext context) {
+    this.aggregate = aggregate;
+    this.input = input;
+    this.context = context;
+    inputColumns = new ProjectionBuilder(context);
+    List<Expression> certainties = new ArrayList<>();
+    for (Variable key : aggregate.keys()) {
+      if (input.isUncertain(key)) {
+        certainties.add(input.getValue(key).isCertain());
+        inputColumns.assignVariable(key, input.getValue(key).estimate());
+      }
+      plainKeys.add(key);
+    }
+    hasCertainKeys = inputColumns.bindExpression(createAnd(certainties));
+    rowState = inputColumns.bindState(input.state().restrictRows(Literal.TRUE, hasCertainKeys));
+    Reduction reduction = new Reduction(this::reduceTerm, rowState, input.unseenRows());
+    groupState =
+        aggregate.keys().isEmpty() || rowState.isCertain()
+            ? RowState.CERTAIN
+            : new RowState(
+                reduction.holdsForAnyRow(rowState.estimated(), Reduction.Side.ESTIMATE),
+                reduction.holdsForAnyRow(rowState.certain(), Reduction.Side.LOW),
+                ZERO);
+    for (AggregateCall call : aggregate.calls()) {
+      currentCall = call;
+      values.put(call.output(), boundCall(call, reduction));
+    }
+  }
+
+  public PlanNode.Aggregate getPlainAggregate() {
+    PlanNode node = inputColumns.buildPlan(input.node());
+    for (UnaryOperator<PlanNode> window : inputWindows) {
+      node = window.apply(node);
+    }
+    return new PlanNode.Aggregate(node, plainKeys, plainCalls);
+  }
+
+  /** Returns the original call whose values {@code plainCall} aggregates, if there is one. */
+  public Optional<AggregateCall> findOrigin(AggregateCall plainCall) {
+    return Optional.ofNullable(origins.get(plainCall.output()));
+  }
+
+  /** Returns the bounded groups, given the result of {@link #getPlainAggregate}. */
+  public BoundedPlan boundGroups(BoundedPlan plain) {
+    ProjectionBuilder sides = new ProjectionBuilder(context);
+    for (Placeholder item : placeholders) {
+      BoundedValue value = plain.getValue(item.output());
+      sides.assignVariable(
+          item.placeholder(),
+          switch (item.side()) {
+            case ESTIMATE -> value.estimate();
+            case LOW -> value.low();
+            case HIGH -> value.high();
+          });
+    }
+    PlanNode node = sides.buildPlan(plain.node());
+    if (!poolCalls.isEmpty()) {
+      List<Variable> certainKeys =
+          aggregate.keys().stream().filter(key -> !input.isUncertain(key)).toList();
+      node = new PlanNode.Window(node, certainKeys, List.of(), poolCalls);
+    }
+    ProjectionBuilder columns = new ProjectionBuilder(context);
+    Map<Expression, BoundedValue> boundValues = new LinkedHashMap<>();
+    values.forEach((output, value) -> boundValues.put(output, columns.bindValue(value)));
+    RowState state = columns.bindState(groupState);
+    List<UnseenRows> unseenRows = new ArrayList<>();
+    if (!aggregate.keys().isEmpty()) {
+      input.unseenRows().forEach(rows -> unseenRows.add(aggregateUnseenRows(rows)));
+      if (!hasCertainKeys.equals(Literal.TRUE)) {
+        // The true keys of the rows may form groups that the estimated keys do not.
+        unseenRows.add(
+            UnseenRows.UNKNOWN.replaceFrequency(
+                context.requiresHardBounds()
+                    ? UnseenRows.Frequency.UNKNOWN
+                    : UnseenRows.Frequency.createLimited(0)));
+      }
+    }
+    return new BoundedPlan(columns.buildPlan(node), boundValues, state, unseenRows, List.of());
+  }
+
+  private BoundedValue boundCall(AggregateCall call, Reduction reduction) {
+    Expression argument = Reduction.getAggregatedValue(call.arguments(), call.filter());
+    BoundedValue value =
+        new ExpressionBounder(input.values(), inputColumns::bindExpression)
+            .boundExpression(argument);
+    AggregateFunction function = call.function();
+    boolean isPlain =
+        switch (function) {
+          case MIN, MAX -> true;
+          case COUNT, SUM -> !call.distinct();
+          default -> false;
+        };
+    if (isPlain) {
+      return reduction.boundCall(function, call.output().type(), argument, value);
+    }
+    Expression estimate = reduceEstimates(call);
+    BoundedValue bounds =
+        switch (function) {
+          case COUNT -> boundDistinctCount(estimate, value, reduction);
+          case PERCENTILE_CONT, PERCENTILE_DISC ->
+              boundPercentile(call, estimate, argument, value, reduction);
+          // A key determines the value, so unseen rows cannot change it.
+          case ANY_VALUE -> boundDeterminedValue(estimate, argument, value);
+          case SINGLE_VALUE -> reduction.boundMember(estimate, argument, value);
+          default -> reduction.boundOpaque(estimate, value);
+        };
+    return function == AggregateFunction.ANY_VALUE
+        ? bounds
+        : reduction.completeValue(function, bounds, value);
+  }
+
+  /** Returns {@code call} over the estimates of the estimated rows. */
+  private Expression reduceEstimates(AggregateCall call) {
+    ExpressionBounder bounder = new ExpressionBounder(input.values(), inputColumns::bindExpression);
+    AggregateCall mapped =
+        Plans.mapExpressions(call, item -> bounder.boundExpression(item).estimate());
+    Expression filter =
+        call.function() == AggregateFunction.ANY_VALUE
+            ? Literal.TRUE
+            : createAnd(
+                rowState.estimated(), Objects.requireNonNullElse(mapped.filter(), Literal.TRUE));
+    return addCall(
+        new AggregateCall(
+            call.output(),
+            call.function(),
+            mapped.arguments(),
+            call.distinct(),
+            filter.equals(Literal.TRUE) ? null : filter,
+            PlanBounder.bindEstimateKeys(input, call.orderBy(), inputColumns)),
+        Reduction.Side.ESTIMATE);
+  }
+
+  private BoundedValue boundDeterminedValue(
+      Expression estimate, Expression argument, BoundedValue value) {
+    if (!input.isUncertain(argument)) {
+      return BoundedValue.createCertain(estimate);
+    }
+    List<Expression> parts = new ArrayList<>(List.of(estimate));
+    for (Expression part : value.getParts().subList(1, value.getParts().size())) {
+      parts.add(
+          part instanceof Literal
+              ? part
+              : addCall(
+                  createPlainCall(AggregateFunction.ANY_VALUE, part.type(), part),
+                  Reduction.Side.ESTIMATE));
+    }
+    return BoundedValue.fromParts(parts);
+  }
+
+  private BoundedValue boundDistinctCount(
+      Expression estimate, BoundedValue value, Reduction reduction) {
+    Expression isKnown = createAnd(rowState.certain(), value.isCertain());
+    Expression low = countDistinct(keepWhere(isKnown, value.estimate()), Reduction.Side.LOW);
+    Expression isPoint = createAnd(hasCertainKeys, value.isPoint());
+    Expression high = countDistinct(keepWhere(isPoint, value.estimate()), Reduction.Side.HIGH);
+    // Each other row, seen or not, may add one value.
+    Expression other = keepWhere(negatePredicate(isPoint), value.low());
+    BoundedValue otherCount =
+        reduction.boundCall(
+            AggregateFunction.COUNT, DataType.BIGINT, ONE, BoundedValue.createCertain(other));
+    double sampleCount =
+        input.unseenRows().stream()
+            .filter(rows -> rows.frequency().isSample())
+            .mapToDouble(rows -> rows.frequency().maxCount())
+            .sum();
+    return BoundedValue.createBounded(
+        estimate, low, createSum(createSum(high, otherCount.high()), createDouble(sampleCount)));
+  }
+
+  private Expression countDistinct(Expression term, Reduction.Side side) {
+    Variable output = context.createVariable("distinct", DataType.BIGINT);
+    return addCall(
+        new AggregateCall(output, AggregateFunction.COUNT, List.of(term), true, null, List.of()),
+        side);
+  }
+
+  private BoundedValue boundPercentile(
+      AggregateCall call,
+      Expression estimate,
+      Expression argument,
+      BoundedValue value,
+      Reduction reduction) {
+    OptionalDouble fraction = QuantileBounder.findFraction(call);
+    if (ValueEncoding.isOpaque(estimate.type())
+        || fraction.isEmpty()
+        || !hasCertainKeys.equals(Literal.TRUE)) {
+      return reduction.boundMember(estimate, argument, value);
+    }
+    // A row that may not belong moves the percentile at most as far as an extreme value does.
+    Expression isCertain =
+        createOr(
+            isAbsent(value.low()),
+            createAnd(rowState.certain(), negatePredicate(value.mayBeNull())));
+    Literal lowest = createDouble(-SENTINEL);
+    Literal highest = createDouble(SENTINEL);
+    Expression lowTerm =
+        selectCase(
+            createAnd(isCertain, createNot(isTrue(isLess(value.low(), lowest)))),
+            value.low(),
+            lowest);
+    Expression highTerm =
+        selectCase(
+            createAnd(isCertain, createNot(isTrue(isLess(highest, value.high())))),
+            value.high(),
+            highest);
+    Expression low = reducePercentile(call, lowTerm, Reduction.Side.LOW);
+    Expression high = reducePercentile(call, highTerm, Reduction.Side.HIGH);
+    if (!input.unseenRows().isEmpty()) {
+      QuantileBounder bounder =
+          QuantileBounder.createForUnseenRows(call, argument, input.unseenRows(), context);
+      Variable lowValue = inputColumns.bindVariable(lowTerm);
+      Variable highValue = inputColumns.bindVariable(highTerm);
+      QuantileBounder.Ranks lowRanks = bounder.createRanks(plainKeys, lowValue, ONE, null);
+      QuantileBounder.Ranks highRanks = bounder.createRanks(plainKeys, highValue, ONE, null);
+      inputWindows.addAll(List.of(lowRanks::appendTo, highRanks::appendTo));
+      low =
+          createLeast(
+              low,
+              reduceTerm(
+                  AggregateFunction.MIN,
+                  bounder.getLowTerm(lowRanks),
+                  DataType.DOUBLE,
+                  Reduction.Side.LOW));
+      high =
+          createGreatest(
+              high,
+              reduceTerm(
+                  AggregateFunction.MIN,
+                  bounder.getHighTerm(highRanks),
+                  DataType.DOUBLE,
+                  Reduction.Side.HIGH));
+    }
+    BoundedValue member =
+        new Reduction(this::reduceTerm, rowState, List.of()).boundMember(estimate, argument, value);
+    Literal threshold = createDouble(Math.sqrt(SENTINEL));
+    return BoundedValue.createBounded(
+        estimate,
+        selectCase(isFiniteSentinel(low, threshold), member.low(), low),
+        selectCase(isFiniteSentinel(high, threshold), member.high(), high));
+  }
+
+  private static Expression isFiniteSentinel(Expression end, Literal threshold) {
+    Expression magnitude = applyFunction(ScalarFunction.ABS, end);
+    return createAnd(isLess(threshold, magnitude), isLess(magnitude, PLUS_INFINITY));
+  }
+
+  private Expression reducePercentile(AggregateCall call, Expression term, Reduction.Side side) {
+    return addCall(
+        createPlainCall(call.function(), DataType.DOUBLE, term, call.arguments().get(1)), side);
+  }
+
+  private Expression reduceTerm(
+      AggregateFunction function, Expression term, DataType type, Reduction.Side side) {
+    boolean isOuterEnd =
+        switch (function) {
+          case SUM -> side != Reduction.Side.ESTIMATE;
+          case MIN -> side == Reduction.Side.LOW;
+          case MAX -> side == Reduction.Side.HIGH;
+          default -> false;
+        };
+    if (type.kind() == TypeKind.BOOLEAN && side == Reduction.Side.LOW) {
+      // A flag that holds for a seen row holds for the group.
+      return addCall(createPlainCall(function, type, term), Reduction.Side.ESTIMATE);
+    }
+    if (type.kind() == TypeKind.BOOLEAN && side == Reduction.Side.HIGH) {
+      Expression high = addCall(createPlainCall(function, type, term), side);
+      return createOr(isLess(ZERO, high), toLiteral(!hasCertainKeys.equals(Literal.TRUE)));
+    }
+    if (!isOuterEnd || hasCertainKeys.equals(Literal.TRUE)) {
+      return addCall(createPlainCall(function, type, term), side);
+    }
+    // The rows with uncertain keys form a pool, all of which may belong to any one group.
+    Expression own =
+        addCall(createPlainCall(function, type, keepWhere(hasCertainKeys, term)), side);
+    Expression pooled =
+        addCall(createPlainCall(function, type, keepWhere(createNot(hasCertainKeys), term)), side);
+    Variable pool = context.createVariable("pool", type);
+    poolCalls.add(
+        new WindowCall(
+            pool,
+            WindowCall.Function.valueOf(function.name()),
+            List.of(pooled),
+            WindowFrames.WHOLE_PARTITION));
+    return switch (function) {
+      case MIN -> createLeast(own, pool);
+      case MAX -> createGreatest(own, pool);
+      default -> createCoalesce(createSum(own, pool), own, pool);
+    };
+  }
+
+  private AggregateCall createPlainCall(
+      AggregateFunction function, DataType type, Expression... arguments) {
+    return AggregateCall.createCall(context.createVariable("term", type), function, arguments);
+  }
+
+  private Variable addCall(AggregateCall call, Reduction.Side side) {
+    Variable output =
+        plainCalls.stream()
+            .filter(other -> other.equals(call.replaceOutput(other.output())))
+            .map(AggregateCall::output)
+            .filter(other -> other.type().equals(call.output().type()))
+            .findFirst()
+            .orElse(null);
+    if (output == null) {
+      output = context.createVariable(call.output().name(), call.output().type());
+      plainCalls.add(call.replaceOutput(output));
+      // Only the row flags of a reduction are boolean.
+      if (currentCall != null && output.type().kind() != TypeKind.BOOLEAN) {
+        origins.put(output, currentCall);
+      }
+    }
+    Variable placeholder =
+        context.createVariable(
+            "side", side == Reduction.Side.ESTIMATE ? output.type() : DataType.DOUBLE);
+    placeholders.add(new Placeholder(placeholder, output, side));
+    return placeholder;
+  }
+
+  /** Returns the groups that consist only of {@code rows}. */
+  private UnseenRows aggregateUnseenRows(UnseenRows rows) {
+    Map<Expression, Range> ranges = new HashMap<>();
+    aggregate.keys().forEach(key -> ranges.put(key, rows.getRange(key)));
+    double count = Math.max(1, rows.frequency().maxCount());
+    for (AggregateCall call : aggregate.calls()) {
+      Expression argument = Reduction.getAggregatedValue(call.arguments(), call.filter());
+      Range range = rows.getRange(argument);
+      ranges.put(
+          call.output(),
+          switch (call.function()) {
+            case COUNT -> new Range(0, count);
+            case SUM -> range.isEmpty() ? range : range.spanRange(range.scaleRange(count));
+            default -> range;
+          });
+      ranges.put(
+          createIsNull(call.output()),
+          call.function() == AggregateFunction.COUNT
+              ? Range.ZERO
+              : rows.getRange(createIsNull(argument)));
+    }
+    return new UnseenRows(ranges, rows.frequency().dropSample(), null);
+  }
+}

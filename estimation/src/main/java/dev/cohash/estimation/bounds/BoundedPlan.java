@@ -1,0 +1,102 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createDouble;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A plan whose rows include every seen row that may belong in a true relation, with the columns
+ * that describe their uncertainty.
+ *
+ * @param values the uncertain variables of the relation; any other is a plain output of {@code
+ *     node}. An entry for a compound expression holds its linearized interval, and its estimate as
+ *     a double; NULL there means that it has none.
+ * @param order the keys by whose estimates the rows are sorted
+ */
+public record BoundedPlan(
+    PlanNode node,
+    Map<Expression, BoundedValue> values,
+    RowState state,
+    List<UnseenRows> unseenRows,
+    List<SortKey> order) {
+
+  public static BoundedPlan createCertain(PlanNode node) {
+    return new BoundedPlan(node, Map.of(), RowState.CERTAIN, List.of(), List.of());
+  }
+
+  /** Returns whether {@link #node} computes the true relation. */
+  public boolean isCertain() {
+    return hasCertainRows() && unseenRows.isEmpty();
+  }
+
+  /** Returns whether each row of {@link #node} is a row of the true relation. */
+  public boolean hasCertainRows() {
+    return values.isEmpty() && state.isCertain();
+  }
+
+  public boolean isUncertain(Expression expression) {
+    return Expressions.containsMatch(
+        expression, operand -> operand instanceof Variable && values.containsKey(operand));
+  }
+
+  public BoundedValue getValue(Variable variable) {
+    BoundedValue value = values.get(variable);
+    return value == null ? BoundedValue.createCertain(variable) : value;
+  }
+
+  public BoundedPlan replaceNode(PlanNode newNode) {
+    return new BoundedPlan(newNode, values, state, unseenRows, order);
+  }
+
+  public BoundedPlan replaceUnseenRows(List<UnseenRows> newUnseenRows) {
+    return new BoundedPlan(node, values, state, newUnseenRows, order);
+  }
+
+  /** Adds {@code rows}. If the seen rows are a sample of them, marks the seen rows as such. */
+  public BoundedPlan addUnseenRows(UnseenRows rows) {
+    UnseenRows.Frequency frequency = rows.frequency();
+    RowState newState =
+        frequency.isSample()
+            ? new RowState(state.estimated(), state.certain(), createDouble(frequency.ratio()))
+            : state;
+    return new BoundedPlan(
+        node,
+        values,
+        newState,
+        Stream.concat(unseenRows.stream(), Stream.of(rows)).toList(),
+        order);
+  }
+
+  public BoundedPlan replaceOrder(List<SortKey> newOrder) {
+    return new BoundedPlan(node, values, state, unseenRows, newOrder);
+  }
+
+  /** Drops the columns that describe neither {@code variables} nor the sort keys. */
+  public BoundedPlan retainVariables(Collection<Variable> variables) {
+    Set<Variable> retained = new LinkedHashSet<>(variables);
+    retained.addAll(Plans.getSortVariables(order));
+    Map<Expression, BoundedValue> retainedValues = new LinkedHashMap<>(values);
+    retainedValues.keySet().removeIf(key -> !retained.containsAll(Expressions.getVariables(key)));
+    Set<Variable> columns = new LinkedHashSet<>(retained);
+    columns.removeIf(values::containsKey);
+    retainedValues
+        .values()
+        .forEach(
+            value -> value.getParts().forEach(part -> Expressions.collectVariables(part, columns)));
+    state.getParts().forEach(part -> Expressions.collectVariables(part, columns));
+    return new BoundedPlan(
+        Plans.selectOutputs(node, List.copyOf(columns)), retainedValues, state, unseenRows, order);
+  }
+}

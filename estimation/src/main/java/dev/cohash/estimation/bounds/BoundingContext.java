@@ -1,0 +1,107 @@
+package dev.cohash.estimation.bounds;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.expression.VariableAllocator;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.PropertyDeriver;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.Engine;
+import dev.cohash.engine.ExecutionContext;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one rewrite of a plan. Not thread-safe. */
+public final class BoundingContext {
+  /** The probability that an interval excludes its true value. */
+  public static final double ERROR_RATE = 0.05;
+
+  /** The standard normal quantile of a two-sided interval at {@link #ERROR_RATE}. */
+  public static final double NORMAL_QUANTILE = 1.96;
+
+  private final VariableAllocator variables;
+  private final PropertyDeriver properties;
+  private final @Nullable ExecutionContext execution;
+  private final double errorRate;
+  private double selectedShare = 1;
+
+  /**
+   * @param execution null if the plan will run on the data nodes, so that no part can run now
+   * @param errorRate for estimates, after any adjustment for selection; 0 asks for hard bounds
+   */
+  public BoundingContext(
+      VariableAllocator variables,
+      PropertyDeriver properties,
+      @Nullable ExecutionContext execution,
+      double errorRate) {
+    this.variables = variables;
+    this.properties = properties;
+    this.execution = execution;
+    this.errorRate = errorRate;
+  }
+
+  public Variable createVariable(String name, DataType type) {
+    return variables.createVariable(name, type);
+  }
+
+  public double getErrorRate() {
+    return errorRate;
+  }
+
+  public boolean requiresHardBounds() {
+    return errorRate == 0;
+  }
+
+  /** Returns the share of rows that survived the filters and limits on estimates. */
+  public double getSelectedShare() {
+    return selectedShare;
+  }
+
+  /** Returns whether this is the pass that finds {@link #getSelectedShare}. */
+  boolean measuresSelection() {
+    return canExecute() && errorRate == ERROR_RATE;
+  }
+
+  void recordSelection(long selectedCount, long candidateCount) {
+    if (candidateCount > 0) {
+      selectedShare *= (double) Math.clamp(selectedCount, 1, candidateCount) / candidateCount;
+    }
+  }
+
+  boolean isUnique(PlanNode logicalPlan, Collection<Variable> keys) {
+    return properties.getProperties(logicalPlan).isUnique(keys);
+  }
+
+  boolean canExecute() {
+    return execution != null;
+  }
+
+  public Batch executePlan(PlanNode node) {
+    return node instanceof PlanNode.Values values
+        ? values.rows()
+        : Engine.executePlan(node, List.of(), requireNonNull(execution));
+  }
+
+  /** Runs {@code plan}, so that its rows can be read several times. */
+  public BoundedPlan materializePlan(BoundedPlan plan) {
+    return plan.replaceNode(
+        new PlanNode.Values(plan.node().getOutputs(), executePlan(plan.node())));
+  }
+
+  public long countRows(PlanNode node, Expression predicate) {
+    Variable rowCount = createVariable("row_count", DataType.BIGINT);
+    PlanNode count =
+        new PlanNode.Aggregate(
+            Plans.createFilter(node, predicate),
+            List.of(),
+            List.of(AggregateCall.createCall(rowCount, AggregateFunction.COUNT)));
+    return (Long) requireNonNull(executePlan(count).getValue(0, 0));
+  }
+}

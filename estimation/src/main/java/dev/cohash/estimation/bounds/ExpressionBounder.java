@@ -1,0 +1,252 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createCast;
+import static dev.cohash.common.expression.Expressions.createCoalesce;
+import static dev.cohash.common.expression.Expressions.createComparison;
+import static dev.cohash.common.expression.Expressions.createNot;
+import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.MINUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAtMost;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Derives the estimate and the bounds of an expression from those of its variables. */
+final class ExpressionBounder {
+  private final Map<Expression, BoundedValue> values;
+  private final UnaryOperator<Expression> binder;
+
+  /** Holds in the rows that may evaluate the current CASE branch, which may fail in any other. */
+  private Expression guard = Literal.TRUE;
+
+  /**
+   * @param binder returns a variable or literal that equals its argument
+   */
+  ExpressionBounder(Map<Expression, BoundedValue> values, UnaryOperator<Expression> binder) {
+    this.values = values;
+    this.binder = binder;
+  }
+
+  /** Returns a value whose estimate is a variable or a literal. */
+  BoundedValue boundExpression(Expression expression) {
+    if (!isUncertain(expression)) {
+      return BoundedValue.createCertain(bindGuarded(expression));
+    }
+    if (!(expression instanceof Call call)) {
+      return requireNonNull(values.get(expression));
+    }
+    BoundedValue value = isPredicate(call) ? boundPredicate(call).toValue() : boundCall(call);
+    BoundedValue linearized = values.get(call);
+    if (linearized != null) {
+      value = applyLinearization(bindValue(value), linearized);
+    }
+    return bindValue(value);
+  }
+
+  Truth boundPredicate(Expression predicate) {
+    if (!isUncertain(predicate)) {
+      return Truth.createCertain(bindGuarded(predicate));
+    }
+    if (!(predicate instanceof Call call && isPredicate(call))) {
+      return Truth.fromValue(boundExpression(predicate));
+    }
+    List<Expression> arguments = call.arguments();
+    Truth truth =
+        switch (call.function()) {
+          case AND -> Truth.combineConjuncts(arguments.stream().map(this::boundPredicate).toList());
+          case OR -> Truth.combineDisjuncts(arguments.stream().map(this::boundPredicate).toList());
+          case NOT -> boundPredicate(arguments.getFirst()).negateTruth();
+          case IS_NULL -> boundNullTest(boundExpression(arguments.getFirst()));
+          case IN ->
+              boundPredicate(
+                  createOr(
+                      arguments.stream()
+                          .skip(1)
+                          .map(candidate -> isEqual(arguments.getFirst(), candidate))
+                          .toList()));
+          default ->
+              boundComparison(
+                  call.function(),
+                  boundExpression(arguments.getFirst()),
+                  boundExpression(arguments.getLast()));
+        };
+    return new Truth(
+        binder.apply(truth.estimate()),
+        binder.apply(truth.mayBeTrue()),
+        binder.apply(truth.mayBeFalse()),
+        binder.apply(truth.mayBeNull()),
+        binder.apply(truth.unseen()));
+  }
+
+  private boolean isUncertain(Expression expression) {
+    return Expressions.containsMatch(
+        expression, operand -> operand instanceof Variable && values.containsKey(operand));
+  }
+
+  private static boolean isPredicate(Call call) {
+    return switch (call.function()) {
+      case AND, OR, NOT, IS_NULL, IN -> true;
+      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> true;
+      default -> false;
+    };
+  }
+
+  private Expression bindGuarded(Expression expression) {
+    return expression instanceof Call ? binder.apply(keepWhere(guard, expression)) : expression;
+  }
+
+  private BoundedValue bindValue(BoundedValue value) {
+    return BoundedValue.fromParts(value.getParts().stream().map(binder).toList());
+  }
+
+  /** Intersects the bounds from interval arithmetic with those from linearization. */
+  private static BoundedValue applyLinearization(BoundedValue value, BoundedValue linearized) {
+    Expression hasBounds = negatePredicate(isAbsent(value.low()));
+    DataType type = value.estimate().type();
+    Expression decodable =
+        keepWhere(ValueEncoding.isDecodable(linearized.estimate(), type), linearized.estimate());
+    return value
+        .replaceEstimate(
+            createCoalesce(ValueEncoding.decodeExpression(decodable, type), value.estimate()))
+        .replaceBounds(
+            keepWhere(hasBounds, createGreatest(value.low(), linearized.low())),
+            keepWhere(hasBounds, createLeast(value.high(), linearized.high())));
+  }
+
+  private static Truth boundNullTest(BoundedValue value) {
+    return new Truth(
+        isAbsent(value.estimate()),
+        value.isNullPossible(),
+        negatePredicate(isAbsent(value.low())),
+        Literal.FALSE,
+        value.unseen());
+  }
+
+  private Truth boundComparison(ScalarFunction comparison, BoundedValue left, BoundedValue right) {
+    return switch (comparison) {
+      case GREATER -> boundComparison(ScalarFunction.LESS, right, left);
+      case GREATER_OR_EQUAL -> boundComparison(ScalarFunction.LESS, left, right).negateTruth();
+      case LESS_OR_EQUAL -> boundComparison(ScalarFunction.LESS, right, left).negateTruth();
+      case NOT_EQUAL -> boundComparison(ScalarFunction.EQUAL, left, right).negateTruth();
+      default -> {
+        Expression estimate =
+            binder.apply(createComparison(comparison, left.estimate(), right.estimate()));
+        // Doubles cannot tell all values apart, so two points are compared in their own type.
+        Expression arePoints = binder.apply(createAnd(left.isPoint(), right.isPoint()));
+        boolean isEquality = comparison == ScalarFunction.EQUAL;
+        Expression mayBeTrue =
+            isEquality
+                ? createAnd(isAtMost(left.low(), right.high()), isAtMost(right.low(), left.high()))
+                : isLess(left.low(), right.high());
+        Expression mayBeFalse =
+            isEquality
+                ? createOr(isLess(left.low(), right.high()), isLess(right.low(), left.high()))
+                : isAtMost(right.low(), left.high());
+        yield new Truth(
+            estimate,
+            isTrue(selectCase(arePoints, estimate, mayBeTrue)),
+            isTrue(selectCase(arePoints, negatePredicate(estimate), mayBeFalse)),
+            createOr(left.isNullPossible(), right.isNullPossible()),
+            createOr(left.unseen(), right.unseen()));
+      }
+    };
+  }
+
+  private BoundedValue boundCall(Call call) {
+    if (call.function() == ScalarFunction.CASE) {
+      return boundCase(call, 0);
+    }
+    List<BoundedValue> arguments = call.arguments().stream().map(this::boundExpression).toList();
+    List<Expression> estimates = new ArrayList<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      Expression estimate = arguments.get(index).estimate();
+      estimates.add(
+          isUncertain(call.arguments().get(index))
+              ? restrictToDomain(call.function(), index, estimate)
+              : estimate);
+    }
+    Expression estimate = bindGuarded(new Call(call.type(), call.function(), estimates));
+    return new FunctionBounder(call, arguments, estimate, this::bindGuarded).boundFunction();
+  }
+
+  /** Keeps an estimate from raising an error that the true value would not raise. */
+  private static Expression restrictToDomain(
+      ScalarFunction function, int argumentIndex, Expression estimate) {
+    Expression encoded = ValueEncoding.encodeExpression(estimate);
+    return switch (function) {
+      case DIVIDE, MODULO ->
+          argumentIndex == 0 ? estimate : keepWhere(createNot(isEqual(encoded, ZERO)), estimate);
+      case SQRT -> selectCase(isLess(encoded, ZERO), createCast(ZERO, estimate.type()), estimate);
+      case LN, LOG10, LOG -> keepWhere(isLess(ZERO, encoded), estimate);
+      default -> estimate;
+    };
+  }
+
+  /** Bounds the branches of {@code call} from the argument at {@code index}. */
+  private BoundedValue boundCase(Call call, int index) {
+    List<Expression> arguments = call.arguments();
+    if (index == arguments.size() - 1) {
+      return boundExpression(arguments.get(index));
+    }
+    Truth condition = boundPredicate(arguments.get(index));
+    Expression mayTakeFirst = binder.apply(condition.mayBeTrue());
+    Expression mayTakeRest = binder.apply(negatePredicate(condition.isCertainlyTrue()));
+    Expression outerGuard = guard;
+    guard = binder.apply(createAnd(outerGuard, mayTakeFirst));
+    BoundedValue first = boundExpression(arguments.get(index + 1));
+    guard = binder.apply(createAnd(outerGuard, mayTakeRest));
+    BoundedValue rest = boundCase(call, index + 2);
+    guard = outerGuard;
+
+    Expression estimate =
+        Call.createCall(
+            call.type(),
+            ScalarFunction.CASE,
+            condition.estimate(),
+            first.estimate(),
+            rest.estimate());
+    Expression low =
+        createLeast(keepWhere(mayTakeFirst, first.low()), keepWhere(mayTakeRest, rest.low()));
+    Expression high =
+        createGreatest(keepWhere(mayTakeFirst, first.high()), keepWhere(mayTakeRest, rest.high()));
+    if (ValueEncoding.isOpaque(call.type())) {
+      Expression mayDiffer = createAnd(mayTakeFirst, mayTakeRest);
+      low = selectCase(mayDiffer, MINUS_INFINITY, low);
+      high = selectCase(mayDiffer, PLUS_INFINITY, high);
+    }
+    return bindValue(
+        new BoundedValue(
+            estimate,
+            low,
+            high,
+            createOr(
+                createAnd(mayTakeFirst, first.isNullPossible()),
+                createAnd(mayTakeRest, rest.isNullPossible())),
+            createOr(
+                condition.unseen(),
+                createAnd(mayTakeFirst, first.unseen()),
+                createAnd(mayTakeRest, rest.unseen()))));
+  }
+}

@@ -1,0 +1,356 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createCoalesce;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.MINUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Interval arithmetic for one call of a scalar function. */
+final class FunctionBounder {
+  /** Keeps the rounding error of a double from moving a bound across a rounding boundary. */
+  private static final Literal ROUNDING_SLACK = createDouble(1e-9);
+
+  private static final Literal MAX_EXPONENT = createDouble(700);
+
+  private record Ends(Expression low, Expression high) {}
+
+  private final Call call;
+  private final List<BoundedValue> arguments;
+  private final Expression estimate;
+  private final UnaryOperator<Expression> binder;
+
+  FunctionBounder(
+      Call call,
+      List<BoundedValue> arguments,
+      Expression estimate,
+      UnaryOperator<Expression> binder) {
+    this.call = call;
+    this.arguments = arguments;
+    this.estimate = estimate;
+    this.binder = binder;
+  }
+
+  BoundedValue boundFunction() {
+    Expression unseen = createOr(arguments.stream().map(BoundedValue::unseen).toList());
+    if (call.function() == ScalarFunction.COALESCE && !ValueEncoding.isOpaque(call.type())) {
+      return boundCoalesce();
+    }
+    if (isExtreme() && !ValueEncoding.isOpaque(call.type())) {
+      return boundExtreme(unseen);
+    }
+    BoundedValue certain = BoundedValue.createCertain(estimate);
+    Ends ends = boundStrictFunction();
+    if (ends == null) {
+      BoundedValue unbounded = BoundedValue.createUnbounded(estimate);
+      Expression isCertain =
+          binder.apply(createAnd(arguments.stream().map(BoundedValue::isCertain).toList()));
+      return new BoundedValue(
+          estimate,
+          selectCase(isCertain, certain.low(), unbounded.low()),
+          selectCase(isCertain, certain.high(), unbounded.high()),
+          negatePredicate(isTrue(isCertain)),
+          unseen);
+    }
+    Expression hasBounds =
+        binder.apply(
+            createAnd(
+                arguments.stream().map(value -> negatePredicate(isAbsent(value.low()))).toList()));
+    Expression arePoints =
+        binder.apply(createAnd(arguments.stream().map(BoundedValue::isPoint).toList()));
+    return new BoundedValue(
+        estimate,
+        selectCase(arePoints, certain.low(), keepWhere(hasBounds, ends.low())),
+        selectCase(arePoints, certain.high(), keepWhere(hasBounds, ends.high())),
+        createOr(arguments.stream().map(BoundedValue::mayBeNull).toList()),
+        unseen);
+  }
+
+  private boolean isExtreme() {
+    return call.function() == ScalarFunction.GREATEST || call.function() == ScalarFunction.LEAST;
+  }
+
+  private BoundedValue boundCoalesce() {
+    List<Expression> lows = new ArrayList<>();
+    List<Expression> highs = new ArrayList<>();
+    Expression isReachable = Literal.TRUE;
+    Expression unseen = Literal.FALSE;
+    for (BoundedValue argument : arguments) {
+      lows.add(keepWhere(isReachable, argument.low()));
+      highs.add(keepWhere(isReachable, argument.high()));
+      unseen = createOr(unseen, createAnd(isReachable, argument.unseen()));
+      isReachable = createAnd(isReachable, argument.isNullPossible());
+    }
+    return new BoundedValue(
+        estimate,
+        new Call(DataType.DOUBLE, ScalarFunction.LEAST, lows),
+        new Call(DataType.DOUBLE, ScalarFunction.GREATEST, highs),
+        isReachable,
+        unseen);
+  }
+
+  /** The inner bound of GREATEST or LEAST rests only on arguments that cannot be NULL. */
+  private BoundedValue boundExtreme(Expression unseen) {
+    boolean isGreatest = call.function() == ScalarFunction.GREATEST;
+    List<Expression> outerEnds = new ArrayList<>();
+    List<Expression> innerEnds = new ArrayList<>();
+    List<Expression> nonNullInnerEnds = new ArrayList<>();
+    for (BoundedValue argument : arguments) {
+      outerEnds.add(isGreatest ? argument.high() : argument.low());
+      innerEnds.add(isGreatest ? argument.low() : argument.high());
+      nonNullInnerEnds.add(keepWhere(negatePredicate(argument.mayBeNull()), innerEnds.getLast()));
+    }
+    Expression outer = new Call(DataType.DOUBLE, call.function(), outerEnds);
+    Expression inner =
+        createCoalesce(
+            new Call(DataType.DOUBLE, call.function(), nonNullInnerEnds),
+            new Call(
+                DataType.DOUBLE,
+                isGreatest ? ScalarFunction.LEAST : ScalarFunction.GREATEST,
+                innerEnds));
+    return new BoundedValue(
+        estimate,
+        isGreatest ? inner : outer,
+        isGreatest ? outer : inner,
+        createAnd(arguments.stream().map(BoundedValue::isNullPossible).toList()),
+        unseen);
+  }
+
+  /** Returns the ends for arguments that are not NULL, or null if the function has no rule. */
+  private @Nullable Ends boundStrictFunction() {
+    if (ValueEncoding.isOpaque(call.type()) || call.type().kind() == TypeKind.BOOLEAN) {
+      return null;
+    }
+    Ends first = getEnds(0);
+    return switch (call.function()) {
+      case ADD, SUBTRACT -> boundAddition();
+      case MULTIPLY -> multiplyEnds(first, getEnds(1));
+      case DIVIDE -> {
+        Ends quotient = multiplyEnds(first, invertEnds(getEnds(1)));
+        yield call.type().kind().isInteger()
+            ? roundEnds(quotient, ScalarFunction.TRUNC, 0)
+            : quotient;
+      }
+      case NEGATE -> negateEnds(first);
+      case ABS -> getAbsoluteEnds(first);
+      case CAST -> boundCast(first);
+      case FLOOR, CEIL, ROUND, TRUNC -> boundRounding(first);
+      case SIGN, CBRT -> mapEnds(first, end -> applyFunction(call.function(), end));
+      case SQRT -> mapEnds(first, end -> applyFunction(call.function(), createGreatest(end, ZERO)));
+      case LN, LOG10 ->
+          mapEnds(
+              first,
+              end ->
+                  selectCase(
+                      isLess(ZERO, end), applyFunction(call.function(), end), MINUS_INFINITY));
+      case EXP -> mapEnds(first, FunctionBounder::createExponential);
+      case POWER -> boundPower(first);
+      case AT_TIME_ZONE -> boundTemporalFunction(0);
+      case DATE_TRUNC -> boundTemporalFunction(1);
+      case EXTRACT -> isMonotonicField() ? boundTemporalFunction(1) : null;
+      default -> null;
+    };
+  }
+
+  private Ends getEnds(int argumentIndex) {
+    BoundedValue argument = arguments.get(argumentIndex);
+    return new Ends(binder.apply(argument.low()), binder.apply(argument.high()));
+  }
+
+  private Ends boundAddition() {
+    DataType leftType = call.arguments().getFirst().type();
+    DataType rightType = call.arguments().get(1).type();
+    if (leftType.kind().isTemporal()
+        && rightType.kind() == TypeKind.INTERVAL
+        && isOnlyUncertain(0)) {
+      return requireNonNull(boundTemporalFunction(0));
+    }
+    Literal day = createDouble(ValueEncoding.getUnit(DataType.DATE));
+    boolean addsDays = leftType.kind() == TypeKind.DATE && rightType.kind().isInteger();
+    Ends left = getEnds(0);
+    Ends right = addsDays ? mapEnds(getEnds(1), end -> createProduct(end, day)) : getEnds(1);
+    if (call.function() == ScalarFunction.SUBTRACT) {
+      right = negateEnds(right);
+    }
+    Ends sum = new Ends(createSum(left.low(), right.low()), createSum(left.high(), right.high()));
+    return rightType.kind() == TypeKind.DATE ? mapEnds(sum, end -> createQuotient(end, day)) : sum;
+  }
+
+  private @Nullable Ends boundCast(Ends argument) {
+    DataType source = call.arguments().getFirst().type();
+
+    if (ValueEncoding.isOpaque(source)) {
+      return null;
+    }
+    if (source.kind().isTemporal()) {
+      return boundTemporalFunction(0);
+    }
+    return ValueEncoding.isSmoothCast(call)
+        ? argument
+        : roundEnds(argument, ScalarFunction.ROUND, call.type().scale());
+  }
+
+  private @Nullable Ends boundRounding(Ends argument) {
+    if (arguments.size() == 1) {
+      return roundEnds(argument, call.function(), 0);
+    }
+    return arguments.get(1).low() instanceof Literal literal
+            && literal.value() instanceof Double digits
+        ? roundEnds(argument, call.function(), digits.intValue())
+        : null;
+  }
+
+  private @Nullable Ends boundPower(Ends base) {
+    Ends exponent = getEnds(1);
+    if (exponent.low().equals(exponent.high()) && exponent.low().equals(createDouble(2))) {
+      Ends magnitude = bindEnds(getAbsoluteEnds(base));
+      return multiplyEnds(magnitude, magnitude);
+    }
+    Ends logarithm =
+        mapEnds(
+            base,
+            end ->
+                selectCase(
+                    isLess(ZERO, end), applyFunction(ScalarFunction.LN, end), MINUS_INFINITY));
+    Ends power =
+        mapEnds(
+            bindEnds(multiplyEnds(bindEnds(logarithm), exponent)),
+            FunctionBounder::createExponential);
+    Expression mayBeNegative = isLess(base.low(), ZERO);
+    return new Ends(
+        selectCase(mayBeNegative, MINUS_INFINITY, power.low()),
+        selectCase(mayBeNegative, PLUS_INFINITY, power.high()));
+  }
+
+  private boolean isMonotonicField() {
+    return call.arguments().getFirst() instanceof Literal field
+        && ("epoch".equals(field.value()) || "year".equals(field.value()));
+  }
+
+  private boolean isOnlyUncertain(int argumentIndex) {
+    return IntStream.range(0, arguments.size())
+        .filter(index -> index != argumentIndex)
+        .mapToObj(arguments::get)
+        .allMatch(
+            argument ->
+                argument.low().equals(argument.high())
+                    && !isAbsent(argument.estimate()).equals(Literal.TRUE));
+  }
+
+  /** Applies a function that does not decrease in one temporal argument to both of its ends. */
+  private @Nullable Ends boundTemporalFunction(int argumentIndex) {
+    if (!isOnlyUncertain(argumentIndex)) {
+      return null;
+    }
+    DataType type = call.arguments().get(argumentIndex).type();
+    return mapEnds(
+        getEnds(argumentIndex),
+        end -> {
+          List<Expression> operands = new ArrayList<>();
+          arguments.forEach(argument -> operands.add(argument.estimate()));
+          operands.set(argumentIndex, ValueEncoding.decodeExpression(end, type));
+          return selectCase(
+              ValueEncoding.isDecodable(end, type),
+              ValueEncoding.encodeExpression(new Call(call.type(), call.function(), operands)),
+              createProduct(end, PLUS_INFINITY));
+        });
+  }
+
+  private Ends bindEnds(Ends ends) {
+    return mapEnds(ends, binder);
+  }
+
+  private static Ends mapEnds(Ends ends, UnaryOperator<Expression> increasingFunction) {
+    return new Ends(increasingFunction.apply(ends.low()), increasingFunction.apply(ends.high()));
+  }
+
+  private static Ends negateEnds(Ends ends) {
+    return new Ends(
+        applyFunction(ScalarFunction.NEGATE, ends.high()),
+        applyFunction(ScalarFunction.NEGATE, ends.low()));
+  }
+
+  private static Ends getAbsoluteEnds(Ends ends) {
+    Ends negated = negateEnds(ends);
+    return new Ends(
+        createGreatest(ends.low(), negated.low(), ZERO),
+        createGreatest(ends.high(), negated.high()));
+  }
+
+  private static Ends roundEnds(Ends ends, ScalarFunction rounding, int digitCount) {
+    Literal factor = createDouble(Math.pow(10, digitCount));
+    Ends scaled = mapEnds(ends, end -> createProduct(end, factor));
+    return mapEnds(
+        new Ends(
+            createDifference(scaled.low(), ROUNDING_SLACK),
+            createSum(scaled.high(), ROUNDING_SLACK)),
+        end -> createQuotient(applyFunction(rounding, end), factor));
+  }
+
+  private Ends invertEnds(Ends ends) {
+    Expression low = ends.low();
+    Expression high = ends.high();
+    Expression spansZero = createAnd(isLess(low, ZERO), isLess(ZERO, high));
+    return bindEnds(
+        new Ends(
+            selectCase(
+                createOr(spansZero, isEqual(high, ZERO)),
+                MINUS_INFINITY,
+                createQuotient(ONE, high)),
+            selectCase(
+                createOr(spansZero, isEqual(low, ZERO)), PLUS_INFINITY, createQuotient(ONE, low))));
+  }
+
+  private Ends multiplyEnds(Ends left, Ends right) {
+    Set<Expression> corners = new LinkedHashSet<>();
+    for (Expression leftEnd : List.of(left.low(), left.high())) {
+      for (Expression rightEnd : List.of(right.low(), right.high())) {
+        Expression hasZeroFactor = createOr(isEqual(leftEnd, ZERO), isEqual(rightEnd, ZERO));
+        corners.add(
+            binder.apply(selectCase(hasZeroFactor, ZERO, createProduct(leftEnd, rightEnd))));
+      }
+    }
+    return new Ends(
+        new Call(DataType.DOUBLE, ScalarFunction.LEAST, List.copyOf(corners)),
+        new Call(DataType.DOUBLE, ScalarFunction.GREATEST, List.copyOf(corners)));
+  }
+
+  /** Saturates where EXP would raise an overflow or underflow error. */
+  private static Expression createExponential(Expression exponent) {
+    return selectCase(
+        isLess(applyFunction(ScalarFunction.ABS, exponent), MAX_EXPONENT),
+        applyFunction(ScalarFunction.EXP, exponent),
+        selectCase(isLess(ZERO, exponent), PLUS_INFINITY, ZERO));
+  }
+}

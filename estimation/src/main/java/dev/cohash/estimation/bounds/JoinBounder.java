@@ -1,0 +1,313 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createBigint;
+import static dev.cohash.common.expression.Expressions.createComparison;
+import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.type.DataType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Bounds a Join. The engine joins on what is certain, and the rest of the condition and the state
+ * of the right rows decide whether each match is possible, estimated or certain.
+ */
+final class JoinBounder {
+  /** Whether a row, or any row for the same left row, matches. Never NULL. */
+  private record Match(Expression possible, Expression estimated, Expression certain) {}
+
+  private final PlanNode.Join join;
+  private final BoundingContext context;
+  private final List<JoinKey> certainKeys = new ArrayList<>();
+  private final Expression certainCondition;
+  private final Expression uncertainCondition;
+  private final Map<Expression, BoundedValue> values = new LinkedHashMap<>();
+  private final BoundedPlan left;
+  private final BoundedPlan right;
+  private final boolean isRightUnique;
+
+  JoinBounder(PlanNode.Join join, BoundedPlan left, BoundedPlan right, BoundingContext context) {
+    this.join = join;
+    this.context = context;
+    boolean measuresRanges =
+        context.canExecute() && !(left.unseenRows().isEmpty() && right.unseenRows().isEmpty());
+    this.left = measuresRanges ? context.materializePlan(left) : left;
+    this.right = measuresRanges ? context.materializePlan(right) : right;
+    values.putAll(left.values());
+    values.putAll(right.values());
+    List<Expression> certain = new ArrayList<>();
+    List<Expression> uncertain = new ArrayList<>();
+    for (JoinKey key : join.keys()) {
+      if (left.isUncertain(key.left()) || right.isUncertain(key.right())) {
+        ScalarFunction comparison =
+            key.nullsEqual() ? ScalarFunction.IS_NOT_DISTINCT : ScalarFunction.EQUAL;
+        uncertain.add(createComparison(comparison, key.left(), key.right()));
+      } else {
+        certainKeys.add(key);
+      }
+    }
+    for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+      (left.isUncertain(conjunct) || right.isUncertain(conjunct) ? uncertain : certain)
+          .add(conjunct);
+    }
+    certainCondition = createAnd(certain);
+    uncertainCondition = createAnd(uncertain);
+    isRightUnique =
+        context.isUnique(join.right(), certainKeys.stream().map(JoinKey::right).toList());
+  }
+
+  BoundedPlan boundJoin() {
+    BoundedPlan result;
+    if (join.type() == JoinType.FULL) {
+      result = boundFullJoin();
+    } else if (join.type() == JoinType.INNER && getMatchableUnseenRows().isEmpty()) {
+      result = boundInnerJoin();
+    } else {
+      result = boundLeftRows();
+    }
+    return result.replaceUnseenRows(
+        new UnseenRowJoin(join, left, right, context).joinUnseenRows(isRightUnique));
+  }
+
+  /**
+   * Returns the unseen right rows that unmatched left rows must allow for. On the coordinator, an
+   * inner join instead has unseen rows of its own.
+   */
+  private List<UnseenRows> getMatchableUnseenRows() {
+    if (!context.canExecute()) {
+      return right.unseenRows().stream().filter(rows -> rows.frequency().maxCount() > 0).toList();
+    }
+    return join.type() == JoinType.INNER || join.type() == JoinType.SEMI
+        ? List.of()
+        : right.unseenRows();
+  }
+
+  private BoundedPlan boundInnerJoin() {
+    ProjectionBuilder columns = new ProjectionBuilder(context);
+    RowState state =
+        columns.bindState(combineStates(right.state().estimated(), right.state().certain()));
+    PlanNode node =
+        new PlanNode.Join(JoinType.INNER, left.node(), right.node(), certainKeys, certainCondition);
+    return PlanBounder.boundFilter(
+        new BoundedPlan(columns.buildPlan(node), values, state, List.of(), List.of()),
+        uncertainCondition,
+        context);
+  }
+
+  private RowState combineStates(Expression estimated, Expression certain) {
+    RowState state = left.state().restrictRows(estimated, certain);
+    Expression rightRatio = right.state().expansionRatio();
+    boolean keepsRightRows = join.type() != JoinType.SEMI && join.type() != JoinType.ANTI;
+    return rightRatio.equals(ZERO) || !keepsRightRows
+        ? state
+        : new RowState(
+            state.estimated(), state.certain(), createGreatest(state.expansionRatio(), rightRatio));
+  }
+
+  /** Bounds a join in which each left row is represented, whether or not it matches. */
+  private BoundedPlan boundLeftRows() {
+    Variable isJoined = context.createVariable("is_joined", DataType.BOOLEAN);
+    PlanNode rightNode =
+        Plans.appendAssignments(right.node(), List.of(new Assignment(isJoined, Literal.TRUE)));
+    boolean hasCertainMatches =
+        right.state().isCertain() && uncertainCondition.equals(Literal.TRUE);
+    boolean outputsRight = join.type() == JoinType.INNER || join.type() == JoinType.LEFT;
+    boolean comparesMatches = !isRightUnique && !(hasCertainMatches && outputsRight);
+    Variable leftRow = context.createVariable("left_row", DataType.BIGINT);
+    PlanNode leftNode =
+        comparesMatches
+            ? WindowFrames.appendRowNumber(left.node(), leftRow, List.of(), List.of())
+            : left.node();
+    PlanNode node =
+        new PlanNode.Join(JoinType.LEFT, leftNode, rightNode, certainKeys, certainCondition);
+
+    ProjectionBuilder matchColumns = new ProjectionBuilder(context);
+    Match match = bindMatch(isJoined, right.state(), matchColumns);
+    Expression isFirst = Literal.TRUE;
+    if (comparesMatches) {
+      // The best match comes first, and stands for the left row.
+      List<SortKey> order =
+          Stream.of(match.certain(), match.estimated(), match.possible())
+              .map(flag -> new SortKey(matchColumns.bindVariable(flag), true, false))
+              .distinct()
+              .toList();
+      Variable matchNumber = context.createVariable("match_number", DataType.BIGINT);
+      node =
+          WindowFrames.appendRowNumber(
+              matchColumns.buildPlan(node), matchNumber, List.of(leftRow), order);
+      isFirst = isEqual(matchNumber, createBigint(1));
+    } else {
+      node = matchColumns.buildPlan(node);
+    }
+
+    ProjectionBuilder columns = new ProjectionBuilder(context);
+    List<UnseenRows> unseenRows = getMatchableUnseenRows();
+    Expression mayMatchUnseen =
+        unseenRows.isEmpty()
+            ? Literal.FALSE
+            : negatePredicate(isRightUnique ? isTrue(isJoined) : match.certain());
+    if (outputsRight) {
+      extendWithNulls(join.right().getOutputs(), right, match, mayMatchUnseen, unseenRows, columns);
+    }
+    Expression mayMatch = createOr(match.possible(), createAnd(isFirst, mayMatchUnseen));
+    Expression isKept =
+        switch (join.type()) {
+          case INNER -> mayMatch;
+          case SEMI -> createAnd(isFirst, mayMatch);
+          case ANTI -> createAnd(isFirst, negatePredicate(match.certain()));
+          case LEFT, FULL -> createOr(isFirst, match.possible());
+        };
+    RowState state =
+        switch (join.type()) {
+          case INNER, SEMI -> combineStates(match.estimated(), match.certain());
+          case ANTI -> combineStates(negatePredicate(match.estimated()), negatePredicate(mayMatch));
+          case LEFT, FULL ->
+              combineStates(
+                  createOr(isFirst, match.estimated()), createOr(isFirst, match.certain()));
+        };
+    state = columns.bindState(state);
+    return new BoundedPlan(
+        Plans.createFilter(columns.buildPlan(node), isKept), values, state, List.of(), List.of());
+  }
+
+  private Match bindMatch(Variable isJoined, RowState state, ProjectionBuilder columns) {
+    Truth truth =
+        new ExpressionBounder(values, columns::bindExpression).boundPredicate(uncertainCondition);
+    Expression joined = isTrue(isJoined);
+    return new Match(
+        columns.bindExpression(createAnd(joined, truth.mayBeTrue())),
+        columns.bindExpression(
+            createAnd(joined, isTrue(state.estimated()), truth.isEstimatedTrue())),
+        columns.bindExpression(
+            createAnd(joined, isTrue(state.certain()), truth.isCertainlyTrue())));
+  }
+
+  private BoundedPlan boundFullJoin() {
+    Variable hasLeft = context.createVariable("has_left", DataType.BOOLEAN);
+    Variable hasRight = context.createVariable("has_right", DataType.BOOLEAN);
+    Map<Variable, Expression> estimates = new HashMap<>();
+    Expressions.getVariables(uncertainCondition).stream()
+        .filter(values::containsKey)
+        .forEach(
+            variable -> estimates.put(variable, requireNonNull(values.get(variable)).estimate()));
+    PlanNode node =
+        new PlanNode.Join(
+            JoinType.FULL,
+            Plans.appendAssignments(left.node(), List.of(new Assignment(hasLeft, Literal.TRUE))),
+            Plans.appendAssignments(right.node(), List.of(new Assignment(hasRight, Literal.TRUE))),
+            certainKeys,
+            createAnd(
+                certainCondition, Expressions.substituteVariables(uncertainCondition, estimates)));
+    ProjectionBuilder columns = new ProjectionBuilder(context);
+    Match leftMatch = getPresence(hasLeft, left.state());
+    Match rightMatch = getPresence(hasRight, right.state());
+    extendWithNulls(
+        join.left().getOutputs(),
+        left,
+        leftMatch,
+        mayBeUnseen(left, leftMatch),
+        left.unseenRows(),
+        columns);
+    extendWithNulls(
+        join.right().getOutputs(),
+        right,
+        rightMatch,
+        mayBeUnseen(right, rightMatch),
+        right.unseenRows(),
+        columns);
+    boolean hasCertainPairs = uncertainCondition.equals(Literal.TRUE);
+    RowState state =
+        columns.bindState(
+            new RowState(
+                createOr(leftMatch.estimated(), rightMatch.estimated()),
+                createAnd(
+                    toLiteral(hasCertainPairs),
+                    createOr(leftMatch.certain(), rightMatch.certain())),
+                createGreatest(
+                    keepWhere(leftMatch.possible(), left.state().expansionRatio()),
+                    keepWhere(rightMatch.possible(), right.state().expansionRatio()))));
+    return new BoundedPlan(columns.buildPlan(node), values, state, List.of(), List.of());
+  }
+
+  private static Match getPresence(Variable isPresent, RowState state) {
+    Expression present = isTrue(isPresent);
+    return new Match(
+        present,
+        createAnd(present, isTrue(state.estimated())),
+        createAnd(present, isTrue(state.certain())));
+  }
+
+  private static Expression mayBeUnseen(BoundedPlan side, Match match) {
+    return side.unseenRows().isEmpty() ? Literal.FALSE : negatePredicate(match.possible());
+  }
+
+  /** Redefines the variables of a side that is NULL where it has no match. */
+  private void extendWithNulls(
+      List<Variable> variables,
+      BoundedPlan side,
+      Match match,
+      Expression mayMatchUnseen,
+      List<UnseenRows> unseenRows,
+      ProjectionBuilder columns) {
+    side.values().keySet().forEach(values::remove);
+    boolean hasCertainMatches =
+        side.state().isCertain() && uncertainCondition.equals(Literal.TRUE) && unseenRows.isEmpty();
+    for (Variable variable : variables) {
+      if (hasCertainMatches && !side.isUncertain(variable)) {
+        continue;
+      }
+      BoundedValue value = side.getValue(variable);
+      BoundedValue unseen = getUnseenValue(variable, unseenRows);
+      Expression estimate = keepWhere(match.estimated(), value.estimate());
+      Variable estimateVariable = context.createVariable(variable.name(), variable.type());
+      columns.assignVariable(estimateVariable, estimate);
+      values.put(
+          variable,
+          columns.bindValue(
+              new BoundedValue(
+                  estimateVariable,
+                  createLeast(
+                      keepWhere(match.possible(), value.low()),
+                      keepWhere(mayMatchUnseen, unseen.low())),
+                  createGreatest(
+                      keepWhere(match.possible(), value.high()),
+                      keepWhere(mayMatchUnseen, unseen.high())),
+                  createOr(negatePredicate(match.certain()), isTrue(value.mayBeNull())),
+                  selectCase(match.possible(), isTrue(value.unseen()), mayMatchUnseen))));
+    }
+  }
+
+  private static BoundedValue getUnseenValue(Variable variable, List<UnseenRows> unseenRows) {
+    return BoundedValue.createInRange(
+        variable,
+        unseenRows.stream()
+            .map(rows -> rows.getRange(variable))
+            .reduce(Range.EMPTY, Range::spanRange));
+  }
+}

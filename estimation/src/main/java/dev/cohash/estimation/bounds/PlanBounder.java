@@ -1,0 +1,143 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites a plan, some of whose inputs are uncertain, into a {@link BoundedPlan}. */
+public final class PlanBounder {
+  private final BoundingContext context;
+  private final Function<PlanNode, @Nullable BoundedPlan> sources;
+
+  /**
+   * @param sources returns the relation of a node that has already run, and null for any other
+   */
+  public PlanBounder(BoundingContext context, Function<PlanNode, @Nullable BoundedPlan> sources) {
+    this.context = context;
+    this.sources = sources;
+  }
+
+  public BoundedPlan boundPlan(PlanNode node) {
+    BoundedPlan source = sources.apply(node);
+    if (source != null) {
+      return source;
+    }
+    List<BoundedPlan> inputs = node.getInputs().stream().map(this::boundPlan).toList();
+    if (inputs.stream().allMatch(BoundedPlan::isCertain)) {
+      return BoundedPlan.createCertain(
+          node.replaceInputs(inputs.stream().map(BoundedPlan::node).toList()));
+    }
+    BoundedPlan input = inputs.getFirst();
+    BoundedPlan result =
+        switch (node) {
+          case PlanNode.Filter filter -> boundFilter(input, filter.predicate(), context);
+          case PlanNode.Project project -> boundProject(input, project.assignments());
+          case PlanNode.Sort sort -> sortByEstimates(input, sort.keys(), context);
+          case PlanNode.Limit limit -> new LimitBounder(limit, input, context).boundLimit();
+          case PlanNode.Window window -> new WindowBounder(window, input, context).boundWindow();
+          case PlanNode.Join join ->
+              new JoinBounder(join, input, inputs.getLast(), context).boundJoin();
+          case PlanNode.Aggregate aggregate -> {
+            AggregateBounder bounder = new AggregateBounder(aggregate, input, context);
+            yield bounder.boundGroups(BoundedPlan.createCertain(bounder.getPlainAggregate()));
+          }
+          case PlanNode.UnionAll union -> BranchBounder.boundUnion(union, inputs, context);
+          case PlanNode.Expand expand -> BranchBounder.boundExpand(expand, input, context);
+          default -> throw new IllegalArgumentException("no source provides " + node);
+        };
+    return result.retainVariables(node.getOutputs());
+  }
+
+  /** Keeps the rows that may satisfy {@code predicate}. */
+  static BoundedPlan boundFilter(BoundedPlan input, Expression predicate, BoundingContext context) {
+    List<UnseenRows> unseenRows =
+        input.unseenRows().stream().flatMap(rows -> rows.applyFilter(predicate).stream()).toList();
+    Map<Boolean, List<Expression>> conjunctsByUncertainty =
+        Expressions.splitConjuncts(predicate).stream()
+            .collect(Collectors.partitioningBy(input::isUncertain));
+    Expression uncertainPart = createAnd(requireNonNull(conjunctsByUncertainty.get(true)));
+    PlanNode node =
+        Plans.createFilter(
+            input.node(), createAnd(requireNonNull(conjunctsByUncertainty.get(false))));
+    if (uncertainPart.equals(Literal.TRUE)) {
+      return input.replaceNode(node).replaceUnseenRows(unseenRows);
+    }
+    ProjectionBuilder columns = new ProjectionBuilder(context);
+    Truth truth =
+        new ExpressionBounder(input.values(), columns::bindExpression)
+            .boundPredicate(uncertainPart);
+    RowState state =
+        columns.bindState(
+            input.state().restrictRows(truth.isEstimatedTrue(), truth.isCertainlyTrue()));
+    BoundedPlan result =
+        new BoundedPlan(columns.buildPlan(node), input.values(), state, unseenRows, input.order());
+    if (context.measuresSelection()) {
+      result = context.materializePlan(result);
+      // Rows that are decided by their bounds were not selected by luck.
+      if (context.countRows(result.node(), createAnd(truth.mayBeTrue(), truth.mayBeFalse())) > 0) {
+        context.recordSelection(
+            context.countRows(result.node(), state.estimated()),
+            context.countRows(result.node(), input.state().estimated()));
+      }
+    }
+    return result.replaceNode(Plans.createFilter(result.node(), truth.mayBeTrue()));
+  }
+
+  static BoundedPlan sortByEstimates(
+      BoundedPlan input, List<SortKey> keys, BoundingContext context) {
+    if (keys.isEmpty()) {
+      return input;
+    }
+    ProjectionBuilder columns = new ProjectionBuilder(context);
+    List<SortKey> estimateKeys = bindEstimateKeys(input, keys, columns);
+    return input
+        .replaceNode(new PlanNode.Sort(columns.buildPlan(input.node()), estimateKeys))
+        .replaceOrder(keys);
+  }
+
+  static List<SortKey> bindEstimateKeys(
+      BoundedPlan input, List<SortKey> keys, ProjectionBuilder columns) {
+    return keys.stream()
+        .map(
+            key ->
+                new SortKey(
+                    columns.bindVariable(input.getValue(key.variable()).estimate()),
+                    key.descending(),
+                    key.nullsFirst()))
+        .toList();
+  }
+
+  private BoundedPlan boundProject(BoundedPlan input, List<Assignment> assignments) {
+    List<Assignment> computed =
+        assignments.stream().filter(item -> !item.output().equals(item.expression())).toList();
+    ProjectionBuilder columns = new ProjectionBuilder(context);
+    ExpressionBounder bounder = new ExpressionBounder(input.values(), columns::bindExpression);
+    Map<Expression, BoundedValue> values = new LinkedHashMap<>(input.values());
+    for (Assignment item : computed) {
+      if (input.isUncertain(item.expression())) {
+        values.put(item.output(), bounder.boundExpression(item.expression()));
+      } else {
+        columns.assignVariable(item.output(), item.expression());
+      }
+    }
+    return new BoundedPlan(
+        columns.buildPlan(input.node()),
+        values,
+        input.state(),
+        input.unseenRows().stream().map(rows -> rows.applyAssignments(computed)).toList(),
+        input.order());
+  }
+}

@@ -1,0 +1,209 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.expression.Expressions.createIsNotNull;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAtMost;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.common.type.DataType;
+import dev.cohash.engine.expression.ConstantEvaluator;
+import java.util.List;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds a percentile by the seen values at a lower and a higher rank. The margin between the ranks
+ * assumes the worst case, that all rows of a cluster fall on the same side of the percentile.
+ */
+public final class QuantileBounder {
+  /**
+   * What may be missing from a group.
+   *
+   * @param ratio the rows missing at random per seen row
+   * @param quantile the critical value of the interval
+   * @param clusterSize the rows that are missing together, unless {@link Ranks} measures that
+   * @param extraRowCount with {@code extraRatio} per seen row, the other rows that may be missing
+   * @param range the values of the missing rows
+   */
+  public record MissingRows(
+      double ratio,
+      double quantile,
+      double clusterSize,
+      double extraRowCount,
+      double extraRatio,
+      Range range) {}
+
+  /** The window functions that rank the rows of each group by {@code value}. */
+  public record Ranks(List<Variable> keys, Variable value, List<WindowCall> calls) {
+    public PlanNode appendTo(PlanNode input) {
+      return new PlanNode.Window(input, keys, List.of(new SortKey(value, false, false)), calls);
+    }
+  }
+
+  private final boolean interpolates;
+  private final double fraction;
+  private final MissingRows missing;
+  private final BoundingContext context;
+
+  public QuantileBounder(AggregateCall call, MissingRows missing, BoundingContext context) {
+    this.interpolates = call.function() == AggregateFunction.PERCENTILE_CONT;
+    this.fraction = findFraction(call).orElseThrow();
+    this.missing = missing;
+    this.context = context;
+  }
+
+  static QuantileBounder createForUnseenRows(
+      AggregateCall call,
+      Expression argument,
+      List<UnseenRows> unseenRows,
+      BoundingContext context) {
+    double ratio = 0;
+    double clusterSize = 1;
+    double extraRowCount = 0;
+    Range range = Range.EMPTY;
+    for (UnseenRows rows : unseenRows) {
+      UnseenRows.Frequency frequency = rows.frequency();
+      ratio = Math.max(ratio, frequency.isSample() ? frequency.ratio() : 0);
+      clusterSize = Math.max(clusterSize, frequency.clusterSize());
+      extraRowCount +=
+          frequency.isSample() ? frequency.outlierCount() * clusterSize : frequency.maxCount();
+      range = range.spanRange(rows.getRange(argument));
+    }
+    return new QuantileBounder(
+        call,
+        new MissingRows(
+            ratio, BoundingContext.NORMAL_QUANTILE, clusterSize, extraRowCount, 0, range),
+        context);
+  }
+
+  /** Returns the fraction of an unweighted percentile call, unless it is NULL. */
+  public static OptionalDouble findFraction(AggregateCall call) {
+    return call.arguments().size() == 2
+            && ConstantEvaluator.evaluateConstant(call.arguments().get(1)) instanceof Number number
+        ? OptionalDouble.of(number.doubleValue())
+        : OptionalDouble.empty();
+  }
+
+  /**
+   * @param value a double; rows in which it is NULL are not ranked
+   * @param weight the number of rows that a row stands for
+   * @param clusterSquares if not null, sums within a group to the sum of its squared cluster sizes
+   */
+  public Ranks createRanks(
+      List<Variable> keys, Variable value, Expression weight, @Nullable Expression clusterSquares) {
+    Expression counted = keepWhere(createIsNotNull(value), weight);
+    return new Ranks(
+        keys,
+        value,
+        List.of(
+            createSumCall(counted, WindowFrames.RUNNING),
+            createSumCall(counted, WindowFrames.WHOLE_PARTITION),
+            createSumCall(
+                clusterSquares == null
+                    ? createProduct(counted, createDouble(missing.clusterSize()))
+                    : clusterSquares,
+                WindowFrames.WHOLE_PARTITION)));
+  }
+
+  /** Returns a term whose MIN is the lower bound, or NULL if no row is likely to be missing. */
+  public Expression getLowTerm(Ranks ranks) {
+    Expression rank =
+        applyFunction(
+            ScalarFunction.FLOOR,
+            createDifference(getCenter(ranks), getMargin(ranks, 1 - fraction)));
+    Expression extreme = createLeast(ranks.value(), createDouble(missing.range().low()));
+    return keepWhere(
+        createAnd(mayMissRows(ranks), isAtMost(rank, getRunningCount(ranks))),
+        selectCase(isLess(rank, ONE), extreme, ranks.value()));
+  }
+
+  /** Returns a term whose MIN is the upper bound, or NULL if no row is likely to be missing. */
+  public Expression getHighTerm(Ranks ranks) {
+    Expression rank =
+        applyFunction(ScalarFunction.CEIL, createSum(getCenter(ranks), getMargin(ranks, fraction)));
+    Expression extreme = createGreatest(ranks.value(), createDouble(missing.range().high()));
+    return keepWhere(
+        createAnd(
+            mayMissRows(ranks),
+            isAtMost(createLeast(rank, getRowCount(ranks)), getRunningCount(ranks))),
+        selectCase(isLess(getRowCount(ranks), rank), extreme, ranks.value()));
+  }
+
+  private WindowCall createSumCall(Expression term, WindowCall.Frame frame) {
+    return new WindowCall(
+        context.createVariable("rank", DataType.DOUBLE),
+        WindowCall.Function.SUM,
+        List.of(term),
+        frame);
+  }
+
+  private static Expression getRunningCount(Ranks ranks) {
+    return ranks.calls().get(0).output();
+  }
+
+  private static Expression getRowCount(Ranks ranks) {
+    return ranks.calls().get(1).output();
+  }
+
+  private static Expression getClusterSquares(Ranks ranks) {
+    return createGreatest(ranks.calls().get(2).output(), ONE);
+  }
+
+  private Expression mayMissRows(Ranks ranks) {
+    if (missing.extraRowCount() > 0 || missing.extraRatio() > 0) {
+      return createIsNotNull(ranks.value());
+    }
+    // A group of n rows is in at most n clusters.
+    Expression probability =
+        createProduct(createSum(getRowCount(ranks), ONE), createDouble(missing.ratio()));
+    return createAnd(
+        createIsNotNull(ranks.value()),
+        isLess(createDouble(0.8 * context.getErrorRate()), probability));
+  }
+
+  private Expression getCenter(Ranks ranks) {
+    Expression rank = createProduct(getRowCount(ranks), createDouble(fraction));
+    return createSum(rank, createDouble(interpolates ? 1 - fraction : 0.5));
+  }
+
+  /** Returns the margin on the side where one more row moves the rank by {@code shift}. */
+  private Expression getMargin(Ranks ranks, double shift) {
+    double share = missing.ratio() / (1 + missing.ratio());
+    double quantileSquared = missing.quantile() * missing.quantile();
+    Expression deviation =
+        applyFunction(
+            ScalarFunction.SQRT,
+            createProduct(
+                getClusterSquares(ranks),
+                createDouble(quantileSquared * share * fraction * (1 - fraction))));
+    Expression jump =
+        createProduct(
+            createQuotient(getClusterSquares(ranks), getRowCount(ranks)),
+            createDouble(
+                share == 0 ? 0 : shift * (quantileSquared * share * shift + 0.5 * (1 - share))));
+    Expression extra =
+        createSum(
+            createProduct(getRowCount(ranks), createDouble(shift * missing.extraRatio())),
+            createDouble(shift == 0 ? 0 : shift * missing.extraRowCount()));
+    return createSum(createSum(deviation, jump), extra);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+
+/** A closed interval of values in the encoding of {@link ValueEncoding}; ends may be infinite. */
+public record Range(double low, double high) {
+  public static final Range UNBOUNDED =
+      new Range(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+  public static final Range EMPTY = new Range(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
+  public static final Range ZERO = new Range(0, 0);
+
+  /** An end that is NaN, such as the difference of two infinities, is unbounded. */
+  public Range {
+    low = Double.isNaN(low) ? Double.NEGATIVE_INFINITY : low;
+    high = Double.isNaN(high) ? Double.POSITIVE_INFINITY : high;
+  }
+
+  public boolean isEmpty() {
+    return low > high;
+  }
+
+  public double getMagnitude() {
+    return isEmpty() ? 0 : Math.max(-low, high);
+  }
+
+  /** Returns the smallest range that contains both. */
+  public Range spanRange(Range other) {
+    return new Range(Math.min(low, other.low), Math.max(high, other.high));
+  }
+
+  public Range intersectRange(Range other) {
+    return new Range(Math.max(low, other.low), Math.min(high, other.high));
+  }
+
+  public Range addRange(Range other) {
+    return new Range(low + other.low, high + other.high);
+  }
+
+  public Range addOffset(double offset) {
+    return new Range(low + offset, high + offset);
+  }
+
+  /** Returns the range of {@code factor} times a value; zero times infinity is zero. */
+  public Range scaleRange(double factor) {
+    if (factor == 0) {
+      return ZERO;
+    }
+    double first = low == 0 ? 0 : low * factor;
+    double second = high == 0 ? 0 : high * factor;
+    return factor > 0 ? new Range(first, second) : new Range(second, first);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createIsNull;
+import static dev.cohash.common.expression.Expressions.createNull;
+import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.expression.ConstantEvaluator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Bounds expressions whose variables are known only by their ranges. */
+public final class RangeEvaluator {
+  private RangeEvaluator() {}
+
+  /**
+   * Returns the range of the non-NULL values of {@code expression}. A variable may be NULL unless
+   * {@code ranges} maps its IS NULL test to zero.
+   */
+  public static Range evaluateRange(Expression expression, Map<Expression, Range> ranges) {
+    Range known = ranges.get(expression);
+    if (known != null) {
+      return known;
+    }
+    Map<Expression, BoundedValue> values = new HashMap<>();
+    ranges.forEach(
+        (key, range) -> {
+          if (key instanceof Call && key.type().kind() != TypeKind.BOOLEAN) {
+            values.put(key, BoundedValue.createInRange(NULL_DOUBLE, range));
+          }
+        });
+    for (Variable variable : Expressions.getVariables(expression)) {
+      Range range = ranges.getOrDefault(variable, Range.UNBOUNDED);
+      BoundedValue value = BoundedValue.createInRange(createNull(variable.type()), range);
+      values.put(
+          variable,
+          Range.ZERO.equals(ranges.get(createIsNull(variable)))
+              ? BoundedValue.createBounded(value.estimate(), value.low(), value.high())
+              : value);
+    }
+    try {
+      BoundedValue value =
+          new ExpressionBounder(values, RangeEvaluator::foldConstant).boundExpression(expression);
+      return ConstantEvaluator.evaluateConstant(value.low()) instanceof Double low
+              && ConstantEvaluator.evaluateConstant(value.high()) instanceof Double high
+          ? new Range(low, high)
+          : Range.EMPTY;
+    } catch (SqlException overflow) {
+      // A bound left the domain of a function. That says nothing about the rows themselves.
+      return Range.UNBOUNDED;
+    }
+  }
+
+  /** Runs {@code plan} to find the range of each of {@code variables}, unseen rows included. */
+  public static Map<Expression, Range> measureRanges(
+      BoundedPlan plan, List<Variable> variables, BoundingContext context) {
+    List<Variable> measured =
+        variables.stream().filter(variable -> !ValueEncoding.isOpaque(variable.type())).toList();
+    Map<Expression, Range> ranges = new HashMap<>();
+    if (measured.isEmpty()) {
+      return ranges;
+    }
+    List<AggregateCall> calls = new ArrayList<>();
+    for (Variable variable : measured) {
+      BoundedValue value = plan.getValue(variable);
+      calls.add(
+          AggregateCall.createCall(
+              context.createVariable("low", DataType.DOUBLE), AggregateFunction.MIN, value.low()));
+      calls.add(
+          AggregateCall.createCall(
+              context.createVariable("high", DataType.DOUBLE),
+              AggregateFunction.MAX,
+              value.high()));
+    }
+    Batch ends = context.executePlan(new PlanNode.Aggregate(plan.node(), List.of(), calls));
+    for (int index = 0; index < measured.size(); index++) {
+      Range range =
+          ends.getValue(0, 2 * index) instanceof Double low
+                  && ends.getValue(0, 2 * index + 1) instanceof Double high
+              ? new Range(low, high)
+              : Range.EMPTY;
+      for (UnseenRows unseen : plan.unseenRows()) {
+        range = range.spanRange(unseen.getRange(measured.get(index)));
+      }
+      ranges.put(measured.get(index), range);
+    }
+    return ranges;
+  }
+
+  private static Expression foldConstant(Expression expression) {
+    return expression instanceof Literal
+        ? expression
+        : new Literal(expression.type(), ConstantEvaluator.evaluateConstant(expression));
+  }
+}

@@ -1,0 +1,288 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createBigint;
+import static dev.cohash.common.expression.Expressions.createCoalesce;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.MINUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.type.DataType;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds SUM, COUNT, MIN and MAX over uncertain rows, in terms of plain aggregates. It serves both
+ * the groups of an Aggregate and the frames of a Window.
+ */
+public final class Reduction {
+  /** Which end of the result a plain aggregate serves. */
+  enum Side {
+    ESTIMATE,
+    LOW,
+    HIGH
+  }
+
+  /** Computes plain aggregates. */
+  interface Reducer {
+    /** Returns an expression, valid after the reduction, for {@code function(term)}. */
+    Expression reduceTerm(AggregateFunction function, Expression term, DataType type, Side side);
+  }
+
+  private static final Literal ANY_ROW = createBigint(1);
+
+  private final Reducer reducer;
+  private final RowState state;
+  private final List<UnseenRows> unseenRows;
+
+  Reduction(Reducer reducer, RowState state, List<UnseenRows> unseenRows) {
+    this.reducer = reducer;
+    this.state = state;
+    this.unseenRows = unseenRows;
+  }
+
+  /** Returns the value that a call aggregates: NULL for the rows that it ignores. */
+  public static Expression getAggregatedValue(
+      List<Expression> arguments, @Nullable Expression filter) {
+    Expression argument = arguments.isEmpty() ? ANY_ROW : arguments.getFirst();
+    return filter == null ? argument : keepWhere(filter, argument);
+  }
+
+  /** Bounds {@code function(argument)}, where {@code value} describes {@code argument}. */
+  BoundedValue boundCall(
+      AggregateFunction function, DataType type, Expression argument, BoundedValue value) {
+    Expression estimate =
+        reducer.reduceTerm(
+            function, keepWhere(state.estimated(), value.estimate()), type, Side.ESTIMATE);
+    BoundedValue bounds =
+        switch (function) {
+          case COUNT -> boundCount(estimate, argument, value);
+          case SUM -> boundSum(estimate, value, rows -> rows.getRange(argument), false);
+          case MIN, MAX -> boundExtreme(function, estimate, argument, value);
+          default -> boundMember(estimate, argument, value);
+        };
+    return completeValue(function, bounds, value);
+  }
+
+  /** Adds to {@code bounds} whether the result may be NULL, and whether it rests on any row. */
+  BoundedValue completeValue(AggregateFunction function, BoundedValue bounds, BoundedValue value) {
+    Expression mayBeNull =
+        function == AggregateFunction.COUNT
+            ? Literal.FALSE
+            : negatePredicate(
+                holdsForAnyRow(
+                    createAnd(state.certain(), negatePredicate(value.isNullPossible())), Side.LOW));
+    Expression contributes =
+        createAnd(state.estimated(), negatePredicate(isAbsent(value.estimate())));
+    Expression isSeen =
+        createAnd(negatePredicate(value.unseen()), createOr(state.certain(), contributes));
+    return new BoundedValue(
+        bounds.estimate(),
+        bounds.low(),
+        bounds.high(),
+        mayBeNull,
+        negatePredicate(holdsForAnyRow(isSeen, Side.ESTIMATE)));
+  }
+
+  Expression holdsForAnyRow(Expression predicate, Side side) {
+    Expression any = reducer.reduceTerm(AggregateFunction.MAX, predicate, DataType.BOOLEAN, side);
+    return isTrue(any);
+  }
+
+  /** Bounds a result that lies between the least and the greatest of the values. */
+  BoundedValue boundMember(Expression estimate, Expression argument, BoundedValue value) {
+    if (ValueEncoding.isOpaque(estimate.type())) {
+      return boundOpaque(estimate, value);
+    }
+    BoundedValue unseen = BoundedValue.createInRange(estimate, getUnseenRange(argument));
+    return BoundedValue.createBounded(
+        estimate,
+        createLeast(reduceDouble(AggregateFunction.MIN, value.low(), Side.LOW), unseen.low()),
+        createGreatest(
+            reduceDouble(AggregateFunction.MAX, value.high(), Side.HIGH), unseen.high()));
+  }
+
+  /** Bounds a result that is known only if every row and value is. */
+  BoundedValue boundOpaque(Expression estimate, BoundedValue value) {
+    Expression isUncertain =
+        unseenRows.isEmpty()
+            ? holdsForAnyRow(
+                negatePredicate(createAnd(state.certain(), value.isCertain())), Side.HIGH)
+            : Literal.TRUE;
+    BoundedValue certain = BoundedValue.createCertain(estimate);
+    return certain.replaceBounds(
+        selectCase(isUncertain, MINUS_INFINITY, certain.low()),
+        selectCase(isUncertain, PLUS_INFINITY, certain.high()));
+  }
+
+  private BoundedValue boundExtreme(
+      AggregateFunction function, Expression estimate, Expression argument, BoundedValue value) {
+    BoundedValue member = boundMember(estimate, argument, value);
+    if (ValueEncoding.isOpaque(estimate.type())) {
+      return member;
+    }
+    Expression isCertain = createAnd(state.certain(), negatePredicate(value.mayBeNull()));
+    if (function == AggregateFunction.MAX) {
+      Expression low = reduceDouble(function, keepWhere(isCertain, value.low()), Side.LOW);
+      return member.replaceBounds(createCoalesce(low, member.low()), member.high());
+    }
+    Expression high = reduceDouble(function, keepWhere(isCertain, value.high()), Side.HIGH);
+    return member.replaceBounds(member.low(), createCoalesce(high, member.high()));
+  }
+
+  /** Returns the range of {@code argument} in the unseen rows that are not too unlikely. */
+  Range getUnseenRange(Expression argument) {
+    return unseenRows.stream()
+        .filter(rows -> rows.frequency().maxCount() > 0)
+        .filter(rows -> !rows.frequency().isSparse() || rows.frequency().outlierCount() > 0)
+        .map(rows -> rows.getRange(argument))
+        .reduce(Range.EMPTY, Range::spanRange);
+  }
+
+  private BoundedValue boundCount(Expression estimate, Expression argument, BoundedValue value) {
+    BoundedValue indicator =
+        BoundedValue.createBounded(
+            selectCase(isAbsent(value.estimate()), ZERO, ONE),
+            selectCase(value.isNullPossible(), ZERO, ONE),
+            selectCase(isAbsent(value.low()), ZERO, ONE));
+    BoundedValue sum =
+        boundSum(
+            estimate,
+            indicator,
+            rows -> rows.getRange(argument).isEmpty() ? Range.EMPTY : new Range(0, 1),
+            true);
+    return sum.replaceBounds(createCoalesce(sum.low(), ZERO), createCoalesce(sum.high(), ZERO));
+  }
+
+  private BoundedValue boundSum(
+      Expression estimate,
+      BoundedValue value,
+      Function<UnseenRows, Range> ranges,
+      boolean isCount) {
+    Expression isCertain = createAnd(state.certain(), negatePredicate(value.mayBeNull()));
+    Expression hasBounds = negatePredicate(isAbsent(value.low()));
+    BoundedValue terms =
+        BoundedValue.createBounded(
+            keepWhere(state.estimated(), ValueEncoding.encodeExpression(value.estimate())),
+            selectCase(
+                isCertain, value.low(), keepWhere(hasBounds, createLeast(value.low(), ZERO))),
+            selectCase(
+                isCertain, value.high(), keepWhere(hasBounds, createGreatest(value.high(), ZERO))));
+    BoundedValue sum =
+        BoundedValue.createBounded(
+            estimate,
+            reduceDouble(AggregateFunction.SUM, terms.low(), Side.LOW),
+            reduceDouble(AggregateFunction.SUM, terms.high(), Side.HIGH));
+    Range sampleRange = Range.EMPTY;
+    Range addition = Range.EMPTY;
+    for (UnseenRows rows : unseenRows) {
+      Range range = ranges.apply(rows);
+      UnseenRows.Frequency frequency = rows.frequency();
+      if (!range.isEmpty()) {
+        // The range of an unseen group also bounds the total of a few such groups.
+        double count =
+            isCount
+                ? frequency.maxCount()
+                : Math.min(frequency.maxCount(), 1 + frequency.expectedCount());
+        addition =
+            addition
+                .spanRange(Range.ZERO)
+                .addRange(
+                    range
+                        .spanRange(Range.ZERO)
+                        .scaleRange(frequency.isSample() ? frequency.outlierCount() : count));
+        sampleRange = frequency.isSample() ? sampleRange.spanRange(range) : sampleRange;
+      }
+    }
+    if (!sampleRange.isEmpty()) {
+      sum = expandSample(sum, terms, sampleRange);
+    }
+    return addition.isEmpty()
+        ? sum
+        : sum.replaceBounds(
+            createSum(createCoalesce(sum.low(), ZERO), createDouble(addition.low())),
+            createSum(createCoalesce(sum.high(), ZERO), createDouble(addition.high())));
+  }
+
+  /**
+   * Adds the rows of the missing partitions, of which the seen rows are a sample. This is the score
+   * interval with the variance of rows that are sampled in clusters of the largest plausible size.
+   */
+  private BoundedValue expandSample(BoundedValue sum, BoundedValue terms, Range range) {
+    double clusterSize = 0;
+    double maxRatio = 0;
+    for (UnseenRows rows : unseenRows) {
+      clusterSize = Math.max(clusterSize, rows.frequency().clusterSize());
+      maxRatio = Math.max(maxRatio, rows.frequency().isSample() ? rows.frequency().ratio() : 0);
+    }
+    Expression isSampled = isLess(ZERO, state.expansionRatio());
+    Expression magnitude =
+        keepWhere(
+            isSampled,
+            createGreatest(applyFunction(ScalarFunction.NEGATE, terms.low()), terms.high()));
+    double quantileSquared = BoundingContext.NORMAL_QUANTILE * BoundingContext.NORMAL_QUANTILE;
+    Expression squares =
+        reduceDouble(AggregateFunction.SUM, createProduct(magnitude, magnitude), Side.HIGH);
+    Expression deviation =
+        applyFunction(
+            ScalarFunction.SQRT,
+            createProduct(
+                squares, createDouble(quantileSquared * clusterSize * maxRatio * (1 + maxRatio))));
+    Expression jump =
+        createProduct(
+            createCoalesce(
+                reduceDouble(AggregateFunction.MAX, magnitude, Side.HIGH),
+                createDouble(range.getMagnitude())),
+            createDouble(
+                clusterSize * (quantileSquared * maxRatio + Math.min(0.5, 10 * maxRatio))));
+    Expression margin = createSum(createCoalesce(deviation, ZERO), jump);
+    Expression lowAddition = createDifference(sumExpansion(terms.low(), Side.LOW), margin);
+    Expression highAddition = createSum(sumExpansion(terms.high(), Side.HIGH), margin);
+    Expression estimate =
+        createSum(
+            ValueEncoding.encodeExpression(sum.estimate()),
+            sumExpansion(terms.estimate(), Side.ESTIMATE));
+    return BoundedValue.createBounded(
+        ValueEncoding.decodeExpression(estimate, sum.estimate().type()),
+        createSum(
+            createCoalesce(sum.low(), ZERO),
+            range.low() >= 0 ? createGreatest(lowAddition, ZERO) : lowAddition),
+        createSum(
+            createCoalesce(sum.high(), ZERO),
+            range.high() <= 0 ? createLeast(highAddition, ZERO) : highAddition));
+  }
+
+  private Expression sumExpansion(Expression term, Side side) {
+    Expression ratio = state.expansionRatio();
+    return createCoalesce(
+        reduceDouble(
+            AggregateFunction.SUM,
+            keepWhere(isLess(ZERO, ratio), createProduct(term, ratio)),
+            side),
+        ZERO);
+  }
+
+  private Expression reduceDouble(AggregateFunction function, Expression term, Side side) {
+    return reducer.reduceTerm(function, term, DataType.DOUBLE, side);
+  }
+}

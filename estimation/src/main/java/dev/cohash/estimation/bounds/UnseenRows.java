@@ -1,0 +1,136 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createIsNull;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes rows that the true relation may have, but of which nothing was seen.
+ *
+ * @param ranges bounds of their values; an expression without an entry is unbounded
+ * @param names if not null, one row for each candidate, with those of its variables that are known
+ */
+public record UnseenRows(
+    Map<Expression, Range> ranges, Frequency frequency, @Nullable PlanNode names) {
+  /** Any number of rows with any values. */
+  public static final UnseenRows UNKNOWN = new UnseenRows(Map.of(), Frequency.UNKNOWN, null);
+
+  /**
+   * How many unseen rows there are.
+   *
+   * @param maxCount an upper confidence limit, which may be 0 although the rows are possible
+   * @param ratio the expected number of unseen rows per seen row
+   * @param outlierCount how many of them may be unlike every seen row
+   * @param clusterSize if the seen rows are a sample of the unseen ones, as {@link
+   *     RowState#expansionRatio} marks them, how many rows may be sampled together; otherwise 0
+   */
+  public record Frequency(
+      double maxCount,
+      double expectedCount,
+      double ratio,
+      double outlierCount,
+      double clusterSize) {
+    static final Frequency UNKNOWN = createLimited(Double.POSITIVE_INFINITY);
+
+    /** Returns the frequency of at most {@code maxCount} rows about which nothing else is known. */
+    public static Frequency createLimited(double maxCount) {
+      return new Frequency(maxCount, maxCount, maxCount, maxCount, 0);
+    }
+
+    /**
+     * Returns whether a given seen row is unlikely to have an unseen row beside it in any order.
+     */
+    boolean isSparse() {
+      return Math.min(ratio, expectedCount) < BoundingContext.ERROR_RATE / 2;
+    }
+
+    boolean isSample() {
+      return clusterSize > 0;
+    }
+
+    public Frequency limitCount(double limit) {
+      return new Frequency(
+          Math.min(maxCount, limit),
+          Math.min(expectedCount, limit),
+          ratio,
+          Math.min(outlierCount, limit),
+          clusterSize);
+    }
+
+    /** Returns the frequency after an operator whose output rows are no longer a sample. */
+    Frequency dropSample() {
+      return new Frequency(maxCount, expectedCount, ratio, outlierCount, 0);
+    }
+  }
+
+  public Range getRange(Expression expression) {
+    return RangeEvaluator.evaluateRange(expression, ranges);
+  }
+
+  /** Returns the first position that these rows may have in an order, as a number that ascends. */
+  double getEarliestPosition(SortKey key) {
+    Range range = getRange(key.variable());
+    if (key.nullsFirst() && getRange(createIsNull(key.variable())).high() > 0) {
+      return Double.NEGATIVE_INFINITY;
+    }
+    return key.descending() ? -range.high() : range.low();
+  }
+
+  UnseenRows replaceFrequency(Frequency newFrequency) {
+    return new UnseenRows(ranges, newFrequency, names);
+  }
+
+  /** Returns these rows with further variables. */
+  UnseenRows addRanges(Map<? extends Expression, Range> addedRanges) {
+    Map<Expression, Range> allRanges = new HashMap<>(ranges);
+    allRanges.putAll(addedRanges);
+    return new UnseenRows(allRanges, frequency, names);
+  }
+
+  UnseenRows applyAssignments(List<Assignment> assignments) {
+    Map<Expression, Range> allRanges = new HashMap<>(ranges);
+    for (Assignment item : assignments) {
+      allRanges.put(item.output(), getRange(item.expression()));
+      allRanges.put(createIsNull(item.output()), getRange(createIsNull(item.expression())));
+    }
+    if (names == null) {
+      return new UnseenRows(allRanges, frequency, null);
+    }
+    List<Variable> known = names.getOutputs();
+    List<Assignment> computable =
+        assignments.stream()
+            .filter(item -> !known.contains(item.output()))
+            .filter(item -> known.containsAll(Expressions.getVariables(item.expression())))
+            .toList();
+    return new UnseenRows(allRanges, frequency, Plans.appendAssignments(names, computable));
+  }
+
+  /** Returns the rows that may satisfy {@code predicate}, or nothing if none can. */
+  Optional<UnseenRows> applyFilter(Expression predicate) {
+    if (getRange(predicate).high() < 1) {
+      return Optional.empty();
+    }
+    if (names == null) {
+      return Optional.of(this);
+    }
+    List<Variable> known = names.getOutputs();
+    List<Expression> conjuncts =
+        Expressions.splitConjuncts(predicate).stream()
+            .filter(conjunct -> known.containsAll(Expressions.getVariables(conjunct)))
+            .toList();
+    return Optional.of(
+        new UnseenRows(ranges, frequency, Plans.createFilter(names, createAnd(conjuncts))));
+  }
+}

@@ -1,0 +1,206 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createCast;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.expression.Expressions.createIsNull;
+import static dev.cohash.common.expression.Expressions.createNot;
+import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.Interval;
+import dev.cohash.common.type.LongEncoding;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.Vector;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps values to the doubles in which bounds are computed: numbers as they are, booleans as 0 and
+ * 1, and temporal values and intervals in seconds. Text and arrays are opaque: every value maps to
+ * 0, so their bounds only tell a certain value from an uncertain one.
+ */
+public final class ValueEncoding {
+  private static final double SECONDS_PER_DAY = 86_400;
+  private static final double MICROS_PER_SECOND = 1e6;
+  private static final double MAX_TEMPORAL_SECONDS = 2e11;
+  private static final int SIGNIFICANT_DIGITS = 12;
+  private static final Literal UTC = new Literal(DataType.TEXT, "UTC");
+  private static final Literal EPOCH = new Literal(DataType.TEXT, "epoch");
+
+  private ValueEncoding() {}
+
+  public static boolean isOpaque(DataType type) {
+    return type.kind().isText() || type.kind() == TypeKind.ARRAY;
+  }
+
+  /** Returns whether {@code cast} converts between numbers without rounding to fewer digits. */
+  public static boolean isSmoothCast(Call cast) {
+    DataType source = cast.arguments().getFirst().type();
+    DataType target = cast.type();
+    return source.kind().isNumber()
+        && target.kind().isNumber()
+        && (!target.hasLongEncoding()
+            || (source.hasLongEncoding() && source.scale() <= target.scale()));
+  }
+
+  /** Returns the encoded size of one unit of the long encoding of {@code type}. */
+  public static double getUnit(DataType type) {
+    return switch (type.kind()) {
+      case DATE -> SECONDS_PER_DAY;
+      case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> 1 / MICROS_PER_SECOND;
+      default -> 1;
+    };
+  }
+
+  /** Returns an expression for the encoding of {@code value}, which is NULL for NULL. */
+  public static Expression encodeExpression(Expression value) {
+    DataType type = value.type();
+    if (value instanceof Literal literal) {
+      return literal.value() == null
+          ? NULL_DOUBLE
+          : createDouble(encodeValue(type, literal.value()));
+    }
+    return switch (type.kind()) {
+      case BOOLEAN -> selectCase(value, ONE, selectCase(createNot(value), ZERO, NULL_DOUBLE));
+      case TEXT, VARCHAR, CHAR, ARRAY -> selectCase(createIsNull(value), NULL_DOUBLE, ZERO);
+      case DATE, TIMESTAMP, INTERVAL -> applyFunction(ScalarFunction.EXTRACT, EPOCH, value);
+      case TIMESTAMPTZ -> applyFunction(ScalarFunction.EXTRACT, EPOCH, value, UTC);
+      default -> createCast(value, DataType.DOUBLE);
+    };
+  }
+
+  /** Returns an expression for the value of {@code type} that is nearest to {@code encoded}. */
+  static Expression decodeExpression(Expression encoded, DataType type) {
+    if (type.kind() == TypeKind.INTERVAL) {
+      Literal second = new Literal(type, new Interval(0, 0, (long) MICROS_PER_SECOND));
+      return Call.createCall(type, ScalarFunction.MULTIPLY, second, encoded);
+    }
+    return type.kind().isTemporal()
+        ? createCast(
+            Call.createCall(DataType.TIMESTAMPTZ, ScalarFunction.TO_TIMESTAMP, encoded), type)
+        : createCast(encoded, type);
+  }
+
+  /** Returns whether {@code encoded} is small enough for {@link #decodeExpression}. */
+  static Expression isDecodable(Expression encoded, DataType type) {
+    double limit = type.kind().isNumber() ? Long.MAX_VALUE : MAX_TEMPORAL_SECONDS;
+    return isLess(applyFunction(ScalarFunction.ABS, encoded), createDouble(limit));
+  }
+
+  public static double encodeValue(DataType type, Object value) {
+    return switch (value) {
+      case Number number -> number.doubleValue();
+      case Interval interval -> interval.getComparisonMicros().doubleValue() / MICROS_PER_SECOND;
+      default -> isOpaque(type) ? 0 : encodeLong(type, LongEncoding.encodeValue(type, value));
+    };
+  }
+
+  /** Returns the encodings of one column, with NaN for NULL. */
+  public static double[] encodeColumn(Batch batch, int columnIndex) {
+    DataType type = batch.types().get(columnIndex);
+    Vector vector = batch.columns().get(columnIndex);
+    double[] encoded = new double[batch.rowCount()];
+    for (int rowIndex = 0; rowIndex < encoded.length; rowIndex++) {
+      if (vector.isNull(rowIndex)) {
+        encoded[rowIndex] = Double.NaN;
+      } else if (vector instanceof DoubleVector doubles) {
+        encoded[rowIndex] = doubles.values()[rowIndex];
+      } else if (vector instanceof LongVector longs) {
+        encoded[rowIndex] = encodeLong(type, longs.values()[rowIndex]);
+      } else if (vector instanceof ObjectVector objects) {
+        encoded[rowIndex] = encodeValue(type, requireNonNull(objects.values()[rowIndex]));
+      }
+    }
+    return encoded;
+  }
+
+  /** Returns {@code encoded} as a value of {@code type}, or null if the type cannot hold it. */
+  public static @Nullable Object decodeValue(DataType type, double encoded, RoundingMode rounding) {
+    if (!Double.isFinite(encoded) || isOpaque(type)) {
+      return null;
+    }
+    return switch (type.kind()) {
+      case DOUBLE -> encoded;
+      case REAL -> decodeReal(encoded, rounding);
+      case NUMERIC ->
+          type.scale() == DataType.UNSPECIFIED
+              ? decodeUnscaledNumeric(encoded, rounding)
+              : BigDecimal.valueOf(encoded).setScale(type.scale(), rounding);
+      default -> decodeIntegral(type, encoded, rounding);
+    };
+  }
+
+  /** Returns the distance from {@code encoded} to a neighboring value that an answer can show. */
+  public static double getResolution(DataType type, double encoded) {
+    if (type.kind() == TypeKind.NUMERIC && type.scale() != DataType.UNSPECIFIED) {
+      return Math.max(0.5 / Math.pow(10, type.scale()), Math.ulp(encoded));
+    }
+    return type.kind() == TypeKind.NUMERIC || type.kind().isFloatingPoint()
+        ? Math.max(Math.abs(encoded), 1) / Math.pow(10, SIGNIFICANT_DIGITS - 2)
+        : Math.max(0.5 * getUnit(type), Math.ulp(encoded));
+  }
+
+  private static double encodeLong(DataType type, long value) {
+    return switch (type.kind()) {
+      case NUMERIC -> value / Math.pow(10, type.scale());
+      case TIMESTAMP, TIMESTAMPTZ -> value / MICROS_PER_SECOND;
+      default -> value * getUnit(type);
+    };
+  }
+
+  private static BigDecimal decodeUnscaledNumeric(double encoded, RoundingMode rounding) {
+    BigDecimal rounded =
+        BigDecimal.valueOf(encoded).round(new MathContext(SIGNIFICANT_DIGITS, rounding));
+    return rounded.scale() < 0 ? rounded.setScale(0) : rounded;
+  }
+
+  private static @Nullable Double decodeReal(double encoded, RoundingMode rounding) {
+    float value = (float) encoded;
+    if (rounding == RoundingMode.FLOOR && value > encoded) {
+      value = Math.nextDown(value);
+    } else if (rounding == RoundingMode.CEILING && value < encoded) {
+      value = Math.nextUp(value);
+    }
+    return Float.isFinite(value) ? Double.valueOf(value) : null;
+  }
+
+  private static @Nullable Object decodeIntegral(
+      DataType type, double encoded, RoundingMode rounding) {
+    double limit =
+        switch (type.kind()) {
+          case SMALLINT -> Short.MAX_VALUE;
+          case INTEGER -> Integer.MAX_VALUE;
+          case BIGINT -> Long.MAX_VALUE / 2.0;
+          default -> MAX_TEMPORAL_SECONDS;
+        };
+    if (Math.abs(encoded) > limit) {
+      return null;
+    }
+    double scaled = encoded / getUnit(type);
+    long units =
+        switch (rounding) {
+          case FLOOR -> (long) Math.floor(scaled);
+          case CEILING -> (long) Math.ceil(scaled);
+          default -> Math.round(scaled);
+        };
+    return type.kind() == TypeKind.INTERVAL
+        ? new Interval(0, (int) (units / Interval.MICROS_PER_DAY), units % Interval.MICROS_PER_DAY)
+        : LongEncoding.decodeValue(type, units);
+  }
+}

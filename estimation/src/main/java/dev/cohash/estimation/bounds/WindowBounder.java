@@ -1,0 +1,428 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Bounds the window functions of one Window. */
+final class WindowBounder {
+  private final PlanNode.Window window;
+  private final BoundedPlan input;
+  private final BoundingContext context;
+  private final ProjectionBuilder before;
+  private final ProjectionBuilder after;
+  private final ExpressionBounder bounder;
+  private final boolean hasUncertainOrder;
+
+  /** Calls over the rows that belong according to the estimates. */
+  private final List<WindowCall> estimatedRowCalls = new ArrayList<>();
+
+  private final List<WindowCall> allRowCalls = new ArrayList<>();
+  private final PrecedingRows precedingRows;
+  private final PrecedingRows precedingPeers;
+
+  WindowBounder(PlanNode.Window window, BoundedPlan input, BoundingContext context) {
+    this.window = window;
+    this.input = input;
+    this.context = context;
+    before = new ProjectionBuilder(context);
+    after = new ProjectionBuilder(context);
+    bounder = new ExpressionBounder(input.values(), before::bindExpression);
+    hasUncertainOrder =
+        window.orderBy().stream().anyMatch(key -> input.isUncertain(key.variable()));
+    precedingRows = new PrecedingRows(input, window.partitionBy(), window.orderBy(), true, context);
+    precedingPeers =
+        new PrecedingRows(input, window.partitionBy(), window.orderBy(), false, context);
+  }
+
+  BoundedPlan boundWindow() {
+    boolean hasUncertainPartitions = window.partitionBy().stream().anyMatch(input::isUncertain);
+    Map<Expression, BoundedValue> values = new LinkedHashMap<>(input.values());
+    for (WindowCall call : window.calls()) {
+      BoundedValue value =
+          hasUncertainPartitions
+              ? BoundedValue.createUnbounded(addEstimate(call))
+              : boundCall(call);
+      values.put(call.output(), after.bindValue(value));
+    }
+    List<SortKey> order = PlanBounder.bindEstimateKeys(input, window.orderBy(), before);
+    List<Variable> estimatedPartition = new ArrayList<>();
+    window
+        .partitionBy()
+        .forEach(
+            key -> estimatedPartition.add(before.bindVariable(input.getValue(key).estimate())));
+    if (!input.state().estimated().equals(Literal.TRUE)) {
+      estimatedPartition.add(before.bindVariable(input.state().estimated()));
+    }
+    PlanNode node = before.buildPlan(input.node());
+    if (estimatedPartition.equals(window.partitionBy())) {
+      allRowCalls.addAll(estimatedRowCalls);
+    } else {
+      node = WindowFrames.appendCalls(node, estimatedPartition, order, estimatedRowCalls);
+    }
+    node = WindowFrames.appendCalls(node, window.partitionBy(), order, allRowCalls);
+    if (precedingRows.hasSums() || precedingPeers.hasSums()) {
+      Variable rowNumber = context.createVariable("row_number", DataType.BIGINT);
+      node = WindowFrames.appendRowNumber(node, rowNumber, List.of(), order);
+      node = precedingPeers.appendSums(precedingRows.appendSums(node, rowNumber), rowNumber);
+    }
+    BoundedPlan result =
+        new BoundedPlan(
+            after.buildPlan(node), values, input.state(), input.unseenRows(), List.of());
+    return input.unseenRows().isEmpty() || !context.canExecute()
+        ? result
+        : boundUnseenRanks(result);
+  }
+
+  /** Gives unseen rows their least rank, so that a filter on the rank can exclude them. */
+  private BoundedPlan boundUnseenRanks(BoundedPlan result) {
+    List<UnseenRows> unseenRows = new ArrayList<>();
+    for (UnseenRows rows : input.unseenRows()) {
+      double precedingCount = 0;
+      if (window.partitionBy().isEmpty() && !window.orderBy().isEmpty()) {
+        SortKey key = window.orderBy().getFirst();
+        Expression latest = PrecedingRows.getLatestPosition(key, input.getValue(key.variable()));
+        precedingCount =
+            (double)
+                context.countRows(
+                    input.node(),
+                    createAnd(
+                        input.state().certain(),
+                        isLess(latest, createDouble(rows.getEarliestPosition(key)))));
+      }
+      Map<Variable, Range> ranges = new HashMap<>();
+      for (WindowCall call : window.calls()) {
+        if (call.function() == WindowCall.Function.RANK
+            || call.function() == WindowCall.Function.ROW_NUMBER) {
+          ranges.put(call.output(), new Range(precedingCount + 1, Double.POSITIVE_INFINITY));
+        }
+      }
+      unseenRows.add(rows.addRanges(ranges));
+    }
+    return result.replaceUnseenRows(unseenRows);
+  }
+
+  private BoundedValue boundCall(WindowCall call) {
+    return switch (call.function()) {
+      case ROW_NUMBER, RANK -> boundRank(call);
+      case DENSE_RANK -> boundDenseRank(call);
+      case PERCENT_RANK, CUME_DIST, NTILE -> boundRelativeRank(call);
+      case LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> boundNeighborValue(call);
+      case COUNT, SUM, MIN, MAX -> boundAggregate(call);
+    };
+  }
+
+  private Variable addEstimate(WindowCall call) {
+    List<Expression> arguments =
+        call.arguments().stream().map(item -> bounder.boundExpression(item).estimate()).toList();
+    return addCall(
+        estimatedRowCalls, call.function(), call.output().type(), arguments, call.frame());
+  }
+
+  private Variable addCall(
+      List<WindowCall> calls,
+      WindowCall.Function function,
+      DataType type,
+      List<Expression> arguments,
+      WindowCall.Frame frame) {
+    Variable output = context.createVariable("window", type);
+    calls.add(
+        new WindowCall(
+            output,
+            function,
+            arguments,
+            new WindowCall.Frame(frame.unit(), mapBound(frame.start()), mapBound(frame.end()))));
+    return output;
+  }
+
+  private WindowCall.Bound mapBound(WindowCall.Bound bound) {
+    return bound.offset() == null || !input.isUncertain(bound.offset())
+        ? bound
+        : new WindowCall.Bound(bound.kind(), bounder.boundExpression(bound.offset()).estimate());
+  }
+
+  private Variable reducePartition(WindowCall.Function function, Expression term) {
+    return addCall(
+        allRowCalls, function, DataType.DOUBLE, List.of(term), WindowFrames.WHOLE_PARTITION);
+  }
+
+  /** Bounds ROW_NUMBER or RANK among the seen rows. */
+  private BoundedValue boundSeenRank(WindowCall.Function function) {
+    Variable estimate =
+        addCall(estimatedRowCalls, function, DataType.BIGINT, List.of(), WindowFrames.RUNNING);
+    if (input.state().isCertain() && !hasUncertainOrder) {
+      return BoundedValue.createCertain(estimate);
+    }
+    PrecedingRows preceding = function == WindowCall.Function.RANK ? precedingPeers : precedingRows;
+    return BoundedValue.createBounded(
+        estimate,
+        createSum(
+            preceding.sumCertainlyPreceding(selectCase(input.state().certain(), ONE, ZERO)), ONE),
+        preceding.sumPossiblyPreceding(ONE));
+  }
+
+  private BoundedValue addUnseenPreceding(BoundedValue rank) {
+    Expression unseenCount =
+        PrecedingRows.countUnseenPreceding(input, window.orderBy(), rank.high());
+    return rank.replaceBounds(rank.low(), createSum(rank.high(), unseenCount));
+  }
+
+  private BoundedValue boundRank(WindowCall call) {
+    return addUnseenPreceding(boundSeenRank(call.function()));
+  }
+
+  private BoundedValue boundDenseRank(WindowCall call) {
+    Variable estimate = addEstimate(call);
+    BoundedValue rank = boundSeenRank(WindowCall.Function.RANK);
+    Expression tieCount =
+        createDifference(
+            ValueEncoding.encodeExpression(rank.estimate()),
+            ValueEncoding.encodeExpression(estimate));
+    Expression high = addUnseenPreceding(rank).high();
+    return BoundedValue.createBounded(
+        estimate,
+        createGreatest(createDifference(rank.low(), tieCount), ONE),
+        hasUncertainOrder || !input.state().isCertain() ? high : createDifference(high, tieCount));
+  }
+
+  /** Bounds a function of the share of the partition's rows that precede a row. */
+  private BoundedValue boundRelativeRank(WindowCall call) {
+    Variable estimate = addEstimate(call);
+    BoundedValue rank =
+        boundSeenRank(
+            call.function() == WindowCall.Function.NTILE
+                ? WindowCall.Function.ROW_NUMBER
+                : WindowCall.Function.RANK);
+    Expression rowCount = reducePartition(WindowCall.Function.SUM, ONE);
+    Expression certainCount =
+        reducePartition(WindowCall.Function.SUM, selectCase(input.state().certain(), ONE, ZERO));
+    Expression positionWidth = createDifference(rank.high(), rank.low());
+    Expression rowMargin =
+        createSum(
+            createSum(positionWidth, createDifference(rowCount, certainCount)),
+            getUnseenMargin(rank, rowCount));
+    Expression margin =
+        after.bindExpression(
+            createQuotient(rowMargin, createGreatest(createDifference(certainCount, ONE), ONE)));
+    Expression encoded = ValueEncoding.encodeExpression(estimate);
+    if (call.function() != WindowCall.Function.NTILE) {
+      return BoundedValue.createBounded(
+          estimate,
+          createGreatest(createDifference(encoded, margin), ZERO),
+          createLeast(createSum(encoded, margin), ONE));
+    }
+    Expression bucketCount =
+        ValueEncoding.encodeExpression(
+            bounder.boundExpression(call.arguments().getFirst()).estimate());
+    Expression share =
+        createQuotient(
+            createDifference(ValueEncoding.encodeExpression(rank.estimate()), ONE), rowCount);
+    // The leading buckets hold one row more than the others.
+    Expression slack =
+        createSum(margin, createQuotient(bucketCount, createProduct(rowCount, createDouble(4))));
+    UnaryOperator<Expression> toBucket =
+        end ->
+            createLeast(
+                createSum(
+                    applyFunction(
+                        ScalarFunction.FLOOR,
+                        createProduct(createGreatest(end, ZERO), bucketCount)),
+                    ONE),
+                bucketCount);
+    Expression isCertain = isEqual(margin, ZERO);
+    return BoundedValue.createBounded(
+        estimate,
+        selectCase(
+            isCertain,
+            encoded,
+            createLeast(encoded, toBucket.apply(createDifference(share, slack)))),
+        selectCase(
+            isCertain, encoded, createGreatest(encoded, toBucket.apply(createSum(share, slack)))));
+  }
+
+  /** Returns by how many seen rows the unseen rows may shift the share that precedes a row. */
+  private Expression getUnseenMargin(BoundedValue rank, Expression rowCount) {
+    Expression margin = ZERO;
+    for (UnseenRows rows : input.unseenRows()) {
+      UnseenRows.Frequency frequency = rows.frequency();
+      Expression shift = createDouble(frequency.maxCount());
+      if (frequency.isSample()) {
+        double scale =
+            Math.pow(BoundingContext.NORMAL_QUANTILE, 2)
+                * frequency.clusterSize()
+                * frequency.ratio()
+                / (1 + frequency.ratio());
+        Expression followingShare =
+            createQuotient(createSum(createDifference(rowCount, rank.low()), ONE), rowCount);
+        Expression variance =
+            createProduct(createProduct(rank.high(), followingShare), createDouble(scale));
+        shift =
+            createSum(
+                applyFunction(ScalarFunction.SQRT, variance),
+                createDouble(scale + 0.5 + frequency.outlierCount()));
+      }
+      margin = createSum(shift, margin);
+    }
+    return margin;
+  }
+
+  /** Returns whether the neighbors of a row among the estimated rows are its true neighbors. */
+  private Expression hasTrueNeighbors() {
+    if (hasUncertainOrder
+        || !input.unseenRows().stream().allMatch(rows -> rows.frequency().isSparse())) {
+      return Literal.FALSE;
+    }
+    return input.state().isCertain()
+        ? Literal.TRUE
+        : isEqual(
+            reducePartition(
+                WindowCall.Function.MIN, selectCase(input.state().certain(), ONE, ZERO)),
+            ONE);
+  }
+
+  private BoundedValue boundNeighborValue(WindowCall call) {
+    Variable estimate = addEstimate(call);
+    List<BoundedValue> arguments = call.arguments().stream().map(bounder::boundExpression).toList();
+    BoundedValue value = arguments.getFirst();
+    // LAG and LEAD have a default value as their third argument.
+    BoundedValue fallback =
+        arguments.size() > 2 ? arguments.get(2) : BoundedValue.createCertain(NULL_DOUBLE);
+    List<Expression> parts = new ArrayList<>(List.of(estimate));
+    for (int index = 1; index < value.getParts().size(); index++) {
+      List<Expression> partArguments =
+          new ArrayList<>(arguments.stream().map(BoundedValue::estimate).toList());
+      Expression part = value.getParts().get(index);
+      partArguments.set(0, part);
+      if (arguments.size() > 2) {
+        partArguments.set(2, fallback.getParts().get(index));
+      }
+      Variable shifted =
+          addCall(estimatedRowCalls, call.function(), part.type(), partArguments, call.frame());
+      parts.add(part.type().equals(DataType.BOOLEAN) ? isTrue(shifted) : shifted);
+    }
+    BoundedValue neighbor = BoundedValue.fromParts(parts);
+    Range unseenRange =
+        input.unseenRows().stream()
+            .map(rows -> rows.getRange(call.arguments().getFirst()))
+            .reduce(Range.EMPTY, Range::spanRange);
+    BoundedValue unseen =
+        BoundedValue.createInRange(
+            estimate, ValueEncoding.isOpaque(estimate.type()) ? Range.UNBOUNDED : unseenRange);
+    Expression isTrueNeighbor = hasTrueNeighbors();
+    return new BoundedValue(
+        estimate,
+        selectCase(
+            isTrueNeighbor,
+            neighbor.low(),
+            createLeast(
+                reducePartition(WindowCall.Function.MIN, value.low()),
+                fallback.low(),
+                unseen.low())),
+        selectCase(
+            isTrueNeighbor,
+            neighbor.high(),
+            createGreatest(
+                reducePartition(WindowCall.Function.MAX, value.high()),
+                fallback.high(),
+                unseen.high())),
+        createOr(neighbor.mayBeNull(), negatePredicate(isTrueNeighbor)),
+        neighbor.unseen());
+  }
+
+  private BoundedValue boundAggregate(WindowCall call) {
+    Expression argument = Reduction.getAggregatedValue(call.arguments(), null);
+    RowState state = input.state();
+    List<UnseenRows> unseenRows = input.unseenRows();
+    if (WindowFrames.countsNeighbors(call.frame())) {
+      // Unseen rows replace neighbors rather than add to them.
+      state = new RowState(state.estimated(), state.certain(), ZERO);
+      unseenRows =
+          unseenRows.stream()
+              .filter(rows -> !rows.frequency().isSparse())
+              .map(rows -> rows.replaceFrequency(rows.frequency().dropSample()))
+              .toList();
+    }
+    Reduction reduction =
+        new Reduction(
+            (function, term, type, side) -> reduceFrame(call.frame(), function, term, type, side),
+            state,
+            unseenRows);
+    return reduction.boundCall(
+        AggregateFunction.valueOf(call.function().name()),
+        call.output().type(),
+        argument,
+        bounder.boundExpression(argument));
+  }
+
+  private Expression reduceFrame(
+      WindowCall.Frame frame,
+      AggregateFunction aggregate,
+      Expression term,
+      DataType type,
+      Reduction.Side side) {
+    WindowCall.Function function = WindowCall.Function.valueOf(aggregate.name());
+    if (side == Reduction.Side.ESTIMATE) {
+      return addCall(estimatedRowCalls, function, type, List.of(term), frame);
+    }
+    if (WindowFrames.isWholePartition(frame, window.orderBy())
+        || !(hasUncertainOrder || WindowFrames.countsNeighbors(frame))) {
+      return addCall(allRowCalls, function, type, List.of(term), frame);
+    }
+    boolean isLow = side == Reduction.Side.LOW;
+    Expression outward = isLow ? createLeast(term, ZERO) : createGreatest(term, ZERO);
+    if (function == WindowCall.Function.SUM && WindowFrames.isCumulative(frame)) {
+      PrecedingRows preceding =
+          frame.unit() == WindowCall.Unit.ROWS ? precedingRows : precedingPeers;
+      Expression inward = isLow ? createGreatest(term, ZERO) : createLeast(term, ZERO);
+      return createSum(
+          createSum(preceding.sumCertainlyPreceding(inward), inward),
+          preceding.sumPossiblyPreceding(outward));
+    }
+    // The frame is some subset of the partition.
+    Expression anyFrame = NULL_DOUBLE;
+    if (type.kind() == TypeKind.BOOLEAN) {
+      anyFrame = toLiteral(!isLow);
+    } else if (function == WindowCall.Function.SUM) {
+      anyFrame = reducePartition(function, outward);
+    } else if (isLow == (function == WindowCall.Function.MIN)) {
+      anyFrame = reducePartition(function, term);
+    }
+    return selectCase(
+        hasTrueNeighbors(),
+        addCall(estimatedRowCalls, function, type, List.of(term), frame),
+        anyFrame);
+  }
+}

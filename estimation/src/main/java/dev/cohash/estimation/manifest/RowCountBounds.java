@@ -1,0 +1,160 @@
+package dev.cohash.estimation.manifest;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PartitionKey;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.PropertyDeriver;
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Upper bounds of the row counts of a per-partition plan. */
+record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver properties) {
+
+  double getMaxRowCount(PlanNode node, PartitionSummary summary, Extent extent) {
+    return switch (node) {
+      case PlanNode.Scan scan -> getTableRowCount(scan.tableId(), summary, extent);
+      case PlanNode.Values values -> values.rows().rowCount();
+      case PlanNode.Broadcast _ -> Double.POSITIVE_INFINITY;
+      case PlanNode.Join join -> getMaxJoinRowCount(join, summary, extent);
+      case PlanNode.Expand expand ->
+          expand.projections().size() * getMaxRowCount(expand.input(), summary, extent);
+      case PlanNode.Aggregate aggregate -> {
+        double inputCount =
+            aggregate.keys().isEmpty()
+                ? Double.POSITIVE_INFINITY
+                : getMaxRowCount(aggregate.input(), summary, extent);
+        OptionalInt tableId = findKeyTable(aggregate.input(), aggregate.keys());
+        yield tableId.isPresent()
+            ? Math.min(inputCount, getTableRowCount(tableId.getAsInt(), summary, extent))
+            : inputCount;
+      }
+      default ->
+          node.getInputs().stream()
+              .mapToDouble(input -> getMaxRowCount(input, summary, extent))
+              .sum();
+    };
+  }
+
+  /** Returns how often one row of {@code source}, a node below {@code node}, can appear in it. */
+  double getMaxRepetitions(PlanNode node, PlanNode source, PartitionSummary summary) {
+    if (node.equals(source)) {
+      return isPartitioned(source) ? 1 : Double.POSITIVE_INFINITY;
+    }
+    for (PlanNode input : node.getInputs()) {
+      if (Plans.containsMatch(input, source::equals)) {
+        double repetitions = getMaxRepetitions(input, source, summary);
+        if (node instanceof PlanNode.Join join && !filtersLeft(join)) {
+          boolean isLeft = input.equals(join.left());
+          boolean hasOneMatch = isLeft ? isRightUnique(join) : isLeftUnique(join);
+          return hasOneMatch
+              ? repetitions
+              : repetitions
+                  * Math.max(
+                      1,
+                      getMaxRowCount(isLeft ? join.right() : join.left(), summary, Extent.FAMILY));
+        }
+        return node instanceof PlanNode.Expand expand
+            ? repetitions * expand.projections().size()
+            : repetitions;
+      }
+    }
+    return Double.POSITIVE_INFINITY;
+  }
+
+  /** Returns the partitioned table whose rows correspond best to those of {@code node}. */
+  int getGrainTable(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan scan -> scan.tableId();
+      case PlanNode.Join join ->
+          getGrainTable(followsRightInput(join) ? join.right() : join.left());
+      case PlanNode.Aggregate aggregate ->
+          findKeyTable(aggregate.input(), aggregate.keys())
+              .orElseGet(() -> getGrainTable(aggregate.input()));
+      default ->
+          getGrainTable(
+              node.getInputs().stream().filter(this::isPartitioned).findFirst().orElseThrow());
+    };
+  }
+
+  double getTableRowCount(int tableId, PartitionSummary summary, Extent extent) {
+    if (catalog.getTable(tableId).isReplicated()) {
+      return (double) manifest.replicated().statistics().getTable(tableId).rowCount();
+    }
+    TableStatistics table = summary.getTable(tableId);
+    return (double) (extent == Extent.FAMILY ? table.maxFamilyRowCount() : table.rowCount());
+  }
+
+  /** Returns the table that has a row for each distinct value of {@code variables}, if any. */
+  OptionalInt findKeyTable(PlanNode node, Collection<Variable> variables) {
+    PlanProperties nodeProperties = properties.getProperties(node);
+    for (PartitionKey key : nodeProperties.getPartitionKeys()) {
+      List<Variable> columns =
+          key.columns().stream().map(column -> column.iterator().next()).toList();
+      if (key.kind() == PartitionKey.Kind.PRIMARY_KEY
+          && key.columns().stream()
+              .allMatch(
+                  column ->
+                      column.stream().anyMatch(variable -> !nodeProperties.isNullable(variable)))
+          && nodeProperties.getDependentVariables(columns).containsAll(variables)) {
+        return OptionalInt.of(key.tableId());
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  private double getMaxJoinRowCount(PlanNode.Join join, PartitionSummary summary, Extent extent) {
+    double leftCount = getMaxRowCount(join.left(), summary, extent);
+    if (filtersLeft(join) || (leftCount == 0 && join.type() != JoinType.FULL)) {
+      return leftCount;
+    }
+    double rightCount = getMaxRowCount(join.right(), summary, extent);
+    double unmatchedRightCount = join.type() == JoinType.FULL ? rightCount : 0;
+    if (isRightUnique(join) && isPartitioned(join.left())) {
+      return leftCount + unmatchedRightCount;
+    }
+    if (isLeftUnique(join) && isPartitioned(join.right())) {
+      return rightCount + (join.type() == JoinType.INNER ? 0 : leftCount);
+    }
+    if (!isPartitioned(join.left())) {
+      return rightCount == 0 ? 0 : leftCount * rightCount;
+    }
+    return leftCount * Math.max(1, getMaxRowCount(join.right(), summary, Extent.FAMILY))
+        + unmatchedRightCount;
+  }
+
+  private boolean followsRightInput(PlanNode.Join join) {
+    return !isPartitioned(join.left())
+        || (!filtersLeft(join)
+            && isPartitioned(join.right())
+            && !isRightUnique(join)
+            && isLeftUnique(join));
+  }
+
+  private static boolean filtersLeft(PlanNode.Join join) {
+    return join.type() == JoinType.SEMI || join.type() == JoinType.ANTI;
+  }
+
+  private boolean isRightUnique(PlanNode.Join join) {
+    return properties
+        .getProperties(join.right())
+        .isUnique(join.keys().stream().map(JoinKey::right).toList());
+  }
+
+  private boolean isLeftUnique(PlanNode.Join join) {
+    return properties
+        .getProperties(join.left())
+        .isUnique(join.keys().stream().map(JoinKey::left).toList());
+  }
+
+  private boolean isPartitioned(PlanNode node) {
+    return properties.getProperties(node).isPartitioned();
+  }
+}

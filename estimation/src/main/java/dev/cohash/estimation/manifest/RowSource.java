@@ -1,0 +1,419 @@
+package dev.cohash.estimation.manifest;
+
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.manifest.ColumnStatistics;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.ColumnReference;
+import dev.cohash.common.plan.Locality;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.plan.PropertyDeriver;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.RangeEvaluator;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Bounds the rows of a per-partition plan in any set of partitions, from the manifest alone. Not
+ * thread-safe.
+ */
+public final class RowSource {
+  private final PlanNode plan;
+  private final Catalog catalog;
+  private final Manifest manifest;
+  private final ManifestProfile profile;
+  private final PlanFacts facts;
+  private final RowCountBounds rowCounts;
+  private final Map<Expression, Range> broadcastRanges;
+
+  /**
+   * @param broadcastRanges the ranges of the variables that earlier rounds supply
+   */
+  public RowSource(
+      PlanNode plan, Catalog catalog, Manifest manifest, Map<Expression, Range> broadcastRanges) {
+    this.plan = plan;
+    this.catalog = catalog;
+    this.manifest = manifest;
+    this.profile = ManifestProfile.getProfile(manifest);
+    this.facts = new PlanFacts(plan);
+    this.rowCounts = new RowCountBounds(catalog, manifest, new PropertyDeriver(catalog, manifest));
+    this.broadcastRanges = broadcastRanges;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public Manifest getManifest() {
+    return manifest;
+  }
+
+  public ManifestProfile getProfile() {
+    return profile;
+  }
+
+  public PlanFacts getFacts() {
+    return facts;
+  }
+
+  public PlanProperties getProperties() {
+    return rowCounts.properties().getProperties(plan);
+  }
+
+  public double getMaxRowCount(PartitionSummary summary, Extent extent) {
+    return rowCounts.getMaxRowCount(plan, summary, extent);
+  }
+
+  /** Returns an upper bound of the distinct values of {@code argument} in the given rows. */
+  public double getMaxDistinctCount(Expression argument, PartitionSummary summary, Extent extent) {
+    OptionalInt tableId = rowCounts.findKeyTable(plan, Expressions.getVariables(argument));
+    double rowCount = getMaxRowCount(summary, extent);
+    return tableId.isPresent()
+        ? Math.min(rowCount, rowCounts.getTableRowCount(tableId.getAsInt(), summary, extent))
+        : rowCount;
+  }
+
+  /** Returns an upper bound of the distinct values of {@code argument} in the whole database. */
+  public double getDomainSize(Expression argument) {
+    double combinationCount = 1;
+    Expression value = stripFilter(facts.inlineProjections(argument));
+    for (Variable variable : Expressions.getVariables(value)) {
+      double valueCount =
+          countValues(variable.type(), getRange(variable, profile.getOverallSummary()));
+      Optional<ColumnReference> domain = findReplicatedDomain(variable);
+      if (domain.isPresent()) {
+        valueCount =
+            Math.min(
+                valueCount,
+                rowCounts.getTableRowCount(
+                    domain.get().tableId(), profile.getOverallSummary(), Extent.TOTAL));
+      }
+      combinationCount *= value instanceof Variable ? valueCount : valueCount + 1;
+    }
+    return Math.min(
+        combinationCount, countValues(value.type(), getRange(value, profile.getOverallSummary())));
+  }
+
+  /** Returns the column of a replicated table that holds every value of {@code variable}. */
+  public Optional<ColumnReference> findReplicatedDomain(Variable variable) {
+    return getProperties()
+        .findSourceColumn(variable)
+        .flatMap(
+            column -> {
+              Table table = catalog.getTable(column.tableId());
+              if (table.isReplicated()) {
+                return Optional.of(column);
+              }
+              return table.foreignKeys().stream()
+                  .filter(key -> key.columnIndexes().equals(List.of(column.columnIndex())))
+                  .map(key -> catalog.getTable(key.referencedTableId()))
+                  .filter(Table::isReplicated)
+                  .map(
+                      referenced ->
+                          new ColumnReference(referenced.id(), referenced.primaryKey().getFirst()))
+                  .findFirst();
+            });
+  }
+
+  /** Returns the row count that the number of rows of the plan follows most closely. */
+  public Covariate getRowCovariate() {
+    return Covariate.createRowCount(rowCounts.getGrainTable(plan));
+  }
+
+  /** Returns the manifest sum of the column that {@code argument} is, or else the row count. */
+  public Covariate getSumCovariate(Expression argument) {
+    if (Expressions.stripLosslessCasts(facts.inlineProjections(argument))
+            instanceof Variable variable
+        && facts.getDefiningNode(variable) instanceof PlanNode.Scan scan
+        && variable.type().kind().isNumber()
+        && rowCounts.getMaxRepetitions(plan, scan, profile.getOverallSummary()) == 1) {
+      Covariate covariate = new Covariate(scan.tableId(), getColumnIndex(scan, variable));
+      if (profile.getDistribution(covariate).isNonNegative()) {
+        return covariate;
+      }
+    }
+    return getRowCovariate();
+  }
+
+  /** Returns the partitions with a heavy key, or with an enormous value in {@code arguments}. */
+  public BitSet findOutliers(Collection<? extends Expression> arguments) {
+    Set<Covariate> covariates = new HashSet<>(List.of(getRowCovariate()));
+    arguments.forEach(argument -> collectCovariates(argument, covariates));
+    BitSet outliers = new BitSet();
+    covariates.forEach(covariate -> outliers.or(profile.getDistribution(covariate).outliers()));
+    return outliers;
+  }
+
+  /** Returns the range of the non-NULL values of {@code expression}. */
+  public Range getRange(Expression expression, PartitionSummary summary) {
+    if (expression instanceof Variable variable) {
+      return getVariableRange(variable, summary).intersectRange(facts.getFilterRange(variable));
+    }
+    Map<Expression, Range> ranges = new HashMap<>();
+    Expressions.getVariables(expression)
+        .forEach(variable -> ranges.put(variable, getRange(variable, summary)));
+    return RangeEvaluator.evaluateRange(expression, ranges);
+  }
+
+  /** Returns the range of the sum of {@code argument} over any subset of the given rows. */
+  public Range getSumRange(Expression argument, PartitionSummary summary, Extent extent) {
+    return getSumRange(plan, argument, summary, extent);
+  }
+
+  private Range getSumRange(
+      PlanNode node, Expression argument, PartitionSummary summary, Extent extent) {
+    double magnitude = getAbsoluteSum(node, facts.inlineProjections(argument), summary, extent);
+    return getRange(argument, summary)
+        .spanRange(Range.ZERO)
+        .scaleRange(rowCounts.getMaxRowCount(node, summary, extent))
+        .intersectRange(new Range(-magnitude, magnitude));
+  }
+
+  private Range getVariableRange(Variable variable, PartitionSummary summary) {
+    PlanNode node = facts.getDefiningNode(variable);
+    int index = node.getOutputs().indexOf(variable);
+    return switch (node) {
+      case PlanNode.Scan scan -> {
+        ColumnStatistics column = getColumnStatistics(scan, variable, summary);
+        double unit = ValueEncoding.getUnit(variable.type());
+        yield column.min() > column.max()
+            ? Range.EMPTY
+            : new Range(column.min() * unit, column.max() * unit);
+      }
+      case PlanNode.Project project ->
+          getRange(project.assignments().get(index).expression(), summary);
+      case PlanNode.Aggregate aggregate -> {
+        AggregateCall call = aggregate.calls().get(index - aggregate.keys().size());
+        yield getAggregateRange(
+            aggregate.input(), aggregate.keys(), call.function().name(), call.arguments(), summary);
+      }
+      case PlanNode.Window window -> {
+        WindowCall call = window.calls().get(index - window.input().getOutputs().size());
+        yield getAggregateRange(
+            window.input(),
+            window.partitionBy(),
+            call.function().name(),
+            call.arguments(),
+            summary);
+      }
+      case PlanNode.UnionAll _, PlanNode.Expand _ ->
+          getBranchValues(node, index).stream()
+              .map(value -> getRange(value, summary))
+              .reduce(Range.EMPTY, Range::spanRange);
+      default -> broadcastRanges.getOrDefault(variable, Range.UNBOUNDED);
+    };
+  }
+
+  /** Returns the range of an aggregate or window function, by the name of its constant. */
+  private Range getAggregateRange(
+      PlanNode input,
+      List<Variable> keys,
+      String function,
+      List<Expression> arguments,
+      PartitionSummary summary) {
+    Extent extent =
+        rowCounts.properties().getProperties(input).getLocality(keys) instanceof Locality.Confined
+            ? Extent.FAMILY
+            : Extent.TOTAL;
+    return switch (function) {
+      case "COUNT", "ROW_NUMBER", "RANK", "DENSE_RANK", "NTILE" ->
+          new Range(0, rowCounts.getMaxRowCount(input, summary, extent));
+      case "PERCENT_RANK", "CUME_DIST" -> new Range(0, 1);
+      case "SUM" -> getSumRange(input, arguments.getFirst(), summary, extent);
+      case "ARRAY_AGG" -> Range.UNBOUNDED;
+      case "LAG", "LEAD" ->
+          getRange(arguments.getFirst(), summary).spanRange(getRange(arguments.getLast(), summary));
+      default -> getRange(arguments.getFirst(), summary);
+    };
+  }
+
+  /** Returns an upper bound of the sum of the absolute values of an inlined expression. */
+  private double getAbsoluteSum(
+      PlanNode node, Expression expression, PartitionSummary summary, Extent extent) {
+    double byRowCount =
+        multiplyBounds(
+            getRange(expression, summary).getMagnitude(),
+            rowCounts.getMaxRowCount(node, summary, extent));
+    ToDoubleFunction<Expression> sumOf = operand -> getAbsoluteSum(node, operand, summary, extent);
+    ToDoubleFunction<Expression> maxOf = operand -> getRange(operand, summary).getMagnitude();
+    if (expression instanceof Variable variable) {
+      PlanNode source = facts.getDefiningNode(variable);
+      return Math.min(
+          byRowCount,
+          multiplyBounds(
+              rowCounts.getMaxRepetitions(node, source, summary),
+              getAbsoluteSum(source, variable, summary, extent, byRowCount)));
+    }
+    if (!(expression instanceof Call call) || !call.type().kind().isNumber()) {
+      return byRowCount;
+    }
+    List<Expression> operands = call.arguments();
+    Expression first = operands.getFirst();
+    Expression last = operands.getLast();
+    double byOperands =
+        switch (call.function()) {
+          case NEGATE, ABS -> sumOf.applyAsDouble(first);
+          case CAST -> ValueEncoding.isSmoothCast(call) ? sumOf.applyAsDouble(first) : byRowCount;
+          case ADD, SUBTRACT, COALESCE, GREATEST, LEAST ->
+              operands.stream().mapToDouble(sumOf).sum();
+          case MULTIPLY ->
+              Math.min(
+                  multiplyBounds(sumOf.applyAsDouble(first), maxOf.applyAsDouble(last)),
+                  multiplyBounds(maxOf.applyAsDouble(first), sumOf.applyAsDouble(last)));
+          case DIVIDE -> sumOf.applyAsDouble(first) / Math.max(0, getRange(last, summary).low());
+          case CASE ->
+              IntStream.range(0, operands.size())
+                  .filter(index -> index % 2 == 1 || index == operands.size() - 1)
+                  .mapToObj(operands::get)
+                  .mapToDouble(sumOf)
+                  .sum();
+          default -> byRowCount;
+        };
+    return byOperands < byRowCount ? byOperands : byRowCount;
+  }
+
+  /** Like the other overload, over the rows of the node that defines {@code variable}. */
+  private double getAbsoluteSum(
+      PlanNode source,
+      Variable variable,
+      PartitionSummary summary,
+      Extent extent,
+      double otherwise) {
+    int index = source.getOutputs().indexOf(variable);
+    if (source instanceof PlanNode.Scan scan && variable.type().kind().isNumber()) {
+      ColumnStatistics column = getColumnStatistics(scan, variable, summary);
+      double rowCount = rowCounts.getTableRowCount(scan.tableId(), summary, Extent.TOTAL);
+      double total =
+          Math.min(
+              column.sum() + 2 * multiplyBounds(Math.max(0, -column.min()), rowCount),
+              2 * multiplyBounds(Math.max(0, column.max()), rowCount) - column.sum());
+      // The manifest adds doubles, so its sums are not exact.
+      double padded =
+          (extent == Extent.FAMILY ? column.maxFamilyAbsoluteSum() : total) * (1 + 1e-9);
+      return Double.isNaN(padded) ? otherwise : padded;
+    }
+    if (source instanceof PlanNode.Aggregate aggregate) {
+      AggregateCall call = aggregate.calls().get(index - aggregate.keys().size());
+      Expression argument =
+          call.function() == AggregateFunction.COUNT
+              ? ONE
+              : facts.inlineProjections(call.arguments().getFirst());
+      return getAbsoluteSum(aggregate.input(), argument, summary, extent);
+    }
+    List<Expression> values = getBranchValues(source, index);
+    return values.isEmpty()
+        ? otherwise
+        : IntStream.range(0, values.size())
+            .mapToDouble(
+                branch ->
+                    getAbsoluteSum(
+                        source.getInputs().get(source instanceof PlanNode.Expand ? 0 : branch),
+                        facts.inlineProjections(values.get(branch)),
+                        summary,
+                        extent))
+            .sum();
+  }
+
+  private void collectCovariates(Expression expression, Set<Covariate> covariates) {
+    for (Variable variable : Expressions.getVariables(facts.inlineProjections(expression))) {
+      PlanNode node = facts.getDefiningNode(variable);
+      int index = node.getOutputs().indexOf(variable);
+      if (node instanceof PlanNode.Scan scan) {
+        if (variable.type().kind().isNumber() && !catalog.getTable(scan.tableId()).isReplicated()) {
+          covariates.add(new Covariate(scan.tableId(), getColumnIndex(scan, variable)));
+        }
+      } else if (node instanceof PlanNode.Aggregate aggregate
+          && rowCounts.properties().getProperties(node).isPartitioned()) {
+        covariates.add(Covariate.createRowCount(rowCounts.getGrainTable(aggregate.input())));
+        aggregate
+            .calls()
+            .get(index - aggregate.keys().size())
+            .arguments()
+            .forEach(argument -> collectCovariates(argument, covariates));
+      } else if (node instanceof PlanNode.Window window) {
+        window
+            .calls()
+            .get(index - window.input().getOutputs().size())
+            .arguments()
+            .forEach(argument -> collectCovariates(argument, covariates));
+      } else {
+        getBranchValues(node, index).forEach(value -> collectCovariates(value, covariates));
+      }
+    }
+  }
+
+  /** Returns the definitions of an output of a UnionAll or Expand; none for any other node. */
+  private static List<Expression> getBranchValues(PlanNode node, int outputIndex) {
+    return switch (node) {
+      case PlanNode.UnionAll union ->
+          union.inputs().stream()
+              .<Expression>map(input -> input.getOutputs().get(outputIndex))
+              .toList();
+      case PlanNode.Expand expand ->
+          expand.projections().stream().map(row -> row.get(outputIndex)).toList();
+      default -> List.of();
+    };
+  }
+
+  private ColumnStatistics getColumnStatistics(
+      PlanNode.Scan scan, Variable variable, PartitionSummary summary) {
+    TableStatistics table =
+        catalog.getTable(scan.tableId()).isReplicated()
+            ? manifest.replicated().statistics().getTable(scan.tableId())
+            : summary.getTable(scan.tableId());
+    return table.getColumn(getColumnIndex(scan, variable));
+  }
+
+  private static int getColumnIndex(PlanNode.Scan scan, Variable variable) {
+    return scan.columnIndexes().get(scan.outputs().indexOf(variable));
+  }
+
+  /** Returns {@code value} without an outer {@code CASE WHEN filter THEN value END}. */
+  private static Expression stripFilter(Expression value) {
+    return value instanceof Call call
+            && call.function() == ScalarFunction.CASE
+            && call.arguments().size() == 3
+            && isAbsent(call.arguments().getLast()).equals(Literal.TRUE)
+        ? stripFilter(call.arguments().get(1))
+        : value;
+  }
+
+  private static double countValues(DataType type, Range range) {
+    return type.hasLongEncoding()
+        ? Math.rint(
+                Math.max(0, range.high() - range.low())
+                    * Math.pow(10, type.scale())
+                    / ValueEncoding.getUnit(type))
+            + 1
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private static double multiplyBounds(double left, double right) {
+    return left == 0 || right == 0 ? 0 : left * right;
+  }
+}

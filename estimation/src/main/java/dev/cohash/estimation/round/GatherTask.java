@@ -1,0 +1,31 @@
+package dev.cohash.estimation.round;
+
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundingContext;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Builds the fragment of one {@link GatherSite}, and interprets its result. */
+sealed interface GatherTask permits RowGather, GroupGather {
+  static GatherTask createTask(GatherSite site, NodePlan plan, QueryScope scope) {
+    return site.root() instanceof PlanNode.Aggregate aggregate
+        ? new GroupGather(site, aggregate, plan, scope)
+        : new RowGather(site, plan, scope);
+  }
+
+  Fragment getFragment();
+
+  /**
+   * Returns the relation that replaces the site, as a function of the confidence that is asked for.
+   *
+   * @param replicatedQueries runs a plan over replicated tables, unless no node answers in time
+   */
+  Function<BoundingContext, BoundedPlan> interpretResult(
+      FragmentResult result,
+      Batch mergedRows,
+      Function<PlanNode, Optional<Batch>> replicatedQueries);
+}

@@ -1,0 +1,235 @@
+package dev.cohash.estimation.round;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.CommonTypes;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.LongEncoding;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.manifest.RowSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists every group that an Aggregate could have, where filters, replicated tables or the manifest
+ * confine its keys to few values. The list may include groups that have no rows.
+ */
+record GroupCandidates(
+    PlanNode.Aggregate aggregate,
+    RowSource source,
+    QueryScope scope,
+    Function<PlanNode, Optional<Batch>> replicatedQueries) {
+  private static final int MAX_CANDIDATE_COUNT = 100_000;
+  private static final int MAX_RANGE_SIZE = 20_000;
+
+  /** Returns the keys of the candidates, and any other output that their source determines. */
+  Optional<PlanNode> findCandidates() {
+    if (aggregate.keys().isEmpty()) {
+      return Optional.empty();
+    }
+    Map<Set<Variable>, List<Assignment>> outputsByDomain = new LinkedHashMap<>();
+    for (Variable key : aggregate.keys()) {
+      Expression value = source.getFacts().inlineProjections(key);
+      outputsByDomain
+          .computeIfAbsent(getDomainVariables(value), _ -> new ArrayList<>())
+          .add(new Assignment(key, value));
+    }
+    for (AggregateCall call : aggregate.calls()) {
+      if (call.function() == AggregateFunction.ANY_VALUE) {
+        Expression value = source.getFacts().inlineProjections(call.arguments().getFirst());
+        outputsByDomain
+            .getOrDefault(getDomainVariables(value), new ArrayList<>())
+            .add(new Assignment(call.output(), value));
+      }
+    }
+    PlanNode product = null;
+    long candidateCount = 1;
+    for (Map.Entry<Set<Variable>, List<Assignment>> entry : outputsByDomain.entrySet()) {
+      PlanNode.Values values = listValues(entry.getKey(), entry.getValue()).orElse(null);
+      candidateCount *= values == null ? 0 : values.rows().rowCount();
+      if (values == null || candidateCount > MAX_CANDIDATE_COUNT) {
+        return Optional.empty();
+      }
+      product =
+          product == null
+              ? values
+              : new PlanNode.Join(JoinType.INNER, product, values, List.of(), Literal.TRUE);
+    }
+    return Optional.ofNullable(product);
+  }
+
+  /** Returns the variables that {@code value} reads, or all those of their replicated table. */
+  private Set<Variable> getDomainVariables(Expression value) {
+    Set<Variable> variables = new LinkedHashSet<>();
+    for (Variable variable : Expressions.getVariables(value)) {
+      variables.addAll(
+          findReplicatedScan(variable).map(PlanNode.Scan::outputs).orElse(List.of(variable)));
+    }
+    return variables;
+  }
+
+  private Optional<PlanNode.Scan> findReplicatedScan(Variable variable) {
+    return source.getFacts().getDefiningNode(variable) instanceof PlanNode.Scan scan
+            && scope.catalog().getTable(scan.tableId()).isReplicated()
+        ? Optional.of(scan)
+        : Optional.empty();
+  }
+
+  private Optional<PlanNode.Values> listValues(Set<Variable> variables, List<Assignment> outputs) {
+    Optional<PlanNode> domain = findDomain(variables);
+    if (domain.isEmpty()) {
+      return Optional.empty();
+    }
+    Expression filter =
+        createAnd(
+            source.getFacts().getRequiredConjuncts().stream()
+                .filter(conjunct -> variables.containsAll(Expressions.getVariables(conjunct)))
+                .toList());
+    List<Assignment> assignments =
+        outputs.stream()
+            .map(
+                item ->
+                    new Assignment(
+                        scope.variables().createVariable("candidate", item.output().type()),
+                        item.expression()))
+            .toList();
+    PlanNode values = new PlanNode.Project(Plans.createFilter(domain.get(), filter), assignments);
+    PlanNode distinct =
+        new PlanNode.Limit(
+            new PlanNode.Aggregate(values, values.getOutputs(), List.of()),
+            0,
+            MAX_CANDIDATE_COUNT + 1L);
+    return replicatedQueries
+        .apply(distinct)
+        .map(rows -> new PlanNode.Values(outputs.stream().map(Assignment::output).toList(), rows));
+  }
+
+  /** Returns a plan with every combination of values that {@code variables} can have. */
+  private Optional<PlanNode> findDomain(Set<Variable> variables) {
+    if (variables.isEmpty()) {
+      return Optional.of(new PlanNode.Values(List.of(), new Batch(List.of(), List.of(), 1)));
+    }
+    Variable first = variables.iterator().next();
+    Optional<PlanNode.Scan> scan =
+        findReplicatedScan(first).filter(found -> found.outputs().containsAll(variables));
+    if (scan.isPresent()) {
+      PlanProperties scanProperties = scope.createPropertyDeriver().getProperties(scan.get());
+      boolean isNullExtended = variables.stream().allMatch(source.getProperties()::isNullable);
+      boolean mayLackRow =
+          isNullExtended
+              || variables.stream()
+                  .anyMatch(
+                      variable ->
+                          source.getProperties().isNullable(variable)
+                              && !scanProperties.isNullable(variable));
+      return Optional.of(mayLackRow ? appendNullRow(scan.get()) : scan.get());
+    }
+    if (variables.size() > 1) {
+      return Optional.empty();
+    }
+    Optional<PlanNode> values =
+        findRequiredValues(first)
+            .or(() -> findReferencedKeys(first))
+            .or(() -> enumerateRange(first));
+    return source.getProperties().isNullable(first) ? values.map(this::appendNullRow) : values;
+  }
+
+  private Optional<PlanNode> findRequiredValues(Variable variable) {
+    return source
+        .getFacts()
+        .findRequiredValues(variable)
+        .filter(
+            literals ->
+                literals.stream()
+                    .allMatch(
+                        literal ->
+                            CommonTypes.isSameRepresentation(literal.type(), variable.type())))
+        .map(
+            literals ->
+                createValues(
+                    variable, literals.stream().<@Nullable Object>map(Literal::value).toList()));
+  }
+
+  private Optional<PlanNode> findReferencedKeys(Variable variable) {
+    return source
+        .findReplicatedDomain(variable)
+        .filter(
+            column ->
+                scope
+                    .catalog()
+                    .getTable(column.tableId())
+                    .getColumnTypes()
+                    .get(column.columnIndex())
+                    .equals(variable.type()))
+        .map(
+            column ->
+                new PlanNode.Scan(
+                    column.tableId(), List.of(column.columnIndex()), List.of(variable)));
+  }
+
+  private Optional<PlanNode> enumerateRange(Variable variable) {
+    DataType type = variable.type();
+    Range range = source.getRange(variable, source.getProfile().getOverallSummary());
+    double step = ValueEncoding.getUnit(type) / Math.pow(10, type.scale());
+    if (!type.hasLongEncoding()
+        || !((range.high() - range.low()) / step < MAX_RANGE_SIZE)
+        || range.getMagnitude() / step > 0x1p50) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        createValues(
+            variable,
+            LongStream.rangeClosed(Math.round(range.low() / step), Math.round(range.high() / step))
+                .<@Nullable Object>mapToObj(encoded -> LongEncoding.decodeValue(type, encoded))
+                .toList()));
+  }
+
+  private static PlanNode createValues(Variable variable, List<@Nullable Object> values) {
+    return new PlanNode.Values(
+        List.of(variable),
+        Batch.fromRows(
+            List.of(variable.type()), values.stream().map(Collections::singletonList).toList()));
+  }
+
+  private PlanNode appendNullRow(PlanNode leaf) {
+    List<Variable> outputs = leaf.getOutputs();
+    Supplier<List<Variable>> copies =
+        () ->
+            outputs.stream()
+                .map(output -> scope.variables().createVariable(output.name(), output.type()))
+                .toList();
+    PlanNode renamed =
+        leaf instanceof PlanNode.Scan scan
+            ? new PlanNode.Scan(scan.tableId(), scan.columnIndexes(), copies.get())
+            : new PlanNode.Values(copies.get(), ((PlanNode.Values) leaf).rows());
+    Batch nullRow =
+        Batch.fromRows(
+            outputs.stream().map(Variable::type).toList(),
+            List.of(Collections.nCopies(outputs.size(), null)));
+    return new PlanNode.UnionAll(
+        List.of(renamed, new PlanNode.Values(copies.get(), nullRow)), outputs);
+  }
+}

@@ -1,0 +1,193 @@
+package dev.cohash.estimation.round;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Locality;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.AggregateBounder;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.UnseenRows;
+import dev.cohash.estimation.manifest.NamedPartitions;
+import dev.cohash.estimation.manifest.RowSource;
+import dev.cohash.estimation.statistics.AggregateDecomposition;
+import dev.cohash.estimation.statistics.GroupEstimator;
+import dev.cohash.estimation.statistics.MomentDesign;
+import dev.cohash.estimation.statistics.PartitionSample;
+import dev.cohash.estimation.statistics.UnseenRowEstimator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an Aggregate on the nodes, and estimates its result if partitions are missing. */
+final class GroupGather implements GatherTask {
+  private final PlanNode.Aggregate aggregate;
+  private final QueryScope scope;
+  private final RowSource source;
+
+  /** Null unless an earlier round made the input rows uncertain. */
+  private final @Nullable AggregateBounder bounder;
+
+  private final @Nullable MomentDesign design;
+  private final AggregateDecomposition decomposition;
+  private final Fragment fragment;
+
+  GroupGather(GatherSite site, PlanNode.Aggregate aggregate, NodePlan plan, QueryScope scope) {
+    this.aggregate = aggregate;
+    this.scope = scope;
+    source = plan.createSource(site, scope);
+    bounder =
+        plan.rows().isCertain()
+            ? null
+            : new AggregateBounder(
+                aggregate, plan.rows(), scope.createContext(null, BoundingContext.ERROR_RATE));
+    PlanNode.Aggregate plain =
+        bounder == null
+            ? new PlanNode.Aggregate(plan.rows().node(), aggregate.keys(), aggregate.calls())
+            : bounder.getPlainAggregate();
+    List<AggregateCall> totals =
+        plain.calls().stream()
+            .filter(
+                call ->
+                    call.function() == AggregateFunction.SUM
+                        || call.function() == AggregateFunction.COUNT)
+            .filter(call -> !call.distinct() || isLocal(call))
+            .map(call -> getOrigin(call).replaceOutput(call.output()))
+            .toList();
+    design =
+        scope.needsEstimates() ? MomentDesign.designMoments(source, totals, scope.query()) : null;
+    decomposition = new AggregateDecomposition(plain, this::isLocal, design, scope.variables());
+    fragment =
+        scope.createFragment(
+            decomposition.getFragmentPlan(), decomposition.createMergePlan(), plan.inputs());
+  }
+
+  @Override
+  public Fragment getFragment() {
+    return fragment;
+  }
+
+  @Override
+  public Function<BoundingContext, BoundedPlan> interpretResult(
+      FragmentResult result,
+      Batch mergedRows,
+      Function<PlanNode, Optional<Batch>> replicatedQueries) {
+    boolean isMissingPartitions =
+        result.includedPartitions().cardinality() < scope.catalog().partitionCount();
+    PartitionSample sample =
+        design != null && isMissingPartitions
+            ? new PartitionSample(source, result, design.outliers())
+            : null;
+    if (design == null || sample == null || sample.isComplete()) {
+      return _ ->
+          finishGroups(BoundedPlan.createCertain(decomposition.createFinalPlan(mergedRows)));
+    }
+    Set<Expression> smoothExpressions = design.smoothExpressions();
+    PlanNode candidates =
+        new GroupCandidates(aggregate, source, scope, replicatedQueries)
+            .findCandidates()
+            .orElse(null);
+    return context -> {
+      GroupEstimator estimator =
+          new GroupEstimator(decomposition, mergedRows, sample, this::getOrigin, context);
+      BoundedPlan seen = estimator.estimateGroups(smoothExpressions);
+      BoundedPlan groups = finishGroups(seen);
+      if (aggregate.keys().isEmpty()) {
+        return groups;
+      }
+      UnseenRows unseen =
+          new UnseenRowEstimator(sample, context)
+              .describeGroups(aggregate, smoothExpressions, estimator.countSingletons());
+      if (candidates == null) {
+        return groups.addUnseenRows(unseen);
+      }
+      PlanNode.Values names =
+          findUnseenNames(candidates, context.executePlan(seen.node()), context);
+      int nameCount = names.rows().rowCount();
+      return nameCount == 0
+          ? groups
+          : groups.addUnseenRows(
+              new UnseenRows(unseen.ranges(), unseen.frequency().limitCount(nameCount), names));
+    };
+  }
+
+  Set<Expression> getSmoothExpressions() {
+    return design == null ? Set.of() : design.smoothExpressions();
+  }
+
+  /** Returns how the result of {@code call} is bounded when partitions are missing. */
+  String describeTreatment(AggregateCall call) {
+    if (source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Confined) {
+      return "complete in one partition";
+    }
+    if (NamedPartitions.countNamedKeys(source).isPresent()) {
+      return "not scaled, since the filter names root keys; hard bounds from the manifest";
+    }
+    return switch (call.function()) {
+      case SUM, COUNT -> {
+        if (!call.distinct() || isLocal(call)) {
+          yield "scaled by the manifest; score interval";
+        }
+        yield call.function() == AggregateFunction.COUNT
+            ? "seen values, plus a bound on the unseen ones"
+            : "hard bounds from the manifest";
+      }
+      case MIN, MAX -> "seen extreme on one side, manifest on the other";
+      case PERCENTILE_CONT, PERCENTILE_DISC -> "seen values at a lower and a higher rank";
+      default -> "determined by the group keys";
+    };
+  }
+
+  private BoundedPlan finishGroups(BoundedPlan plain) {
+    return (bounder == null ? plain : bounder.boundGroups(plain))
+        .retainVariables(aggregate.getOutputs());
+  }
+
+  /** {@code seen} starts with the keys of the seen groups. */
+  private PlanNode.Values findUnseenNames(
+      PlanNode candidates, Batch seen, BoundingContext context) {
+    List<JoinKey> keys =
+        aggregate.keys().stream()
+            .map(key -> new JoinKey(key, context.createVariable(key.name(), key.type()), true))
+            .toList();
+    PlanNode seenKeys =
+        new PlanNode.Values(
+            keys.stream().map(JoinKey::right).toList(),
+            seen.selectColumns(IntStream.range(0, keys.size()).boxed().toList()));
+    PlanNode unseen = new PlanNode.Join(JoinType.ANTI, candidates, seenKeys, keys, Literal.TRUE);
+    return new PlanNode.Values(unseen.getOutputs(), context.executePlan(unseen));
+  }
+
+  private AggregateCall getOrigin(AggregateCall call) {
+    return bounder == null ? call : bounder.findOrigin(call).orElse(call);
+  }
+
+  /** Returns whether each value that a DISTINCT call sees in a group is in one partition. */
+  private boolean isLocal(AggregateCall call) {
+    List<Variable> variables = new ArrayList<>(aggregate.keys());
+    Expression argument = getOrigin(call).arguments().getFirst();
+    if (Expressions.stripLosslessCasts(argument) instanceof Variable variable) {
+      variables.add(variable);
+    }
+    return switch (source.getProperties().getLocality(variables)) {
+      case Locality.Confined _ -> true;
+      case Locality.ConfinedUnlessNull confined ->
+          Collections.disjoint(confined.nullableVariables(), aggregate.keys());
+      case Locality.Spanning _ -> false;
+    };
+  }
+}

@@ -1,0 +1,18 @@
+package dev.cohash.estimation.round;
+
+import dev.cohash.common.query.FragmentResult;
+import java.time.Duration;
+
+/**
+ * The outcome of one fragment.
+ *
+ * @param roundNumber starts at 1; fragments with the same number are independent of each other
+ * @param isPartitioned false if the fragment read only replicated tables
+ * @param rowCount the rows of the merged result
+ */
+public record RoundResult(
+    int roundNumber,
+    boolean isPartitioned,
+    FragmentResult result,
+    Duration elapsedTime,
+    int rowCount) {}

@@ -1,0 +1,242 @@
+package dev.cohash.estimation.round;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.Engine;
+import dev.cohash.engine.ExecutionContext;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.Certainty;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.RangeEvaluator;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the fragments of one query, each as soon as its inputs are ready. The time before the
+ * deadline is shared equally among the rounds that remain, after a reserve for the final plan.
+ */
+public final class RoundScheduler {
+  private static final int MIN_INCLUDED_PERCENT = 1;
+
+  /** The share of the time that is kept for merging, estimating and replying. */
+  private static final double RESERVED_SHARE = 0.2;
+
+  private static final long MAX_RESERVED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The share of the reserve for which a list of candidate groups is awaited. */
+  private static final double CANDIDATE_SHARE = 0.25;
+
+  private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
+
+  private record SiteResult(Function<BoundingContext, BoundedPlan> relation, boolean isExact) {}
+
+  private final QueryScope scope;
+  private final FragmentRunner runner;
+  private final ExecutionContext execution;
+  private final long reservedNanos;
+  private final long lastRoundDeadlineNanos;
+  private final List<RoundResult> rounds = new CopyOnWriteArrayList<>();
+
+  /**
+   * @param deadlineNanos the {@link System#nanoTime} value by which the answer must be ready
+   */
+  public RoundScheduler(
+      QueryScope scope, FragmentRunner runner, ExecutionContext execution, long deadlineNanos) {
+    this.scope = scope;
+    this.runner = runner;
+    this.execution = execution;
+    reservedNanos =
+        Math.clamp(
+            (long) ((deadlineNanos - System.nanoTime()) * RESERVED_SHARE), 0, MAX_RESERVED_NANOS);
+    lastRoundDeadlineNanos = deadlineNanos - reservedNanos;
+  }
+
+  /** Runs every round, and returns the final plan. */
+  public Stage runRounds() {
+    return runStage(scope.query(), 0);
+  }
+
+  public List<RoundResult> getRounds() {
+    return rounds.stream().sorted(Comparator.comparingInt(RoundResult::roundNumber)).toList();
+  }
+
+  private Stage runStage(PlanNode plan, int laterRoundCount) {
+    List<GatherSite> sites = GatherSite.findSites(plan, scope.createPropertyDeriver());
+    List<SiteResult> results = mapConcurrently(sites, site -> runSite(site, laterRoundCount));
+    Map<PlanNode, Function<BoundingContext, BoundedPlan>> sources = new HashMap<>();
+    for (int index = 0; index < sites.size(); index++) {
+      sources.put(sites.get(index).getReplacedNode(), results.get(index).relation());
+    }
+    return new Stage(
+        plan, sources, results.stream().allMatch(SiteResult::isExact), scope, execution);
+  }
+
+  private SiteResult runSite(GatherSite site, int laterRoundCount) {
+    List<PlanNode.Broadcast> broadcasts = site.getBroadcasts();
+    List<Stage> stages =
+        mapConcurrently(broadcasts, broadcast -> runStage(broadcast.input(), laterRoundCount + 1));
+    Map<PlanNode, BoundedPlan> inputs = new HashMap<>();
+    Map<Expression, Range> ranges = new HashMap<>();
+    for (int index = 0; index < stages.size(); index++) {
+      Stage stage = stages.get(index);
+      List<Variable> outputs = broadcasts.get(index).getOutputs();
+      BoundingContext context = stage.createContext(BoundingContext.ERROR_RATE);
+      BoundedPlan input =
+          Certainty.dropNeedlessBounds(
+              context.materializePlan(stage.computeEstimates()), outputs, context);
+      inputs.put(broadcasts.get(index), input);
+      if (scope.needsEstimates()) {
+        ranges.putAll(RangeEvaluator.measureRanges(input, outputs, context));
+      }
+    }
+    GatherTask task =
+        GatherTask.createTask(site, NodePlan.createPlan(site, inputs, ranges, scope), scope);
+
+    long startNanos = System.nanoTime();
+    long deadlineNanos = startNanos + (lastRoundDeadlineNanos - startNanos) / (laterRoundCount + 1);
+    FragmentResult result = awaitResult(runner.runFragment(task.getFragment(), deadlineNanos));
+    checkIncludedPartitions(site, result);
+    Batch rows = Engine.mergeResults(task.getFragment(), result.partialResults(), execution);
+    Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
+    rounds.add(
+        new RoundResult(
+            site.getRoundNumber(scope.createPropertyDeriver()),
+            site.isPartitioned(),
+            result,
+            elapsedTime,
+            rows.rowCount()));
+
+    Function<BoundingContext, BoundedPlan> relation =
+        task.interpretResult(result, rows, this::runReplicatedQuery);
+    if (stages.stream().allMatch(Stage::isExact)) {
+      return new SiteResult(
+          relation,
+          !site.isPartitioned()
+              || result.includedPartitions().cardinality() == scope.catalog().partitionCount());
+    }
+    // The nodes have applied 95% intervals, from which nothing is proven.
+    return new SiteResult(
+        context ->
+            context.requiresHardBounds()
+                ? Certainty.dropProofs(relation.apply(context), site.getReplacedNode())
+                : relation.apply(context),
+        false);
+  }
+
+  private void checkIncludedPartitions(GatherSite site, FragmentResult result) {
+    if (!site.isPartitioned()) {
+      if (result.partialResults().isEmpty()) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "no node with the current replicated tables responded before the deadline",
+            "Increase cohash.deadline, or retry when more nodes are available.");
+      }
+      return;
+    }
+    int partitionCount = scope.catalog().partitionCount();
+    int includedCount = result.includedPartitions().cardinality();
+    int requiredCount =
+        scope.needsEstimates()
+            ? Math.ceilDiv(partitionCount * MIN_INCLUDED_PERCENT, 100)
+            : partitionCount;
+    if (includedCount < requiredCount) {
+      String reasons =
+          MissingReason.formatCounts(
+              Maps.transformValues(result.missingPartitions(), BitSet::cardinality));
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "%d of %d partitions responded before the deadline (%s); %s"
+              .formatted(
+                  includedCount,
+                  partitionCount,
+                  reasons,
+                  scope.needsEstimates()
+                      ? "the minimum is " + requiredCount
+                      : "an exact answer needs all of them"),
+          scope.needsEstimates()
+              ? "Increase cohash.deadline, or retry when more partitions are available."
+              : "Increase cohash.deadline, retry later, or SET cohash.answer_mode = 'best_effort' for a labeled estimate.");
+    }
+  }
+
+  /** Runs a plan that the answer can do without, so that any failure only yields no rows. */
+  private Optional<Batch> runReplicatedQuery(PlanNode plan) {
+    try {
+      if (!Plans.containsMatch(plan, PlanNode.Scan.class::isInstance)) {
+        return Optional.of(Engine.executePlan(plan, List.of(), execution));
+      }
+      long deadlineNanos = System.nanoTime() + (long) (reservedNanos * CANDIDATE_SHARE);
+      return awaitResult(
+              runner.runFragment(scope.createFragment(plan, null, List.of()), deadlineNanos))
+          .partialResults()
+          .stream()
+          .findFirst();
+    } catch (SqlException error) {
+      // A key expression may fail for a candidate value that no row has.
+      if (error.getSqlState() == SqlState.QUERY_CANCELED) {
+        throw error;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static <T, R> List<R> mapConcurrently(List<T> items, Function<T, R> function) {
+    if (items.size() <= 1) {
+      return items.stream().map(function).toList();
+    }
+    List<CompletableFuture<R>> futures =
+        items.stream()
+            .map(item -> CompletableFuture.supplyAsync(() -> function.apply(item), VIRTUAL_THREADS))
+            .toList();
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+    // The first failure ends the wait.
+    futures.forEach(
+        future ->
+            future.exceptionally(
+                error -> {
+                  all.completeExceptionally(error);
+                  return null;
+                }));
+    awaitResult(all);
+    return futures.stream().map(CompletableFuture::join).toList();
+  }
+
+  private static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new SqlException(
+          SqlState.QUERY_CANCELED, "canceling statement due to user request", null, interruption);
+    } catch (ExecutionException failure) {
+      Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
+      throw new IllegalStateException(failure);
+    }
+  }
+}

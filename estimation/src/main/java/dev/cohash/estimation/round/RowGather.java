@@ -1,0 +1,82 @@
+package dev.cohash.estimation.round;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.Locality;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.manifest.RowSource;
+import dev.cohash.estimation.statistics.PartitionSample;
+import dev.cohash.estimation.statistics.UnseenRowEstimator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Gathers rows. Under a Limit, the nodes and every merge keep only the first ones. */
+final class RowGather implements GatherTask {
+  private final GatherSite site;
+  private final NodePlan plan;
+  private final QueryScope scope;
+  private final Fragment fragment;
+
+  RowGather(GatherSite site, NodePlan plan, QueryScope scope) {
+    this.site = site;
+    this.plan = plan;
+    this.scope = scope;
+    PlanNode rows = plan.rows().node();
+    PlanNode mergePlan = null;
+    if (site.isPartitioned()) {
+      rows = new PlanNode.ForEachPartition(rows, List.of());
+      if (site.root() instanceof PlanNode.Limit limit && plan.rows().hasCertainRows()) {
+        rows = keepFirstRows(limit, rows);
+        mergePlan = keepFirstRows(limit, new PlanNode.Input(0, rows.getOutputs()));
+      }
+    }
+    fragment = scope.createFragment(rows, mergePlan, plan.inputs());
+  }
+
+  @Override
+  public Fragment getFragment() {
+    return fragment;
+  }
+
+  @Override
+  public Function<BoundingContext, BoundedPlan> interpretResult(
+      FragmentResult result,
+      Batch mergedRows,
+      Function<PlanNode, Optional<Batch>> replicatedQueries) {
+    BoundedPlan seen =
+        plan.rows()
+            .replaceNode(new PlanNode.Values(fragment.plan().getOutputs(), mergedRows))
+            .replaceOrder(List.of());
+    if (!site.isPartitioned()
+        || result.includedPartitions().cardinality() == scope.catalog().partitionCount()) {
+      return _ -> seen;
+    }
+    RowSource source = plan.createSource(site, scope);
+    List<Variable> outputs = site.gather().getOutputs();
+    PartitionSample sample = new PartitionSample(source, result, source.findOutliers(outputs));
+    boolean foundOnlyPartition =
+        mergedRows.rowCount() > 0
+            && source.getProperties().getLocality(List.of()) instanceof Locality.Confined;
+    if (sample.isComplete() || foundOnlyPartition) {
+      return _ -> seen;
+    }
+    return context ->
+        seen.addUnseenRows(
+            new UnseenRowEstimator(sample, context).describeRows(outputs, mergedRows.rowCount()));
+  }
+
+  private static PlanNode keepFirstRows(PlanNode.Limit limit, PlanNode rows) {
+    return new PlanNode.Limit(
+        limit.input() instanceof PlanNode.Sort sort ? new PlanNode.Sort(rows, sort.keys()) : rows,
+        0,
+        LongMath.saturatedAdd(limit.offset(), requireNonNull(limit.count())));
+  }
+}

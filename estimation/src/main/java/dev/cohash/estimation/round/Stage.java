@@ -1,0 +1,80 @@
+package dev.cohash.estimation.round;
+
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.engine.ExecutionContext;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.PlanBounder;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan for the coordinator whose Gather nodes have run: the final plan, or the input of a
+ * Broadcast.
+ */
+public final class Stage {
+  /** A selection that keeps more of the rows than this hardly favors lucky estimates. */
+  private static final double MAX_SELECTIVE_SHARE = 0.9;
+
+  private final PlanNode plan;
+  private final Map<PlanNode, Function<BoundingContext, BoundedPlan>> sources;
+  private final boolean isExact;
+  private final QueryScope scope;
+  private final ExecutionContext execution;
+
+  Stage(
+      PlanNode plan,
+      Map<PlanNode, Function<BoundingContext, BoundedPlan>> sources,
+      boolean isExact,
+      QueryScope scope,
+      ExecutionContext execution) {
+    this.plan = plan;
+    this.sources = sources;
+    this.isExact = isExact;
+    this.scope = scope;
+    this.execution = execution;
+  }
+
+  /** Returns whether every round that this stage depends on included every partition. */
+  boolean isExact() {
+    return isExact;
+  }
+
+  /**
+   * Returns the relation, not yet executed, with 95% intervals. Rows that a filter or a limit
+   * selects by their own estimates are the lucky ones, so if there is such a selection, the error
+   * rate is multiplied by the selected share (Benjamini and Yekutieli's false coverage rate).
+   */
+  public BoundedPlan computeEstimates() {
+    BoundingContext context = createContext(BoundingContext.ERROR_RATE);
+    BoundedPlan result = boundPlan(context);
+    double share = context.getSelectedShare();
+    return share > MAX_SELECTIVE_SHARE
+        ? result
+        : boundPlan(createContext(BoundingContext.ERROR_RATE * share));
+  }
+
+  /** Returns the relation, not yet executed, with the bounds that hold for certain. */
+  public BoundedPlan computeHardBounds() {
+    return boundPlan(createContext(0));
+  }
+
+  /** Returns a context in which to execute a result of this stage. */
+  public BoundingContext createContext(double errorRate) {
+    return scope.createContext(execution, errorRate);
+  }
+
+  private BoundedPlan boundPlan(BoundingContext context) {
+    Function<PlanNode, @Nullable BoundedPlan> findSource =
+        node -> {
+          boolean mayBeSite =
+              node instanceof PlanNode.Gather
+                  || (node instanceof PlanNode.Aggregate aggregate
+                      && aggregate.input() instanceof PlanNode.Gather);
+          Function<BoundingContext, BoundedPlan> source = mayBeSite ? sources.get(node) : null;
+          return source == null ? null : source.apply(context);
+        };
+    return new PlanBounder(context, findSource).boundPlan(plan);
+  }
+}

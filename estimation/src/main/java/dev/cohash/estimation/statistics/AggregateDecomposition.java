@@ -1,0 +1,455 @@
+package dev.cohash.estimation.statistics;
+
+import static dev.cohash.common.expression.Expressions.createBigint;
+import static dev.cohash.common.expression.Expressions.createCoalesce;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.expression.VariableAllocator;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.PartitionAttribute;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.Reduction;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.manifest.Covariate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits an Aggregate into a plan for the nodes and mergeable columns. Each partition aggregates
+ * its own rows, and a second Aggregate reduces those results to totals and moments.
+ *
+ * <p>A DISTINCT or percentile call needs every value. For each such argument the rows are repeated
+ * as a <em>value set</em>, grouped also by that value; set 0 holds the other calls.
+ */
+public final class AggregateDecomposition {
+  /** Squares of doubles outside this range would raise an overflow or underflow error. */
+  private static final double MAX_MAGNITUDE = 1e100;
+
+  /** A column that merges: {@code partial} on the nodes, and {@code output} in the final result. */
+  private record MergedColumn(Variable output, Variable partial, AggregateFunction mergeFunction) {}
+
+  /**
+   * The distinct values of one argument.
+   *
+   * @param rowCount the number of rows with a value, or null without moments
+   */
+  record ValueSet(Variable value, @Nullable Variable rowCount) {}
+
+  private final PlanNode.Aggregate aggregate;
+  private final VariableAllocator variables;
+  private final @Nullable MomentDesign design;
+  private final List<AggregateCall> partitionCalls = new ArrayList<>();
+  private final Map<Expression, ValueSet> valueSets = new LinkedHashMap<>();
+  private final List<AggregateCall> valueCalls = new ArrayList<>();
+  private final List<MergedColumn> columns = new ArrayList<>();
+  private final List<Variable> partialKeys = new ArrayList<>();
+  private final Map<Variable, Measure> measures = new LinkedHashMap<>();
+  private final Map<Set<Variable>, Variable> products = new HashMap<>();
+  private final Variable setIndex;
+  private final Variable valueWeight;
+  private final Variable support;
+  private final @Nullable Variable rowCount;
+  private final PlanNode fragmentPlan;
+
+  /**
+   * @param aggregate its input is the plan of one partition
+   * @param isLocal tells the DISTINCT calls each of whose values is in one partition
+   * @param design null if the answer must be exact, so that no moments are needed
+   */
+  public AggregateDecomposition(
+      PlanNode.Aggregate aggregate,
+      Predicate<AggregateCall> isLocal,
+      @Nullable MomentDesign design,
+      VariableAllocator variables) {
+    this.aggregate = aggregate;
+    this.variables = variables;
+    this.design = design;
+    setIndex = variables.createVariable("set_index", DataType.BIGINT);
+    valueWeight = variables.createVariable("weight", DataType.BIGINT);
+    support = variables.createVariable("partitions", DataType.BIGINT);
+    aggregate.calls().forEach(call -> addCall(call, isLocal));
+    // Without keys, a partition returns a row whether or not it has any input.
+    rowCount = design != null && aggregate.keys().isEmpty() ? findRowCount() : null;
+    fragmentPlan = createFragmentPlan();
+  }
+
+  /** Returns whether the partial results of {@code aggregate} can be merged. */
+  public static boolean isDecomposable(PlanNode.Aggregate aggregate) {
+    return aggregate.calls().stream()
+        .allMatch(
+            call ->
+                switch (call.function()) {
+                  case COUNT, SUM, MIN, MAX, ANY_VALUE -> true;
+                  case PERCENTILE_CONT, PERCENTILE_DISC -> call.arguments().size() == 2;
+                  case SINGLE_VALUE, ARRAY_AGG -> false;
+                });
+  }
+
+  public PlanNode getFragmentPlan() {
+    return fragmentPlan;
+  }
+
+  public PlanNode createMergePlan() {
+    List<AggregateCall> calls =
+        columns.stream()
+            .map(
+                column ->
+                    AggregateCall.createCall(
+                        copyVariable(column.partial()), column.mergeFunction(), column.partial()))
+            .toList();
+    return new PlanNode.Aggregate(
+        new PlanNode.Input(0, fragmentPlan.getOutputs()), partialKeys, calls);
+  }
+
+  /** Returns the result of the Aggregate over the included partitions, with the moments. */
+  public PlanNode createFinalPlan(Batch mergedRows) {
+    return finishRows(readRows(mergedRows), List.of());
+  }
+
+  /** Returns the merged rows, under the keys of the original Aggregate. */
+  PlanNode readRows(Batch mergedRows) {
+    List<Variable> outputs = new ArrayList<>(fragmentPlan.getOutputs());
+    for (int index = 0; index < aggregate.keys().size(); index++) {
+      outputs.set(index, aggregate.keys().get(index));
+    }
+    return new PlanNode.Values(outputs, mergedRows);
+  }
+
+  /** Reduces the value sets in {@code rows} to one row per group, with {@code extraCalls}. */
+  PlanNode finishRows(PlanNode rows, List<AggregateCall> extraCalls) {
+    if (valueSets.isEmpty()) {
+      return rows;
+    }
+    List<AggregateCall> calls = new ArrayList<>(valueCalls);
+    calls.addAll(extraCalls);
+    Set<Variable> counts = new HashSet<>();
+    partitionCalls.stream()
+        .filter(call -> call.function() == AggregateFunction.COUNT)
+        .forEach(call -> counts.add(call.output()));
+    List<Assignment> zeroCounts = new ArrayList<>();
+    for (MergedColumn column : columns) {
+      Variable output = column.output();
+      if (output.equals(valueWeight)) {
+        continue;
+      }
+      if (counts.contains(output)) {
+        output = copyVariable(output);
+        zeroCounts.add(new Assignment(column.output(), createCoalesce(output, createBigint(0))));
+      }
+      calls.add(
+          new AggregateCall(
+              output,
+              column.mergeFunction(),
+              List.of(column.partial()),
+              false,
+              isEqual(setIndex, createBigint(0)),
+              List.of()));
+    }
+    return Plans.appendAssignments(
+        new PlanNode.Aggregate(rows, aggregate.keys(), calls), zeroCounts);
+  }
+
+  PlanNode.Aggregate getAggregate() {
+    return aggregate;
+  }
+
+  /** Returns the number of partitions in which a group, or a value of a set, was seen. */
+  Variable getSupport() {
+    return support;
+  }
+
+  /** Returns the number of rows that have a value of a set. */
+  Variable getValueWeight() {
+    return valueWeight;
+  }
+
+  /**
+   * Returns the column of {@link #readRows} that {@link #finishRows} merges into {@code output}.
+   */
+  Variable getPartial(Variable output) {
+    return columns.stream()
+        .filter(column -> column.output().equals(output))
+        .findFirst()
+        .orElseThrow()
+        .partial();
+  }
+
+  Optional<ValueSet> findValueSet(AggregateCall call) {
+    return valueCalls.stream().anyMatch(valueCall -> valueCall.output().equals(call.output()))
+        ? Optional.ofNullable(
+            valueSets.get(Reduction.getAggregatedValue(call.arguments(), call.filter())))
+        : Optional.empty();
+  }
+
+  Optional<Measure> findMeasure(Variable total) {
+    return Optional.ofNullable(measures.get(total));
+  }
+
+  /** Returns the sum of the products of the per-partition values of two totals. */
+  Variable getProducts(Variable first, Variable second) {
+    return requireNonNull(products.get(Set.of(first, second)));
+  }
+
+  private void addCall(AggregateCall call, Predicate<AggregateCall> isLocal) {
+    boolean needsValues =
+        switch (call.function()) {
+          case COUNT, SUM -> call.distinct() && !isLocal.test(call);
+          case PERCENTILE_CONT, PERCENTILE_DISC -> true;
+          default -> false;
+        };
+    if (!needsValues) {
+      partitionCalls.add(call);
+      return;
+    }
+    ValueSet set =
+        valueSets.computeIfAbsent(
+            Reduction.getAggregatedValue(call.arguments(), call.filter()), this::createValueSet);
+    valueCalls.add(
+        call.arguments().size() == 1
+            ? AggregateCall.createCall(call.output(), call.function(), set.value())
+            : AggregateCall.createCall(
+                call.output(), call.function(), set.value(), call.arguments().get(1), valueWeight));
+  }
+
+  private ValueSet createValueSet(Expression argument) {
+    Variable value = variables.createVariable("value", argument.type());
+    if (design == null) {
+      return new ValueSet(value, null);
+    }
+    Variable count = variables.createVariable("values", DataType.BIGINT);
+    partitionCalls.add(AggregateCall.createCall(count, AggregateFunction.COUNT, argument));
+    return new ValueSet(value, count);
+  }
+
+  private Variable findRowCount() {
+    for (AggregateCall call : partitionCalls) {
+      if (call.arguments().isEmpty() && call.filter() == null) {
+        return call.output();
+      }
+    }
+    Variable count = variables.createVariable("rows", DataType.BIGINT);
+    partitionCalls.add(AggregateCall.createCall(count, AggregateFunction.COUNT));
+    return count;
+  }
+
+  private PlanNode createFragmentPlan() {
+    PlanNode.Aggregate perPartition =
+        valueSets.isEmpty()
+            ? new PlanNode.Aggregate(aggregate.input(), aggregate.keys(), partitionCalls)
+            : expandValueSets();
+    partialKeys.addAll(perPartition.keys());
+    Map<Variable, Variable> partitionValues = new HashMap<>();
+    List<AggregateCall> localCalls = new ArrayList<>();
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : perPartition.calls()) {
+      Variable value = copyVariable(call.output());
+      partitionValues.put(call.output(), value);
+      localCalls.add(call.replaceOutput(value));
+      addColumn(calls, call.output(), getMergeFunction(call.function()), value, null);
+    }
+    if (design == null && partitionCalls.stream().noneMatch(AggregateCall::distinct)) {
+      // One Aggregate over the rows of all partitions gives the same columns.
+      List<AggregateCall> directCalls =
+          perPartition.calls().stream()
+              .map(call -> call.replaceOutput(getPartial(call.output())))
+              .toList();
+      return new PlanNode.Aggregate(
+          new PlanNode.ForEachPartition(perPartition.input(), List.of()), partialKeys, directCalls);
+    }
+    PlanNode local = new PlanNode.Aggregate(perPartition.input(), partialKeys, localCalls);
+    PlanNode rows =
+        design == null
+            ? new PlanNode.ForEachPartition(local, List.of())
+            : addMoments(local, partitionValues, design, calls);
+    return new PlanNode.Aggregate(rows, partialKeys, calls);
+  }
+
+  private PlanNode.Aggregate expandValueSets() {
+    List<Variable> outputs =
+        new ArrayList<>(aggregate.keys().stream().map(this::copyVariable).toList());
+    outputs.add(setIndex);
+    valueSets.values().forEach(set -> outputs.add(set.value()));
+    List<Variable> keys = List.copyOf(outputs);
+    List<Expression> arguments = new ArrayList<>();
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : partitionCalls) {
+      arguments.add(Reduction.getAggregatedValue(call.arguments(), call.filter()));
+      outputs.add(variables.createVariable("argument", arguments.getLast().type()));
+      calls.add(
+          new AggregateCall(
+              call.output(),
+              call.function(),
+              List.of(outputs.getLast()),
+              call.distinct(),
+              null,
+              List.of()));
+    }
+    calls.add(AggregateCall.createCall(valueWeight, AggregateFunction.COUNT));
+    List<Expression> values = List.copyOf(valueSets.keySet());
+    List<List<Expression>> projections = new ArrayList<>();
+    for (int set = 0; set <= values.size(); set++) {
+      List<Expression> row = new ArrayList<>(aggregate.keys());
+      row.add(createBigint(set));
+      for (int index = 0; index < values.size(); index++) {
+        row.add(keepWhere(toLiteral(set == index + 1), values.get(index)));
+      }
+      for (Expression argument : arguments) {
+        row.add(keepWhere(toLiteral(set == 0), argument));
+      }
+      projections.add(row);
+    }
+    return new PlanNode.Aggregate(
+        new PlanNode.Expand(aggregate.input(), outputs, projections), keys, calls);
+  }
+
+  /** Adds the moments to {@code calls}, and returns the rows of all partitions that they read. */
+  private PlanNode addMoments(
+      PlanNode local,
+      Map<Variable, Variable> partitionValues,
+      MomentDesign design,
+      List<AggregateCall> calls) {
+    List<PartitionAttribute> attributes = new ArrayList<>();
+    Expression isOutlier = Literal.FALSE;
+    if (!design.outliers().isEmpty()) {
+      attributes.add(
+          new PartitionAttribute.PartitionIndex(
+              variables.createVariable("partition", DataType.INTEGER)));
+      List<Expression> operands = new ArrayList<>(List.of(attributes.getFirst().output()));
+      design.outliers().stream()
+          .forEach(partition -> operands.add(new Literal(DataType.INTEGER, (long) partition)));
+      isOutlier = new Call(DataType.BOOLEAN, ScalarFunction.IN, operands);
+    }
+    Map<Covariate, Variable> covariates = new HashMap<>();
+    Map<Variable, Variable> scaledValues = new HashMap<>();
+    List<Assignment> assignments = new ArrayList<>();
+    for (AggregateCall call : partitionCalls) {
+      if (getMergeFunction(call.function()) != AggregateFunction.SUM
+          || (call.output().equals(rowCount) && !aggregate.calls().contains(call))) {
+        continue;
+      }
+      Expression encoded = encodeSafely(requireNonNull(partitionValues.get(call.output())));
+      Variable value = variables.createVariable("y", DataType.DOUBLE);
+      assignments.add(new Assignment(value, keepWhere(negatePredicate(isOutlier), encoded)));
+      scaledValues.put(call.output(), value);
+      Covariate covariate = design.getCovariate(call.output());
+      Variable size =
+          covariates.computeIfAbsent(
+              covariate, _ -> variables.createVariable("x", DataType.DOUBLE));
+      measures.put(
+          call.output(),
+          new Measure(
+              call.output(),
+              covariate,
+              addMoment(calls, "yy", AggregateFunction.SUM, createProduct(value, value)),
+              addMoment(calls, "xy", AggregateFunction.SUM, createProduct(size, value)),
+              addMoment(
+                  calls,
+                  "max_y",
+                  AggregateFunction.MAX,
+                  call.function() == AggregateFunction.COUNT
+                      ? value
+                      : applyFunction(ScalarFunction.ABS, value)),
+              design.outliers().isEmpty()
+                  ? null
+                  : addMoment(
+                      calls, "outlier_y", AggregateFunction.SUM, keepWhere(isOutlier, encoded))));
+    }
+    for (Expression expression : design.smoothExpressions()) {
+      for (Set<Variable> pair : Sets.combinations(Expressions.getVariables(expression), 2)) {
+        Expression[] factors = pair.stream().map(scaledValues::get).toArray(Expression[]::new);
+        products.computeIfAbsent(
+            Set.copyOf(pair),
+            _ ->
+                addMoment(
+                    calls,
+                    "yz",
+                    AggregateFunction.SUM,
+                    applyFunction(ScalarFunction.MULTIPLY, factors)));
+      }
+    }
+    Expression hasRows =
+        rowCount == null
+            ? null
+            : isLess(createBigint(0), requireNonNull(partitionValues.get(rowCount)));
+    addColumn(calls, support, AggregateFunction.COUNT, null, hasRows);
+    covariates.forEach((covariate, output) -> attributes.add(covariate.createAttribute(output)));
+    return Plans.appendAssignments(new PlanNode.ForEachPartition(local, attributes), assignments);
+  }
+
+  private Variable addMoment(
+      List<AggregateCall> calls, String name, AggregateFunction function, Expression term) {
+    Variable output = variables.createVariable(name, DataType.DOUBLE);
+    addColumn(calls, output, function, term, null);
+    return output;
+  }
+
+  private void addColumn(
+      List<AggregateCall> calls,
+      Variable output,
+      AggregateFunction function,
+      @Nullable Expression argument,
+      @Nullable Expression filter) {
+    Variable partial =
+        valueSets.isEmpty() || output.equals(valueWeight) ? output : copyVariable(output);
+    calls.add(
+        new AggregateCall(
+            partial,
+            function,
+            argument == null ? List.of() : List.of(argument),
+            false,
+            filter,
+            List.of()));
+    columns.add(new MergedColumn(output, partial, getMergeFunction(function)));
+  }
+
+  private static Expression encodeSafely(Variable value) {
+    Expression encoded = ValueEncoding.encodeExpression(value);
+    if (!value.type().kind().isFloatingPoint()) {
+      return encoded;
+    }
+    Expression magnitude = applyFunction(ScalarFunction.ABS, encoded);
+    return selectCase(
+        isLess(magnitude, createDouble(1 / MAX_MAGNITUDE)),
+        ZERO,
+        selectCase(isLess(createDouble(MAX_MAGNITUDE), magnitude), PLUS_INFINITY, encoded));
+  }
+
+  private static AggregateFunction getMergeFunction(AggregateFunction function) {
+    return function == AggregateFunction.COUNT ? AggregateFunction.SUM : function;
+  }
+
+  private Variable copyVariable(Variable variable) {
+    return variables.createVariable(variable.name(), variable.type());
+  }
+}

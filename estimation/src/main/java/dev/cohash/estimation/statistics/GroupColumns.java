@@ -1,0 +1,38 @@
+package dev.cohash.estimation.statistics;
+
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The merged result of an Aggregate, with one row per seen group, read by variable. */
+public record GroupColumns(List<Variable> variables, Batch rows) {
+
+  int getGroupCount() {
+    return rows.rowCount();
+  }
+
+  Vector getVector(Variable variable) {
+    return rows.columns().get(variables.indexOf(variable));
+  }
+
+  /** Returns the encoded values of {@code variable}, with NaN for NULL. */
+  double[] readValues(Variable variable) {
+    return ValueEncoding.encodeColumn(rows, variables.indexOf(variable));
+  }
+
+  /** Returns the encoded values of a sum, with 0 for NULL or for no variable. */
+  double[] readSums(@Nullable Variable variable) {
+    if (variable == null) {
+      return new double[getGroupCount()];
+    }
+    double[] sums = readValues(variable);
+    Vector vector = getVector(variable);
+    for (int group = 0; group < sums.length; group++) {
+      sums[group] = vector.isNull(group) ? 0 : sums[group];
+    }
+    return sums;
+  }
+}

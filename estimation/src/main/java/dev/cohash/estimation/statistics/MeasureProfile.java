@@ -1,0 +1,87 @@
+package dev.cohash.estimation.statistics;
+
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.manifest.Extent;
+import dev.cohash.estimation.manifest.PartitionSummary;
+import dev.cohash.estimation.manifest.RowSource;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the manifest says about one SUM or COUNT in the missing partitions.
+ *
+ * @param rowRange the contribution of one row in a typical partition
+ * @param typicalFamily the contribution of the largest family in a typical partition
+ * @param largestFamily the same in any missing partition that is not an outlier
+ * @param outlierRange the contribution of the heavy keys and enormous rows that are missing
+ * @param hardRange the contribution of all missing partitions
+ * @param cutOffRange the contribution of the partitions that were cut off
+ */
+record MeasureProfile(
+    Range rowRange,
+    Range typicalFamily,
+    Range largestFamily,
+    Range outlierRange,
+    Range hardRange,
+    Range cutOffRange) {
+
+  static MeasureProfile computeProfile(AggregateCall call, PartitionSample sample) {
+    RowSource source = sample.getSource();
+    boolean isCount = call.function() == AggregateFunction.COUNT;
+    Expression argument = isCount ? ONE : call.arguments().getFirst();
+    BiFunction<PartitionSummary, Extent, Range> rangeOfRows =
+        (summary, extent) ->
+            isCount && call.distinct()
+                ? new Range(
+                    0, source.getMaxDistinctCount(call.arguments().getFirst(), summary, extent))
+                : source.getSumRange(argument, summary, extent);
+    PartitionSummary typical = source.getProfile().getTypicalSummary();
+    Range outlierRange = Range.ZERO;
+    List<PartitionSummary> outliers = sample.getMissingOutliers();
+    double ordinaryTotal =
+        outliers.isEmpty() ? 0 : 2 * rangeOfRows.apply(typical, Extent.TOTAL).getMagnitude();
+    for (PartitionSummary outlier : outliers) {
+      // A partition may hold several heavy keys, which only its total reveals.
+      Range total = rangeOfRows.apply(outlier, Extent.TOTAL);
+      Range excess =
+          new Range(
+              Math.min(0, total.low() + ordinaryTotal), Math.max(0, total.high() - ordinaryTotal));
+      outlierRange =
+          outlierRange.addRange(rangeOfRows.apply(outlier, Extent.FAMILY).spanRange(excess));
+    }
+    // A count that ignores some rows is a sum of zeros and ones.
+    boolean skipsRows =
+        call.filter() != null
+            || (isCount
+                && !call.arguments().isEmpty()
+                && source.getProperties().isNullable(call.arguments().getFirst()));
+    Range rowRange = source.getRange(argument, typical);
+    return new MeasureProfile(
+        skipsRows || rowRange.isEmpty() ? rowRange.spanRange(Range.ZERO) : rowRange,
+        rangeOfRows.apply(typical, Extent.FAMILY),
+        rangeOfRows.apply(sample.getOrdinaryMissingSummary(), Extent.FAMILY),
+        outlierRange,
+        sample.getHardRange(rangeOfRows),
+        sample.hasCutOffPartitions()
+            ? rangeOfRows.apply(sample.getCutOffSummary(), Extent.TOTAL)
+            : Range.ZERO);
+  }
+
+  /** Returns the total of a group of which no row was seen, given that it has rows. */
+  Range getUnseenRange(PartitionSample sample, @Nullable ScoreInterval interval) {
+    if (interval == null || !sample.isRepresentative() || !sample.hasFewCutOffPartitions()) {
+      return hardRange;
+    }
+    double familyCount = Math.pow(interval.getLargeSampleQuantile(), 2) * sample.getRowRatio();
+    return largestFamily
+        .addRange(typicalFamily.scaleRange(familyCount))
+        .addRange(outlierRange)
+        .intersectRange(hardRange);
+  }
+}

@@ -1,0 +1,183 @@
+package dev.cohash.estimation.statistics;
+
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.manifest.Covariate;
+import dev.cohash.estimation.manifest.Extent;
+import dev.cohash.estimation.manifest.ManifestProfile;
+import dev.cohash.estimation.manifest.NamedPartitions;
+import dev.cohash.estimation.manifest.PartitionSummary;
+import dev.cohash.estimation.manifest.RowSource;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies the partitions of one round by how their rows enter an estimate. */
+public final class PartitionSample {
+  /** With a larger share of cut-off partitions, the included ones say nothing about them. */
+  private static final double MAX_CUT_OFF_SHARE = 0.02;
+
+  /**
+   * The sums of one covariate.
+   *
+   * @param sum with {@code squares}, over the included partitions that are not outliers
+   * @param ratio the covariate of the partitions that are missing at random, relative to {@code
+   *     sum}
+   * @param cutOffRatio the same for the partitions that were cut off
+   */
+  record Weights(
+      int partitionCount, double sum, double squares, double ratio, double cutOffRatio) {}
+
+  private final RowSource source;
+  private final BitSet outliers;
+  private final BitSet regular;
+  private final BitSet missing = new BitSet();
+  private final BitSet cutOff;
+  private final int @Nullable [] namedKeyCounts;
+  private final PartitionSummary missingSummary;
+  private final PartitionSummary includedSummary;
+  private final PartitionSummary cutOffSummary;
+  private final PartitionSummary ordinaryMissingSummary;
+  private final Map<Covariate, Weights> weights = new HashMap<>();
+
+  /**
+   * @param outliers the partitions whose rows are counted but not scaled
+   */
+  public PartitionSample(RowSource source, FragmentResult result, BitSet outliers) {
+    this.source = source;
+    this.outliers = outliers;
+    Manifest manifest = source.getManifest();
+    namedKeyCounts = NamedPartitions.countNamedKeys(source).orElse(null);
+    for (int partition = 0; partition < manifest.partitions().size(); partition++) {
+      boolean isRelevant = namedKeyCounts == null || namedKeyCounts[partition] > 0;
+      missing.set(partition, isRelevant && !result.includedPartitions().get(partition));
+    }
+    regular = subtractSets(result.includedPartitions(), outliers);
+    cutOff =
+        (BitSet)
+            result.missingPartitions().getOrDefault(MissingReason.CUT_OFF, new BitSet()).clone();
+    cutOff.and(missing);
+    missingSummary = PartitionSummary.summarizePartitions(manifest, missing);
+    includedSummary = PartitionSummary.summarizePartitions(manifest, result.includedPartitions());
+    cutOffSummary = PartitionSummary.summarizePartitions(manifest, cutOff);
+    ordinaryMissingSummary =
+        PartitionSummary.summarizePartitions(manifest, subtractSets(missing, outliers));
+  }
+
+  public RowSource getSource() {
+    return source;
+  }
+
+  /** Returns whether the manifest proves that the missing partitions hold no row of the plan. */
+  public boolean isComplete() {
+    return missing.isEmpty() || source.getMaxRowCount(missingSummary, Extent.TOTAL) == 0;
+  }
+
+  /** Returns whether the included partitions say anything about the missing ones. */
+  boolean isRepresentative() {
+    return namedKeyCounts == null && getWeights(source.getRowCovariate()).sum() > 0;
+  }
+
+  boolean hasCutOffPartitions() {
+    return !cutOff.isEmpty();
+  }
+
+  int getCutOffCount() {
+    return cutOff.cardinality();
+  }
+
+  /**
+   * Returns whether so few partitions were cut off that they resemble the largest included ones.
+   */
+  boolean hasFewCutOffPartitions() {
+    return cutOff.cardinality() <= MAX_CUT_OFF_SHARE * regular.cardinality();
+  }
+
+  PartitionSummary getMissingSummary() {
+    return missingSummary;
+  }
+
+  PartitionSummary getIncludedSummary() {
+    return includedSummary;
+  }
+
+  PartitionSummary getCutOffSummary() {
+    return cutOffSummary;
+  }
+
+  /** Summarizes the missing partitions that are not outliers. */
+  PartitionSummary getOrdinaryMissingSummary() {
+    return ordinaryMissingSummary;
+  }
+
+  /** Returns the rows that are missing per seen row. */
+  double getRowRatio() {
+    Weights rows = getWeights(source.getRowCovariate());
+    return rows.ratio() + rows.cutOffRatio();
+  }
+
+  /** Returns the statistics of each missing outlier partition. */
+  List<PartitionSummary> getMissingOutliers() {
+    return outliers.stream().filter(missing::get).mapToObj(this::getSummary).toList();
+  }
+
+  /**
+   * Returns the hard range of a quantity in the missing partitions, given its range in any rows.
+   */
+  Range getHardRange(BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
+    Range total = rangeOfRows.apply(missingSummary, Extent.TOTAL);
+    if (namedKeyCounts == null) {
+      return total;
+    }
+    int keyCount = missing.stream().map(partition -> namedKeyCounts[partition]).sum();
+    return total.intersectRange(
+        rangeOfRows.apply(missingSummary, Extent.FAMILY).scaleRange(keyCount));
+  }
+
+  Weights getWeights(Covariate covariate) {
+    return weights.computeIfAbsent(covariate, this::computeWeights);
+  }
+
+  private Weights computeWeights(Covariate covariate) {
+    ManifestProfile.Distribution distribution = source.getProfile().getDistribution(covariate);
+    double[] values = distribution.values();
+    double sum = 0;
+    double squares = 0;
+    double randomSum = 0;
+    double cutOffSum = 0;
+    for (int partition = 0; partition < values.length; partition++) {
+      // Only the ordinary rows of an outlier partition resemble the included ones.
+      double value = outliers.get(partition) ? distribution.typicalValue() : values[partition];
+      if (regular.get(partition)) {
+        sum += value;
+        squares += value * value;
+      } else if (cutOff.get(partition)) {
+        cutOffSum += value;
+      } else if (missing.get(partition)) {
+        randomSum += value;
+      }
+    }
+    boolean scales = sum > 0 && namedKeyCounts == null;
+    return new Weights(
+        regular.cardinality(),
+        sum,
+        squares,
+        scales ? randomSum / sum : 0,
+        scales ? cutOffSum / sum : 0);
+  }
+
+  private PartitionSummary getSummary(int partition) {
+    return source.getManifest().getEntry(partition).statistics()::getTable;
+  }
+
+  private static BitSet subtractSets(BitSet set, BitSet removed) {
+    BitSet difference = (BitSet) set.clone();
+    difference.andNot(removed);
+    return difference;
+  }
+}

@@ -1,0 +1,231 @@
+package dev.cohash.estimation.statistics;
+
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A differentiable expression over several totals, such as an average or a variance. */
+public final class SmoothFunction {
+  /** One operation. {@code function} is null for a leaf, which is an input or a constant. */
+  private record Step(
+      @Nullable ScalarFunction function, int left, int right, int inputIndex, double constant) {}
+
+  private final Expression expression;
+  private final List<Variable> inputs;
+  private final List<Step> steps = new ArrayList<>();
+  private final List<Integer> divisorSteps = new ArrayList<>();
+  private final Set<Integer> differenceSteps = new HashSet<>();
+  private final double[] values;
+  private final double[] adjoints;
+
+  SmoothFunction(Expression expression) {
+    this.expression = expression;
+    this.inputs = List.copyOf(Expressions.getVariables(expression));
+    addSteps(expression);
+    values = new double[steps.size()];
+    adjoints = new double[steps.size()];
+  }
+
+  /** Returns the largest smooth expressions of {@code plan} over two or more of {@code totals}. */
+  public static Set<Expression> findSmoothExpressions(PlanNode plan, Set<Variable> totals) {
+    Set<Expression> found = new LinkedHashSet<>();
+    Plans.getExpressions(plan).forEach(expression -> collectExpressions(expression, totals, found));
+    plan.getInputs().forEach(input -> found.addAll(findSmoothExpressions(input, totals)));
+    return found;
+  }
+
+  private static void collectExpressions(
+      Expression expression, Set<Variable> totals, Set<Expression> found) {
+    boolean isArithmetic =
+        expression instanceof Call call
+            && switch (call.function()) {
+              case ADD, SUBTRACT, MULTIPLY, DIVIDE -> true;
+              default -> false;
+            };
+    if (isArithmetic
+        && Expressions.getVariables(expression).size() > 1
+        && isSmooth(expression, totals)) {
+      found.add(expression);
+    } else {
+      Expressions.getOperands(expression)
+          .forEach(operand -> collectExpressions(operand, totals, found));
+    }
+  }
+
+  private static boolean isSmooth(Expression expression, Set<Variable> totals) {
+    Expression core = stripWrappers(expression);
+    if (!(core instanceof Call call)) {
+      return totals.contains(core)
+          || (core instanceof Literal literal && literal.value() instanceof Number);
+    }
+    boolean isDifferentiable =
+        switch (call.function()) {
+          case ADD, SUBTRACT, MULTIPLY, NEGATE, SQRT, LN, EXP, POWER -> true;
+          case DIVIDE -> !call.type().kind().isInteger();
+          default -> false;
+        };
+    return isDifferentiable
+        && call.arguments().stream().allMatch(argument -> isSmooth(argument, totals));
+  }
+
+  /** Removes casts, and the guards that only replace a NULL or a zero. */
+  static Expression stripWrappers(Expression expression) {
+    if (!(expression instanceof Call call)) {
+      return expression;
+    }
+    List<Expression> arguments = call.arguments();
+    return switch (call.function()) {
+      case CAST -> ValueEncoding.isSmoothCast(call) ? stripWrappers(arguments.getFirst()) : call;
+      case COALESCE ->
+          arguments.size() == 2 && arguments.getLast() instanceof Literal
+              ? stripWrappers(arguments.getFirst())
+              : call;
+      case CASE ->
+          arguments.size() == 3
+                  && arguments.getFirst() instanceof Call condition
+                  && condition.function() == ScalarFunction.EQUAL
+                  && isAbsent(arguments.get(1)).equals(Literal.TRUE)
+              ? stripWrappers(arguments.getLast())
+              : call;
+      default -> call;
+    };
+  }
+
+  Expression getExpression() {
+    return expression;
+  }
+
+  List<Variable> getInputs() {
+    return inputs;
+  }
+
+  int getResultStep() {
+    return steps.size() - 1;
+  }
+
+  /** Returns the steps that compute divisors. */
+  List<Integer> getDivisorSteps() {
+    return divisorSteps;
+  }
+
+  /** Returns whether a step contains a difference of totals, which may be near zero. */
+  boolean containsDifference(int step) {
+    return differenceSteps.contains(step);
+  }
+
+  double getValue(int step) {
+    return values[step];
+  }
+
+  /** Evaluates every step at {@code point}, which has one value per input. */
+  void evaluateAt(double[] point) {
+    for (int index = 0; index < values.length; index++) {
+      Step step = steps.get(index);
+      if (step.function() == null) {
+        values[index] = step.inputIndex() < 0 ? step.constant() : point[step.inputIndex()];
+        continue;
+      }
+      double left = values[step.left()];
+      double right = values[step.right()];
+      values[index] =
+          switch (step.function()) {
+            case ADD -> left + right;
+            case SUBTRACT -> left - right;
+            case MULTIPLY -> left * right;
+            case DIVIDE -> left / right;
+            case POWER -> Math.pow(left, right);
+            case SQRT -> Math.sqrt(left);
+            case LN -> Math.log(left);
+            case EXP -> Math.exp(left);
+            default -> -left;
+          };
+    }
+  }
+
+  /** Writes the derivatives of {@code resultStep} at the last point, by reverse accumulation. */
+  void computeGradient(int resultStep, double[] gradient) {
+    Arrays.fill(gradient, 0);
+    Arrays.fill(adjoints, 0);
+    adjoints[resultStep] = 1;
+    for (int index = resultStep; index >= 0; index--) {
+      Step step = steps.get(index);
+      if (adjoints[index] == 0) {
+        continue;
+      }
+      if (step.function() != null) {
+        adjoints[step.left()] +=
+            adjoints[index] * differentiateByLeft(step.function(), step, values[index]);
+        adjoints[step.right()] +=
+            adjoints[index] * differentiateByRight(step.function(), step, values[index]);
+      } else if (step.inputIndex() >= 0) {
+        gradient[step.inputIndex()] += adjoints[index];
+      }
+    }
+  }
+
+  private double differentiateByLeft(ScalarFunction function, Step step, double result) {
+    double left = values[step.left()];
+    double right = values[step.right()];
+    return switch (function) {
+      case ADD, SUBTRACT -> 1;
+      case MULTIPLY -> right;
+      case DIVIDE -> 1 / right;
+      case POWER -> right * Math.pow(left, right - 1);
+      case SQRT -> 0.5 / result;
+      case LN -> 1 / left;
+      case EXP -> result;
+      default -> -1;
+    };
+  }
+
+  private double differentiateByRight(ScalarFunction function, Step step, double result) {
+    return switch (function) {
+      case ADD -> 1;
+      case SUBTRACT -> -1;
+      case MULTIPLY -> values[step.left()];
+      case DIVIDE -> -result / values[step.right()];
+      case POWER -> result * Math.log(values[step.left()]);
+      default -> 0;
+    };
+  }
+
+  private int addSteps(Expression operand) {
+    Expression core = stripWrappers(operand);
+    if (core instanceof Call call) {
+      int left = addSteps(call.arguments().getFirst());
+      int right = call.arguments().size() > 1 ? addSteps(call.arguments().getLast()) : left;
+      if (call.function() == ScalarFunction.DIVIDE) {
+        divisorSteps.add(right);
+      }
+      boolean subtractsTotal =
+          call.function() == ScalarFunction.SUBTRACT
+              && !Expressions.getVariables(call.arguments().getLast()).isEmpty();
+      if (subtractsTotal || containsDifference(left) || containsDifference(right)) {
+        differenceSteps.add(steps.size());
+      }
+      steps.add(new Step(call.function(), left, right, -1, 0));
+    } else if (core instanceof Literal literal) {
+      steps.add(
+          new Step(null, -1, -1, -1, ((Number) requireNonNull(literal.value())).doubleValue()));
+    } else {
+      steps.add(new Step(null, -1, -1, inputs.indexOf(core), 0));
+    }
+    return steps.size() - 1;
+  }
+}

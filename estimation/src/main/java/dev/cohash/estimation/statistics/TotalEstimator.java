@@ -1,0 +1,214 @@
+package dev.cohash.estimation.statistics;
+
+import dev.cohash.estimation.bounds.Range;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates one SUM or COUNT for every seen group. */
+final class TotalEstimator {
+  /** With fewer partitions, residuals understate the variance too often. */
+  private static final int MIN_PARTITIONS_FOR_RESIDUALS = 5;
+
+  /** A missing family this many times the typical largest one is allowed for by itself. */
+  private static final double LARGE_FAMILY_FACTOR = 5;
+
+  /** Below this share of unexplained squares, the covariate nearly determines the total. */
+  private static final double NEGLIGIBLE_RESIDUAL_SHARE = 0.01;
+
+  /** The standard deviations by which a cut-off partition may exceed the mean. */
+  private static final double CUT_OFF_DEVIATIONS = 4;
+
+  private final PartitionSample sample;
+  private final MeasureProfile profile;
+  private final PartitionSample.Weights weights;
+  private final double[] supports;
+  private final double[] totals;
+  private final double[] outlierTotals;
+  private final double[] squares;
+  private final double[] covariateProducts;
+  private final double[] maxMagnitudes;
+  private final double grandTotal;
+
+  /**
+   * @param supports for each group, the number of partitions in which it was seen
+   */
+  TotalEstimator(
+      Measure measure,
+      MeasureProfile profile,
+      GroupColumns groups,
+      double[] supports,
+      PartitionSample sample) {
+    this.sample = sample;
+    this.profile = profile;
+    this.supports = supports;
+    weights = sample.getWeights(measure.covariate());
+    totals = groups.readSums(measure.total());
+    outlierTotals = groups.readSums(measure.outlierTotal());
+    squares = groups.readSums(measure.squares());
+    covariateProducts = groups.readSums(measure.covariateProducts());
+    maxMagnitudes = groups.readSums(measure.maxMagnitude());
+    grandTotal = Arrays.stream(totals).map(Math::abs).sum();
+  }
+
+  MeasureProfile getProfile() {
+    return profile;
+  }
+
+  PartitionSample.Weights getWeights() {
+    return weights;
+  }
+
+  double getSeenTotal(int group) {
+    return totals[group];
+  }
+
+  /** Returns the total of the partitions that stand for the missing ones. */
+  double getScaledTotal(int group) {
+    return totals[group] - outlierTotals[group];
+  }
+
+  double getSquares(int group) {
+    return squares[group];
+  }
+
+  double getCovariateProducts(int group) {
+    return covariateProducts[group];
+  }
+
+  double getEstimate(int group) {
+    double missingTotal = getScaledTotal(group) * (weights.ratio() + weights.cutOffRatio());
+    return Double.isFinite(missingTotal)
+        ? totals[group]
+            + Math.clamp(missingTotal, profile.hardRange().low(), profile.hardRange().high())
+        : totals[group];
+  }
+
+  /** Returns Kish's effective number of partitions that contribute to the group. */
+  double getEffectiveCount(int group) {
+    if (squares[group] == 0) {
+      return 0;
+    }
+    double total = getScaledTotal(group);
+    return Math.max(
+        total * total / squares[group],
+        squares[group] / (maxMagnitudes[group] * maxMagnitudes[group]));
+  }
+
+  /** Returns roughly how many partitions contribute; the effective count understates that. */
+  double getContributorCount(int group) {
+    return Math.min(supports[group], 3 * getEffectiveCount(group));
+  }
+
+  /** Returns the interval of the total, or its hard bounds if {@code interval} is null. */
+  Range computeInterval(int group, @Nullable ScoreInterval interval) {
+    Range hard = profile.hardRange().addOffset(totals[group]);
+    if (interval == null || !sample.isRepresentative() || weights.sum() <= 0) {
+      return hard;
+    }
+    if (supports[group] == 0) {
+      return profile.getUnseenRange(sample, interval);
+    }
+    double estimate = getEstimate(group);
+    Range margins =
+        allowForLargeFamily(
+            group, interval.computeMargins(weights.ratio(), collectEvidence(group)), interval);
+    Range bounds = margins.addRange(getAllowance(group)).addOffset(estimate);
+    // Only the hard bounds may have no width.
+    double resolution = Math.ulp(Math.max(Math.abs(estimate), 1)) * 4;
+    return bounds
+        .spanRange(new Range(estimate - resolution, estimate + resolution))
+        .intersectRange(hard);
+  }
+
+  /** Returns what the rows that are not missing at random may add to the estimate. */
+  Range getAllowance(int group) {
+    if (!sample.hasCutOffPartitions()) {
+      return profile.outlierRange();
+    }
+    Range cutOff = profile.cutOffRange();
+    if (sample.hasFewCutOffPartitions()) {
+      // The rows of a group delay a partition only as far as they are a large part of its work.
+      double partitionCount = weights.partitionCount();
+      double share = grandTotal == 0 ? 1 : Math.abs(totals[group]) / grandTotal;
+      double largest =
+          Math.abs(getScaledTotal(group)) / partitionCount
+              + CUT_OFF_DEVIATIONS * Math.sqrt(getResidualSquares(group) / partitionCount)
+              + share * (2 * maxMagnitudes[group] + profile.largestFamily().getMagnitude());
+      cutOff =
+          cutOff.intersectRange(new Range(-largest, largest).scaleRange(sample.getCutOffCount()));
+    }
+    return profile
+        .outlierRange()
+        .addRange(
+            cutOff.addOffset(-weights.cutOffRatio() * getScaledTotal(group)).spanRange(Range.ZERO));
+  }
+
+  private double getResidualSquares(int group) {
+    return computeResidualSquares(
+        weights, getScaledTotal(group), squares[group], covariateProducts[group]);
+  }
+
+  /** Returns the sum of the squared residuals of y around its ratio to the covariate. */
+  static double computeResidualSquares(
+      PartitionSample.Weights weights, double total, double squares, double covariateProducts) {
+    int partitionCount = weights.partitionCount();
+    if (partitionCount < MIN_PARTITIONS_FOR_RESIDUALS) {
+      return squares;
+    }
+    double slope = total / weights.sum();
+    double residualSquares =
+        squares - 2 * slope * covariateProducts + slope * slope * weights.squares();
+    return Math.max(residualSquares, squares * 1e-15) * partitionCount / (partitionCount - 1);
+  }
+
+  private ScoreInterval.Evidence collectEvidence(int group) {
+    double partitionCount = weights.partitionCount();
+    double residualSquares = getResidualSquares(group);
+    double effectiveCount = Math.max(1, getEffectiveCount(group));
+    double mean = getScaledTotal(group) / partitionCount;
+    double spread = Math.sqrt(residualSquares / partitionCount);
+    double rawSpread = Math.sqrt(Math.max(0, squares[group] / partitionCount - mean * mean));
+    double unexplainedShare = rawSpread > spread ? spread / rawSpread : 1;
+
+    // The largest seen contribution, less what the covariate explains.
+    double outward = (maxMagnitudes[group] - Math.abs(mean)) * unexplainedShare;
+    double inward = Math.min(Math.abs(mean), 2 * spread) * unexplainedShare;
+    Range family = profile.typicalFamily();
+    Range jumps =
+        new Range(-(family.low() < 0 ? outward : inward), family.high() > 0 ? outward : inward);
+    // A few contributions say little about the size of the next, so the manifest supplies a prior.
+    jumps = jumps.spanRange(getPrior(group).scaleRange(1 / effectiveCount));
+    double step = Math.sqrt(residualSquares / effectiveCount);
+    if (residualSquares < NEGLIGIBLE_RESIDUAL_SHARE * squares[group]) {
+      // The rare event is then a family that the query leaves out.
+      double omitted = Math.min(family.getMagnitude(), Math.abs(mean));
+      jumps = jumps.spanRange(new Range(-omitted, omitted));
+      step = Math.max(step, 2 * omitted);
+    }
+    return new ScoreInterval.Evidence(
+        residualSquares, partitionCount - 1, getContributorCount(group), jumps, step);
+  }
+
+  /** Returns the size of one unseen contribution, according to the manifest. */
+  private Range getPrior(int group) {
+    Range family = profile.typicalFamily();
+    double fallback = 10 * maxMagnitudes[group];
+    return Double.isFinite(family.getMagnitude()) || fallback == 0
+        ? family
+        : family.intersectRange(new Range(-fallback, fallback));
+  }
+
+  /**
+   * Widens margins that one missing family could exceed. It counts in full for a group that has
+   * been seen to take whole families, and hardly for one that takes single rows.
+   */
+  private Range allowForLargeFamily(int group, Range margins, ScoreInterval interval) {
+    double typical = profile.typicalFamily().getMagnitude();
+    if (interval.isRare(weights.ratio() / (1 + weights.ratio()))
+        || !(profile.largestFamily().getMagnitude() > LARGE_FAMILY_FACTOR * typical)) {
+      return margins;
+    }
+    Range family = profile.largestFamily().scaleRange(Math.min(1, maxMagnitudes[group] / typical));
+    return margins.spanRange(family.addRange(margins.scaleRange(0.75)));
+  }
+}

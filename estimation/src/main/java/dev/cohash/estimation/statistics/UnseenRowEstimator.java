@@ -1,0 +1,118 @@
+package dev.cohash.estimation.statistics;
+
+import static dev.cohash.common.expression.Expressions.createIsNull;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.UnseenRows;
+import dev.cohash.estimation.manifest.Extent;
+import dev.cohash.estimation.manifest.RowSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the rows and groups that only the missing partitions hold. */
+public final class UnseenRowEstimator {
+  private final PartitionSample sample;
+  private final RowSource source;
+
+  /** Null if only hard bounds are requested or possible. */
+  private final @Nullable ScoreInterval interval;
+
+  public UnseenRowEstimator(PartitionSample sample, BoundingContext context) {
+    this.sample = sample;
+    this.source = sample.getSource();
+    this.interval =
+        sample.isRepresentative() && sample.hasFewCutOffPartitions()
+            ? ScoreInterval.createInterval(context)
+            : null;
+  }
+
+  /** Describes the missing rows of a Gather that returned {@code seenCount} rows. */
+  public UnseenRows describeRows(List<Variable> outputs, int seenCount) {
+    double clusterSize =
+        Math.max(1, source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY));
+    // Rows can be no more clustered than they are numerous.
+    clusterSize = Math.min(clusterSize, Math.max(1, seenCount / 4.0));
+    double outlierCount =
+        sample.getMissingOutliers().stream()
+            .mapToDouble(outlier -> source.getMaxRowCount(outlier, Extent.FAMILY))
+            .sum();
+    return new UnseenRows(
+        describeValues(outputs),
+        estimateFrequency(seenCount, clusterSize, outlierCount, true),
+        null);
+  }
+
+  /** Describes the unseen groups of {@code aggregate}, given those seen in one partition only. */
+  public UnseenRows describeGroups(
+      PlanNode.Aggregate aggregate, Set<Expression> smoothExpressions, int singletonCount) {
+    Map<Expression, Range> ranges = describeValues(aggregate.keys());
+    for (AggregateCall call : aggregate.calls()) {
+      boolean isCount = call.function() == AggregateFunction.COUNT;
+      boolean skipsRows =
+          call.filter() != null
+              || call.arguments().stream().anyMatch(source.getProperties()::isNullable);
+      Range values =
+          isCount
+              ? new Range(1, 1)
+              : source.getRange(call.arguments().getFirst(), sample.getMissingSummary());
+      Range range = values;
+      if ((isCount || call.function() == AggregateFunction.SUM) && !values.isEmpty()) {
+        range = MeasureProfile.computeProfile(call, sample).getUnseenRange(sample, interval);
+        if (isCount && !skipsRows) {
+          range = new Range(1, Math.max(1, range.high()));
+        }
+      }
+      ranges.put(call.output(), range);
+      ranges.put(createIsNull(call.output()), new Range(0, skipsRows && !isCount ? 1 : 0));
+    }
+    smoothExpressions.forEach(
+        expression ->
+            ranges.put(expression, GroupEstimator.findAverageRange(expression, aggregate, source)));
+    smoothExpressions.forEach(expression -> ranges.remove(expression, Range.UNBOUNDED));
+    double clusterSize =
+        1
+            + (double) singletonCount
+                / Math.max(1, sample.getWeights(source.getRowCovariate()).partitionCount());
+    return new UnseenRows(
+        ranges,
+        estimateFrequency(singletonCount, clusterSize, sample.getMissingOutliers().size(), false),
+        null);
+  }
+
+  private Map<Expression, Range> describeValues(List<Variable> variables) {
+    Map<Expression, Range> ranges = new HashMap<>();
+    for (Variable variable : variables) {
+      ranges.put(variable, source.getRange(variable, sample.getMissingSummary()));
+      ranges.put(
+          createIsNull(variable),
+          new Range(0, source.getProperties().isNullable(variable) ? 1 : 0));
+    }
+    return ranges;
+  }
+
+  private UnseenRows.Frequency estimateFrequency(
+      int singletonCount, double clusterSize, double outlierCount, boolean isSample) {
+    double hardCount =
+        sample
+            .getHardRange((summary, extent) -> new Range(0, source.getMaxRowCount(summary, extent)))
+            .high();
+    if (interval == null) {
+      return UnseenRows.Frequency.createLimited(hardCount);
+    }
+    double ratio = sample.getRowRatio();
+    double unusualCount = outlierCount + sample.getCutOffCount();
+    double maxCount = interval.computeCountLimit(singletonCount, ratio, clusterSize) + unusualCount;
+    return new UnseenRows.Frequency(
+            maxCount, singletonCount * ratio, ratio, unusualCount, isSample ? clusterSize : 0)
+        .limitCount(hardCount);
+  }
+}

@@ -1,0 +1,232 @@
+package dev.cohash.estimation.statistics;
+
+import static dev.cohash.common.expression.Expressions.createBigint;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.QuantileBounder;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates the calls that read a value set: percentiles and DISTINCT across partitions. */
+final class ValueSetEstimator {
+  /** A cut-off partition is assumed to hold at most this many times its share of the rows. */
+  private static final double CUT_OFF_FACTOR = 3;
+
+  private final AggregateDecomposition decomposition;
+  private final PartitionSample sample;
+  private final Function<AggregateCall, AggregateCall> origins;
+  private final BoundingContext context;
+  private final @Nullable ScoreInterval interval;
+
+  /** For a distinct count, the values seen in one and in two partitions; else the two bounds. */
+  private final Map<Variable, List<Variable>> helperColumns = new HashMap<>();
+
+  ValueSetEstimator(
+      AggregateDecomposition decomposition,
+      PartitionSample sample,
+      Function<AggregateCall, AggregateCall> origins,
+      BoundingContext context) {
+    this.decomposition = decomposition;
+    this.sample = sample;
+    this.origins = origins;
+    this.context = context;
+    ScoreInterval requested = ScoreInterval.createInterval(context);
+    this.interval = sample.isRepresentative() && sample.hasFewCutOffPartitions() ? requested : null;
+  }
+
+  /** Returns one row per group, with the columns that {@link #estimateCall} needs. */
+  GroupColumns readGroups(Batch mergedRows) {
+    PlanNode rows = decomposition.readRows(mergedRows);
+    List<AggregateCall> extraCalls = new ArrayList<>();
+    for (AggregateCall call : decomposition.getAggregate().calls()) {
+      AggregateDecomposition.ValueSet set = decomposition.findValueSet(call).orElse(null);
+      List<AggregateCall> helpers = List.of();
+      if (set != null && call.function() == AggregateFunction.COUNT) {
+        helpers = List.of(countValuesWithSupport(set, 1), countValuesWithSupport(set, 2));
+      } else if (set != null && QuantileBounder.findFraction(call).isPresent()) {
+        QuantileBounder bounder = new QuantileBounder(call, describeMissingRows(call), context);
+        Variable value = context.createVariable("value", DataType.DOUBLE);
+        Expression weight = ValueEncoding.encodeExpression(decomposition.getValueWeight());
+        QuantileBounder.Ranks ranks =
+            bounder.createRanks(
+                decomposition.getAggregate().keys(),
+                value,
+                weight,
+                decomposition.getPartial(getRowMeasure(set).squares()));
+        rows =
+            ranks.appendTo(
+                Plans.appendAssignments(
+                    rows,
+                    List.of(new Assignment(value, ValueEncoding.encodeExpression(set.value())))));
+        helpers =
+            List.of(
+                findMinimum(bounder.getLowTerm(ranks)), findMinimum(bounder.getHighTerm(ranks)));
+      }
+      extraCalls.addAll(helpers);
+      helperColumns.put(call.output(), helpers.stream().map(AggregateCall::output).toList());
+    }
+    PlanNode plan = decomposition.finishRows(rows, extraCalls);
+    return new GroupColumns(plan.getOutputs(), context.executePlan(plan));
+  }
+
+  CallEstimate estimateCall(AggregateCall call, GroupColumns groups, double[] supports) {
+    double[] seen = groups.readValues(call.output());
+    List<Variable> helpers = requireNonNull(helperColumns.get(call.output()));
+    if (call.function() == AggregateFunction.COUNT) {
+      return estimateDistinctCount(call, groups, supports);
+    }
+    if (call.function() == AggregateFunction.SUM) {
+      Range hardRange = MeasureProfile.computeProfile(origins.apply(call), sample).hardRange();
+      return new CallEstimate(
+          group -> seen[group],
+          group -> hardRange.addOffset(Double.isNaN(seen[group]) ? 0 : seen[group]));
+    }
+    if (helpers.isEmpty() || ValueEncoding.isOpaque(call.output().type())) {
+      return new CallEstimate(group -> seen[group], _ -> Range.UNBOUNDED);
+    }
+    double[] lows = groups.readValues(helpers.getFirst());
+    double[] highs = groups.readValues(helpers.getLast());
+    Range missingRange = getMissingRange(call);
+    return new CallEstimate(
+        group -> seen[group],
+        group -> {
+          if (Double.isNaN(seen[group])) {
+            return missingRange;
+          }
+          Range point = new Range(seen[group], seen[group]);
+          return Double.isNaN(lows[group])
+              ? point
+              : point.spanRange(new Range(lows[group], highs[group]));
+        });
+  }
+
+  private AggregateCall countValuesWithSupport(AggregateDecomposition.ValueSet set, long support) {
+    Expression hasSupport =
+        isEqual(decomposition.getPartial(decomposition.getSupport()), createBigint(support));
+    return AggregateCall.createCall(
+        context.createVariable("values", DataType.BIGINT),
+        AggregateFunction.COUNT,
+        keepWhere(hasSupport, set.value()));
+  }
+
+  private AggregateCall findMinimum(Expression term) {
+    return AggregateCall.createCall(
+        context.createVariable("bound", DataType.DOUBLE), AggregateFunction.MIN, term);
+  }
+
+  private Measure getRowMeasure(AggregateDecomposition.ValueSet set) {
+    return decomposition.findMeasure(requireNonNull(set.rowCount())).orElseThrow();
+  }
+
+  private Range getMissingRange(AggregateCall call) {
+    return sample
+        .getSource()
+        .getRange(origins.apply(call).arguments().getFirst(), sample.getMissingSummary());
+  }
+
+  private QuantileBounder.MissingRows describeMissingRows(AggregateCall call) {
+    MeasureProfile rows =
+        MeasureProfile.computeProfile(
+            AggregateCall.createCall(call.output(), AggregateFunction.COUNT), sample);
+    if (interval == null) {
+      return new QuantileBounder.MissingRows(
+          0, 0, 1, rows.hardRange().high(), 0, getMissingRange(call));
+    }
+    PartitionSample.Weights weights = sample.getWeights(sample.getSource().getRowCovariate());
+    return new QuantileBounder.MissingRows(
+        weights.ratio(),
+        interval.getQuantile(weights.partitionCount() - 1),
+        1,
+        rows.outlierRange().high(),
+        CUT_OFF_FACTOR * weights.cutOffRatio(),
+        getMissingRange(call));
+  }
+
+  /**
+   * The missing partitions add at most as many new values, per row, as there are values that only
+   * one included partition has (Good and Toulmin), and at least Chao's estimate.
+   */
+  private CallEstimate estimateDistinctCount(
+      AggregateCall call, GroupColumns groups, double[] supports) {
+    List<Variable> helpers = requireNonNull(helperColumns.get(call.output()));
+    Measure rowMeasure = getRowMeasure(decomposition.findValueSet(call).orElseThrow());
+    double[] seen = groups.readSums(call.output());
+    double[] singletons = groups.readSums(helpers.getFirst());
+    double[] doubletons = groups.readSums(helpers.getLast());
+    double[] rowCounts = groups.readSums(rowMeasure.total());
+    double[] rowSquares = groups.readSums(rowMeasure.squares());
+    AggregateCall origin = origins.apply(call);
+    MeasureProfile profile = MeasureProfile.computeProfile(origin, sample);
+    double domainSize = sample.getSource().getDomainSize(origin.arguments().getFirst());
+    PartitionSample.Weights weights = sample.getWeights(rowMeasure.covariate());
+    IntToDoubleFunction maxUnseen =
+        group -> Math.clamp(domainSize - seen[group], 0, profile.hardRange().high());
+    IntToDoubleFunction estimates =
+        group ->
+            seen[group]
+                + Math.min(
+                    maxUnseen.applyAsDouble(group),
+                    estimateUnseenValues(
+                        singletons[group], doubletons[group], sample.getRowRatio()));
+    IntFunction<Range> ranges =
+        group -> {
+          Range hard = new Range(0, maxUnseen.applyAsDouble(group));
+          if (interval == null || seen[group] == 0) {
+            return profile
+                .getUnseenRange(sample, interval)
+                .intersectRange(hard)
+                .addOffset(seen[group]);
+          }
+          // New values arrive in clusters, as far as rows do and as far as a row has a new value.
+          double novelty = singletons[group] / rowCounts[group];
+          double prior =
+              Math.min(profile.typicalFamily().high(), domainSize)
+                  / (supports[group] * supports[group]);
+          double clusterSize =
+              1 + novelty * Math.max(0, Math.max(rowSquares[group] / rowCounts[group], prior) - 1);
+          double ratio = weights.ratio() + CUT_OFF_FACTOR * weights.cutOffRatio();
+          double high =
+              interval.computeCountLimit(singletons[group], ratio, clusterSize)
+                  + profile.outlierRange().high();
+          double scale = interval.getQuantile(supports[group] - 1) * Math.sqrt(clusterSize);
+          double expected =
+              estimateUnseenValues(
+                  Math.max(0, singletons[group] - scale * Math.sqrt(singletons[group])),
+                  doubletons[group] + scale * Math.sqrt(doubletons[group]) + scale * scale,
+                  weights.ratio());
+          double low = Math.clamp(expected - scale * Math.sqrt(expected), 0, hard.high());
+          double estimate = estimates.applyAsDouble(group) - seen[group];
+          return new Range(Math.min(low, estimate), Math.max(high, estimate + 1e-3))
+              .intersectRange(hard)
+              .addOffset(seen[group]);
+        };
+    return new CallEstimate(estimates, ranges);
+  }
+
+  /** Chao and Lin's estimator for sampling without replacement. */
+  private static double estimateUnseenValues(double singletons, double doubletons, double ratio) {
+    return singletons == 0 || ratio == 0
+        ? 0
+        : singletons * singletons / (2 * doubletons + singletons / ratio);
+  }
+}
