@@ -35,5 +35,11 @@
       <artifactId>cohash-pgwire</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-node</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -34,17 +34,13 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private final Executor decoder;
   private final Manifest manifest;
 
-  // Confined to the event loop.
-  private final Supplier<QueryContext> context;
-  private final List<Round> activeRounds = new ArrayList<>();
-  private boolean isCanceled;
+  private final QueryRounds rounds;
 
-  DispatchedQuery(
-      EventLoop eventLoop, Executor decoder, Manifest manifest, Supplier<QueryContext> factory) {
+  DispatchedQuery(Manifest manifest, EventLoop eventLoop, Executor decoder, QueryRounds rounds) {
+    this.manifest = manifest;
     this.eventLoop = eventLoop;
     this.decoder = decoder;
-    this.manifest = manifest;
-    context = Suppliers.memoize(factory::get);
+    this.rounds = rounds;
   }
 
   /**
@@ -67,29 +63,21 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     eventLoop.execute(
         () -> {
-          if (isCanceled) {
-            outcome.completeExceptionally(createCancellation());
-            return;
-          }
           Task task =
               new Task(
-                  context.get().requester().getRandom().nextLong(),
+                  rounds.createTaskId(),
                   encoded,
                   manifest.loadVersion(),
                   manifest.replicated().contentId(),
                   isReplicatedOnly);
-          new Round(task, deadlineNanos, outcome).startRound();
+          rounds.addRound(task, deadlineNanos, outcome);
         });
     return outcome.thenApplyAsync(DispatchedQuery::decodeOutcome, decoder);
   }
 
   /** Stops the work on the nodes; running and later fragments fail with SQLSTATE 57014. */
   public void cancelQuery() {
-    eventLoop.execute(
-        () -> {
-          isCanceled = true;
-          List.copyOf(activeRounds).forEach(Round::finishRound);
-        });
+    eventLoop.execute(() -> rounds.failQuery(createCancellation()));
   }
 
   @Override
@@ -116,47 +104,5 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         missing,
         outcome.usage().executionCount(),
         outcome.usage().hedgeCount());
-  }
-
-  /** Ends a dispatch when it finishes or fails, or at its deadline. */
-  private final class Round {
-    private final Dispatch dispatch;
-    private final CompletableFuture<Outcome> future;
-    private final EventLoop.Timer deadlineTimer;
-
-    Round(Task task, long deadlineNanos, CompletableFuture<Outcome> future) {
-      this.future = future;
-      dispatch =
-          task.isReplicatedOnly()
-              ? new ReplicatedDispatch(context.get(), task, deadlineNanos, this::checkRound)
-              : new TreeDispatch(context.get(), task, deadlineNanos, this::checkRound);
-      Duration timeout = Duration.ofNanos(deadlineNanos - eventLoop.getTimeNanos());
-      deadlineTimer = eventLoop.scheduleTask(timeout, this::finishRound);
-    }
-
-    void startRound() {
-      activeRounds.add(this);
-      dispatch.startDispatch();
-    }
-
-    private void checkRound() {
-      if (dispatch.getError() != null || dispatch.isFinished()) {
-        finishRound();
-      }
-    }
-
-    void finishRound() {
-      activeRounds.remove(this);
-      deadlineTimer.cancelTimer();
-      Outcome outcome = dispatch.closeDispatch();
-      RemoteError error = dispatch.getError();
-      if (isCanceled) {
-        future.completeExceptionally(createCancellation());
-      } else if (error != null) {
-        future.completeExceptionally(error.toException());
-      } else {
-        future.complete(outcome);
-      }
-    }
   }
 }

@@ -8,8 +8,7 @@ record QueryContext(
     Requester requester,
     HealthMonitor health,
     ClusterState state,
-    Topology topology,
-    PlannedSample sample) {
+    Topology topology) {
   int getPartitionCount() {
     return state.manifest().partitions().size();
   }

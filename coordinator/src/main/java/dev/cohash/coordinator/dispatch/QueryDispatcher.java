@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.coordinator.dispatch.AdmissionController.Demand;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.Requester;
@@ -14,8 +15,12 @@ import java.util.random.RandomGenerator;
 
 /** Runs the fragments of a coordinator's queries on the data nodes. Thread-safe. */
 public final class QueryDispatcher {
+  /** Above the 1% that an answer needs, so that one late partition does not cause a refusal. */
+  private static final double MIN_OVERLOAD_PERCENT = 1.25;
+
   private final Requester requester;
   private final HealthMonitor health;
+  private final AdmissionController admission;
   private final Executor decoder;
 
   /** Creates the only dispatcher on {@code transport}. */
@@ -33,6 +38,7 @@ public final class QueryDispatcher {
     this.health = health;
     this.decoder = decoder;
     requester = new Requester(transport, health.getDetector(), random);
+    admission = new AdmissionController(transport.getEventLoop());
   }
 
   /**
@@ -45,22 +51,24 @@ public final class QueryDispatcher {
   public DispatchedQuery openQuery(
       ClusterState state, String user, double samplePercent, long deadlineNanos) {
     checkArgument(samplePercent > 0 && samplePercent <= 100, "samplePercent is %s", samplePercent);
+    double minPercent = Math.min(MIN_OVERLOAD_PERCENT, samplePercent);
+    return openQuery(state, new Demand(user, minPercent / 100, samplePercent / 100, deadlineNanos));
+  }
+
+  private DispatchedQuery openQuery(ClusterState state, Demand demand) {
     if (!state.placement().isAssigned()) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW, "the cluster is waiting for its initial data nodes");
     }
-    int partitionCount = state.manifest().partitions().size();
-    int sampleSize = (int) Math.ceil(partitionCount * samplePercent / 100);
     return new DispatchedQuery(
+        state.manifest(),
         requester.getTransport().getEventLoop(),
         decoder,
-        state.manifest(),
-        () ->
-            new QueryContext(
-                requester,
-                health,
-                state,
-                health.getTopology(state),
-                new PlannedSample(partitionCount, sampleSize, requester.getRandom())));
+        new QueryRounds(requester, health, admission, state, demand));
+  }
+
+  /** Opens a query that overload may delay or refuse with SQLSTATE 53000, but never samples. */
+  public DispatchedQuery openExactQuery(ClusterState state, String user, long deadlineNanos) {
+    return openQuery(state, new Demand(user, 1, 1, deadlineNanos));
   }
 }

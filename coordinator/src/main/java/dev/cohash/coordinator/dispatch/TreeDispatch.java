@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TreeDispatch implements Dispatch {
   private final QueryContext query;
-  private final FailureDetector detector;
+  private final PlannedSample sample;
+ private final FailureDetector detector;
   private final AttemptGroup group;
   private final UnavailablePartitions unavailable = new UnavailablePartitions();
   private final Set<Integer> downNodeIds = new HashSet<>();
@@ -37,9 +38,11 @@ final class TreeDispatch implements Dispatch {
   private final long stallDeadlineNanos;
 
   private PartitionSet requested = PartitionSet.EMPTY;
+ private int outstandingCount;
 
-  TreeDispatch(QueryContext query, Task task, long deadlineNanos, Runnable listener) {
+  TreeDispatch(QueryContext query, PlannedSample sample, Task task, long deadlineNanos, Runnable listener) {
     this.query = query;
+ this.sample = sample;
     detector = query.requester().getDetector();
     stallDeadlineNanos = query.getTimeNanos() + (deadlineNanos - query.getTimeNanos()) / 4;
     group =
@@ -61,7 +64,7 @@ final class TreeDispatch implements Dispatch {
 
   @Override
   public boolean isFinished() {
-    return group.getIncluded().getCount() >= query.sample().getTargetCount()
+    return group.getIncluded().getCount() >= sample.getTargetCount()
         || unavailable.getPartitions().containsAll(group.getPending());
   }
 
@@ -77,7 +80,7 @@ final class TreeDispatch implements Dispatch {
         group
             .getPending()
             .intersectWith(unavailable.getPartitions())
-            .plus(skipped.intersectWith(query.sample().getReplaced()));
+            .plus(skipped.intersectWith(sample.getReplaced()));
     PartitionSet cutOff = group.getRunning().minus(down);
     Map<MissingReason, PartitionSet> missing =
         Map.of(
@@ -91,6 +94,15 @@ final class TreeDispatch implements Dispatch {
             group.getPending().minus(down).minus(cutOff));
     group.closeGroup();
     return new Outcome(group.getResults(), group.getIncluded(), missing, group.getUsage());
+  }
+
+  int getIncludedCount() {
+    return group.getIncluded().getCount();
+  }
+
+  /** Returns how many partitions occupy nodes, as opposed to waiting for one that is stalled. */
+  int getOutstandingCount() {
+    return outstandingCount;
   }
 
   private void startAttempts() {
@@ -111,9 +123,16 @@ final class TreeDispatch implements Dispatch {
       }
     }
     unavailable.recordUnreachable(unreachable, query.getTimeNanos());
+    outstandingCount = PartitionSet.collectUnion(group.getActiveAttempts(), this::getOutstanding).getCount();
     if (requestSample()) {
       startAttempts();
     }
+  }
+
+  private PartitionSet getOutstanding(Attempt attempt) {
+    return detector.getStatus(attempt.getPeer()) == PeerStatus.SUSPECTED
+        ? PartitionSet.EMPTY
+        : attempt.getPartitions().minus(attempt.getProgress().stalled());
   }
 
   private void updateSample() {
@@ -133,11 +152,11 @@ final class TreeDispatch implements Dispatch {
               PartitionSet.collectUnion(
                   group.getActiveAttempts(), attempt -> attempt.getProgress().stalled()));
     }
-    query.sample().replacePartitions(missing.minus(group.getIncluded()), this::isReachable);
-    if (requested.containsAll(query.sample().getPartitions())) {
+    sample.replacePartitions(missing.minus(group.getIncluded()), this::isReachable);
+    if (requested.containsAll(sample.getPartitions())) {
       return false;
     }
-    requested = requested.plus(query.sample().getPartitions());
+    requested = requested.plus(sample.getPartitions());
     group.setRequired(requested);
     return true;
   }

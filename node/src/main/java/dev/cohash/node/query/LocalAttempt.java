@@ -49,6 +49,7 @@ final class LocalAttempt implements ResultSource {
 
   private boolean hasAwaitedVersion;
   private int executionCount;
+ private long droppedBusyNanos;
   private @Nullable RemoteError error;
 
   LocalAttempt(
@@ -113,12 +114,13 @@ final class LocalAttempt implements ResultSource {
     }
     // A blocked partition counts as requested, although a cancellation may precede its execution.
     int requestedCount = executionCount + delayed.plus(awaitingVersion).getCount();
-    return new Progress(
+    long busyNanos = droppedBusyNanos + chunks.stream().mapToLong(chunk -> chunk.busyNanos).sum();
+ return new Progress(
         running,
         stalled.intersectWith(required),
         unavailable,
         List.of(),
-        new Usage(requestedCount, 0));
+        new Usage(requestedCount, 0, busyNanos));
   }
 
   @Override
@@ -152,6 +154,7 @@ final class LocalAttempt implements ResultSource {
       }
       if (chunk.error != null || !required.containsAll(chunk.partitions)) {
         chunks.remove(chunk);
+ droppedBusyNanos += chunk.busyNanos;
         chunk.subscribers.remove(chunkSubscriber);
         hasDroppedChunk = true;
       }

@@ -118,7 +118,8 @@ final class LocalTask {
             (rows, failure) -> {
               runningCount--;
               activityTimeNanos = eventLoop.getTimeNanos();
-              busyNanos += activityTimeNanos - chunkStartNanos;
+              chunk.busyNanos = activityTimeNanos - chunkStartNanos;
+ busyNanos += chunk.busyNanos;
               finishChunk(chunk, rows, failure);
               listener.run();
             },

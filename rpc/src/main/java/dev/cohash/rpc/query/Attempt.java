@@ -36,7 +36,7 @@ public final class Attempt {
     this.assignmentFactory = assignmentFactory;
     id = requester.getRandom().nextLong();
     PartitionSet none = PartitionSet.EMPTY;
-    progress = new Progress(none, none, none, List.of(), new Usage(partitions.getCount(), 0));
+    progress = new Progress(none, none, none, List.of(), new Usage(partitions.getCount(), 0, 0));
   }
 
   long getId() {

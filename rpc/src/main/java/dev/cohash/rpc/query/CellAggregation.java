@@ -104,7 +104,7 @@ public final class CellAggregation implements ResultSource {
         stalled,
         unavailable.getPartitions().intersectWith(group.getPending()),
         downNodeIds,
-        group.getUsage().plus(new Usage(0, hedgeCount)));
+        group.getUsage().plus(new Usage(0, hedgeCount, 0)));
   }
 
   @Override

@@ -1,0 +1,268 @@
+package dev.cohash.coordinator.dispatch;
+
+import static dev.cohash.coordinator.dispatch.SimulatedCluster.PARTITIONED_FRAGMENT;
+import static dev.cohash.coordinator.dispatch.SimulatedCluster.REPLICATED_FRAGMENT;
+import static dev.cohash.coordinator.dispatch.SimulatedCluster.TIMEOUT;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.MissingReason;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One fault at a time. All durations are simulated, so they do not depend on the machine. */
+class DispatchScenarioTest {
+  private static final int PARTITION_COUNT = 4_000;
+
+  private static SimulatedCluster createCluster(int nodeCount) {
+    return new SimulatedCluster(nodeCount, nodeCount, PARTITION_COUNT).warmUp();
+  }
+
+  private static void assertExact(SimulatedQuery query, Duration maxLatency) {
+    assertThat(query.getIncludedCount()).isEqualTo(PARTITION_COUNT);
+    assertThat(query.getLatency()).isLessThan(maxLatency);
+  }
+
+  private static SqlState getSqlState(SimulatedQuery query) {
+    return ((SqlException) query.future.exceptionNow()).getSqlState();
+  }
+
+  @Test
+  void executesEachPartitionOnceWithBalancedLoad() {
+    SimulatedCluster cluster = createCluster(16);
+    SimulatedQuery query = cluster.runQuery();
+    assertExact(query, ofMillis(15));
+    assertThat(query.getResult().executionCount()).isEqualTo(PARTITION_COUNT);
+    assertThat(cluster.backends).allMatch(backend -> backend.executionCount == 250);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 16, 200})
+  void pausedNodeAddsAtMost300Millis(int nodeCount) {
+    for (int nodeId : new int[] {0, 1, nodeCount - 1}) {
+      SimulatedCluster cluster = createCluster(nodeCount);
+      Duration baseline = cluster.runQuery().getLatency();
+      cluster.nodes[nodeId].pauseProcess();
+      SimulatedQuery[] queries = {
+        cluster.submitQuery(), cluster.submitQuery(), cluster.submitQuery()
+      };
+      for (SimulatedQuery query : queries) {
+        assertExact(cluster.awaitQuery(query), baseline.multipliedBy(3).plusMillis(300));
+      }
+      cluster.simulation.runFor(ofSeconds(3));
+      assertExact(cluster.runQuery(), baseline.multipliedBy(2).plusMillis(5));
+      assertThat(cluster.health.isUp(nodeId)).isFalse();
+    }
+  }
+
+  @Test
+  void aggregatorFailureRecomputesOnlyItsOwnPartitions() {
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      SimulatedCluster cluster = createCluster(16);
+      SimulatedQuery query = cluster.submitQuery();
+      cluster.simulation.runFor(ofMillis(3));
+      cluster.nodes[nodeId].pauseProcess();
+      assertExact(cluster.awaitQuery(query), ofMillis(300));
+      assertThat(cluster.getExecutionCount()).isEqualTo(PARTITION_COUNT + 250);
+    }
+  }
+
+  @Test
+  void oneSurvivorAnswersWithAllItsReplicas() {
+    SimulatedCluster cluster = createCluster(16);
+    IntStream.range(0, 15).forEach(nodeId -> cluster.nodes[nodeId].pauseProcess());
+    long expectedCount =
+        IntStream.range(0, PARTITION_COUNT)
+            .filter(partitionIndex -> cluster.getReplicas(partitionIndex).contains(15))
+            .count();
+    SimulatedQuery first = cluster.runQuery();
+    assertThat(first.getIncludedCount()).isEqualTo(expectedCount);
+    assertThat(first.getResult().missingPartitions()).containsOnlyKeys(MissingReason.DOWN);
+    assertThat(first.getLatency()).isLessThan(ofMillis(1_500));
+    cluster.simulation.runFor(ofSeconds(1));
+    assertThat(cluster.runQuery().getLatency()).isLessThan(ofMillis(120));
+
+    IntStream.range(0, 15).forEach(nodeId -> cluster.nodes[nodeId].resumeProcess());
+    assertExact(cluster.runQuery(), ofMillis(100));
+  }
+
+  @Test
+  void includesNothingWhenAllNodesArePausedAndEverythingOnceTheyRestart() {
+    SimulatedCluster cluster = createCluster(16);
+    IntStream.range(0, 16).forEach(nodeId -> cluster.nodes[nodeId].pauseProcess());
+    SimulatedQuery query = cluster.runQuery();
+    assertThat(query.getMissing(MissingReason.DOWN).cardinality()).isEqualTo(PARTITION_COUNT);
+    assertThat(query.getLatency()).isLessThan(ofMillis(1_500));
+    IntStream.range(0, 16).forEach(nodeId -> cluster.nodes[nodeId].close());
+    cluster.simulation.runFor(ofMillis(5_500));
+    IntStream.range(0, 16).forEach(cluster::startNode);
+    assertExact(cluster.runQuery(), ofMillis(100));
+  }
+
+  @Test
+  void findsTheSurvivorsAfter99PercentOfNodesStop() {
+    SimulatedCluster cluster = createCluster(2_000);
+    IntStream.range(0, 2_000)
+        .filter(nodeId -> nodeId % 101 != 100)
+        .forEach(nodeId -> cluster.nodes[nodeId].pauseProcess());
+    long expectedCount =
+        IntStream.range(0, PARTITION_COUNT)
+            .filter(index -> cluster.getReplicas(index).stream().anyMatch(id -> id % 101 == 100))
+            .count();
+    SimulatedQuery sampled = cluster.submitQuery("analyst", 1, PARTITIONED_FRAGMENT);
+    assertThat(cluster.runQuery().getIncludedCount()).isEqualTo(expectedCount);
+    assertThat(cluster.awaitQuery(sampled).getIncludedCount()).isGreaterThanOrEqualTo(40);
+  }
+
+  @Test
+  void hedgesOnlyTheStalledPartition() {
+    SimulatedCluster cluster = createCluster(16);
+    cluster.injectDelays(5, Map.of(5, 10_000));
+    cluster.simulation.runFor(ofMillis(1));
+    SimulatedQuery query = cluster.runQuery();
+    assertExact(query, ofMillis(30));
+    assertThat(query.getResult().hedgeCount()).isOne();
+    assertThat(cluster.getExecutionCount()).isEqualTo(PARTITION_COUNT);
+  }
+
+  @Test
+  void partitionStalledOnBothReplicasHoldsBackNoOther() {
+    SimulatedCluster cluster = createCluster(16);
+    cluster.getReplicas(5).forEach(nodeId -> cluster.injectDelays(nodeId, Map.of(5, 10_000)));
+    cluster.simulation.runFor(ofMillis(1));
+    SimulatedQuery query = cluster.runQuery();
+    assertThat(query.getIncludedCount()).isEqualTo(PARTITION_COUNT - 1);
+    assertThat(query.getMissing(MissingReason.LATE).stream()).containsExactly(5);
+  }
+
+  @Test
+  void hedgesAnExecutionThatHangs() {
+    SimulatedCluster cluster = createCluster(16);
+    cluster.backends[5].hangingPartitions.add(5);
+    assertExact(cluster.runQuery(), ofMillis(700));
+    cluster.simulation.runFor(ofMillis(50));
+    assertThat(cluster.getRunningCount()).isZero();
+  }
+
+  @Test
+  void doesNotHedgeALargePartitionAndReportsItCutOff() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 16, 16).warmUp();
+    cluster.backends[5].partitionNanos = _ -> ofSeconds(10).toNanos();
+    SimulatedQuery query = cluster.runQuery();
+    assertThat(query.getMissing(MissingReason.CUT_OFF).stream()).containsExactly(5);
+    assertThat(query.getResult().hedgeCount()).isZero();
+    cluster.simulation.runFor(ofMillis(50));
+    assertThat(cluster.getRunningCount()).isZero();
+  }
+
+  @Test
+  void failsOverFromWipedAndCorruptReplicasAndNeverCountsThemAsEmpty() {
+    SimulatedCluster cluster = createCluster(16);
+    IntStream.range(0, PARTITION_COUNT).forEach(cluster.backends[3].absentPartitions::add);
+    assertExact(cluster.runQuery(), ofMillis(30));
+    cluster.backends[3].absentPartitions.clear();
+    cluster.getReplicas(7).forEach(nodeId -> cluster.backends[nodeId].corruptPartitions.add(7));
+    SimulatedQuery query = cluster.runQuery();
+    assertThat(query.getIncludedCount()).isEqualTo(PARTITION_COUNT - 1);
+    assertThat(query.getMissing(MissingReason.DOWN).stream()).containsExactly(7);
+  }
+
+  @Test
+  void waitsWithoutHedgingWhileReplicasApplyACommit() {
+    SimulatedCluster cluster = createCluster(16);
+    long applyTimeNanos = cluster.simulation.getTimeNanos() + ofMillis(150).toNanos();
+    cluster.configureBackends(backend -> backend.applyTimeNanos = applyTimeNanos);
+    SimulatedQuery query = cluster.runQuery();
+    assertExact(query, ofMillis(200));
+    assertThat(query.getResult().hedgeCount()).isZero();
+  }
+
+  @Test
+  void failsTheQueryWithTheErrorOfOnePartition() {
+    SimulatedCluster cluster = createCluster(16);
+    cluster.configureBackends(backend -> backend.failingPartitions.add(9));
+    assertThat(getSqlState(cluster.runQuery())).isEqualTo(SqlState.DIVISION_BY_ZERO);
+  }
+
+  @Test
+  void stopsWorkOnCancellationAndAfterACoordinatorCrash() {
+    SimulatedCluster cluster = createCluster(16);
+    cluster.configureBackends(backend -> backend.partitionNanos = _ -> ofSeconds(1).toNanos());
+    DispatchedQuery runner = cluster.openQuery("analyst", 100);
+    SimulatedQuery query = cluster.submitRound(runner, PARTITIONED_FRAGMENT, Duration.ofHours(1));
+    cluster.simulation.runFor(ofMillis(500));
+    assertThat(cluster.getRunningCount()).isEqualTo(16);
+    runner.cancelQuery();
+    cluster.simulation.runFor(ofMillis(50));
+    assertThat(getSqlState(query)).isEqualTo(SqlState.QUERY_CANCELED);
+    assertThat(cluster.getRunningCount()).isZero();
+
+    cluster.submitRound(cluster.openQuery("analyst", 100), PARTITIONED_FRAGMENT, ofSeconds(60));
+    cluster.simulation.runFor(ofMillis(500));
+    cluster.coordinator.close();
+    cluster.simulation.runFor(ofSeconds(2));
+    assertThat(cluster.getRunningCount()).isZero();
+  }
+
+  @Test
+  void drawsAFreshSamplePerQueryThatReplacesDownPartitionsAndHoldsForAllRounds() {
+    SimulatedCluster cluster = createCluster(16);
+    IntStream.range(4, 16).forEach(nodeId -> cluster.nodes[nodeId].close());
+    DispatchedQuery runner = cluster.openQuery("analyst", 7);
+    BitSet[] rounds = new BitSet[2];
+    for (int roundIndex = 0; roundIndex < rounds.length; roundIndex++) {
+      SimulatedQuery round = cluster.submitRound(runner, PARTITIONED_FRAGMENT, TIMEOUT);
+      rounds[roundIndex] = cluster.awaitQuery(round).getResult().includedPartitions();
+    }
+    assertThat(rounds[0].cardinality()).isEqualTo(280);
+    assertThat(rounds[1]).isEqualTo(rounds[0]);
+    SimulatedQuery other = cluster.submitQuery("analyst", 7, PARTITIONED_FRAGMENT);
+    assertThat(cluster.awaitQuery(other).getResult().includedPartitions()).isNotEqualTo(rounds[0]);
+  }
+
+  @Test
+  void runsAReplicatedFragmentOnTheOnlyLiveNode() {
+    SimulatedCluster cluster = createCluster(200);
+    IntStream.range(0, 199).forEach(nodeId -> cluster.nodes[nodeId].pauseProcess());
+    SimulatedQuery query = cluster.submitQuery("analyst", 100, REPLICATED_FRAGMENT);
+    assertThat(cluster.awaitQuery(query).getResult().partialResults()).hasSize(1);
+    assertThat(query.getLatency()).isLessThan(ofMillis(500));
+  }
+
+  @Test
+  void givesARestartedNodeOnlyDuplicatesUntilItIsWarm() {
+    SimulatedCluster cluster = createCluster(16);
+    cluster.startNode(9);
+    cluster.simulation.runFor(ofSeconds(2));
+    cluster.runQuery();
+    assertThat(cluster.backends[9].executionCount).isOne();
+    cluster.warmUp().runQuery();
+    assertThat(cluster.backends[9].executionCount).isEqualTo(250);
+  }
+
+  @Test
+  void avoidsAnAggregatorThatIsCutOffFromItsCell() {
+    SimulatedCluster cluster = createCluster(16);
+    cluster.simulation.setNetworkPartition(
+        (sender, receiver) ->
+            sender.host().equals(receiver.host()) && (sender.port() == 1) != (receiver.port() == 1));
+    cluster.simulation.runFor(ofSeconds(4));
+    IntStream.range(0, 10).forEach(_ -> assertExact(cluster.runQuery(), ofMillis(300)));
+  }
+
+  @Test
+  void sendsTwoMessagesPerNodeAt10000Nodes() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 10_000, 20_000);
+    long messageCountBefore = cluster.simulation.getMessageCount();
+    assertThat(cluster.runQuery().getIncludedCount()).isEqualTo(20_000);
+    assertThat(cluster.simulation.getMessageCount() - messageCountBefore).isEqualTo(2 * 10_250);
+  }
+}

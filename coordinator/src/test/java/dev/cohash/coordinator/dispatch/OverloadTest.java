@@ -1,0 +1,115 @@
+package dev.cohash.coordinator.dispatch;
+
+import static dev.cohash.coordinator.dispatch.SimulatedCluster.PARTITIONED_FRAGMENT;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Open-loop arrivals on a simulated cluster of known capacity. */
+class OverloadTest {
+  private static final int NODE_COUNT = 16;
+  private static final int PARTITION_COUNT = 800;
+  private static final Fragment HEAVY_FRAGMENT =
+      new Fragment(
+          PARTITIONED_FRAGMENT.plan(),
+          null,
+          List.of(),
+          List.of(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("x".repeat(1_000))))));
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, NODE_COUNT, PARTITION_COUNT);
+
+  /** Sets the cost of a query; {@link #HEAVY_FRAGMENT} costs 20 times as much. */
+  private void setCapacity(double queriesPerSecond) {
+    long nanos =
+        (long)
+            (1e9 * NODE_COUNT * SimulatedBackend.WORKER_COUNT / PARTITION_COUNT / queriesPerSecond);
+    cluster.configureBackends(
+        backend -> {
+          backend.partitionRowCount = 200_000;
+          backend.partitionNanos = task -> task.fragment().length > 1_000 ? 20 * nanos : nanos;
+        });
+    cluster.warmUp();
+  }
+
+  /** Schedules Poisson arrivals from now on, and returns the list that they are added to. */
+  private List<SimulatedQuery> scheduleQueries(
+      double queriesPerSecond, Duration duration, IntFunction<String> users, Fragment fragment) {
+    List<SimulatedQuery> queries = new ArrayList<>();
+    for (long nanos = 0; nanos < duration.toNanos(); ) {
+      cluster.simulation.scheduleTask(
+          Duration.ofNanos(nanos),
+          () -> queries.add(cluster.submitQuery(users.apply(queries.size()), 100, fragment)));
+      nanos += (long) (cluster.simulation.getRandom().nextExponential() * 1e9 / queriesPerSecond);
+    }
+    return queries;
+  }
+
+  private static double getIncludedShare(List<SimulatedQuery> queries) {
+    return queries.stream().mapToInt(SimulatedQuery::getIncludedCount).average().orElseThrow()
+        / PARTITION_COUNT;
+  }
+
+  private static long countUnplannedAnswers(List<SimulatedQuery> queries) {
+    return queries.stream()
+        .filter(
+            query ->
+                query.getIncludedCount() + query.getMissing(MissingReason.SAMPLED).cardinality()
+                    < PARTITION_COUNT)
+        .count();
+  }
+
+  @ParameterizedTest(name = "capacity {0}/s, {1}/s for {2} s from {3} users")
+  @CsvSource({"10, 150, 2, 300", "10, 150, 2, 1", "10, 100, 20, 1", "10, 100, 20, 300", "2, 20, 30, 20"})
+  void overloadShrinksPlannedSamples(int capacity, int rate, int seconds, int userCount) {
+    setCapacity(capacity);
+    List<SimulatedQuery> queries =
+        scheduleQueries(
+            rate, ofSeconds(seconds), index -> "user" + index % userCount, PARTITIONED_FRAGMENT);
+    cluster.simulation.runFor(ofSeconds(seconds + 3));
+    double share = getIncludedShare(queries);
+    System.out.printf(
+        "capacity %d, rate %d, users %d: share %.3f, unplanned %d of %d, slowest %s%n",
+        capacity, rate, userCount, share, countUnplannedAnswers(queries), queries.size(),
+        queries.stream().map(SimulatedQuery::getLatency).max(Duration::compareTo).orElseThrow());
+    assertThat(countUnplannedAnswers(queries)).isZero();
+    assertThat(share).isGreaterThan(0.8 * capacity / rate);
+    assertThat(cluster.getExecutionCount())
+        .isLessThanOrEqualTo((int) (1.05 * share * PARTITION_COUNT * queries.size()));
+    assertThat(cluster.runQuery().getIncludedCount()).isEqualTo(PARTITION_COUNT);
+  }
+
+  @Test
+  void loadBelowCapacityIsNeverSampled() {
+    setCapacity(20);
+    List<SimulatedQuery> queries =
+        scheduleQueries(14, ofSeconds(60), _ -> "analyst", PARTITIONED_FRAGMENT);
+    cluster.simulation.runFor(ofSeconds(63));
+    assertThat(getIncludedShare(queries)).isEqualTo(1.0);
+  }
+
+  @Test
+  void heavyUserDoesNotStarveOthers() {
+    setCapacity(20);
+    List<SimulatedQuery> heavy = scheduleQueries(10, ofSeconds(40), _ -> "heavy", HEAVY_FRAGMENT);
+    List<SimulatedQuery> light =
+        scheduleQueries(2, ofSeconds(40), index -> "light" + index % 3, PARTITIONED_FRAGMENT);
+    cluster.simulation.runFor(ofSeconds(43));
+    System.out.printf(
+        "light share %.3f unplanned %d, heavy share %.3f unplanned %d of %d%n",
+        getIncludedShare(light), countUnplannedAnswers(light), getIncludedShare(heavy),
+        countUnplannedAnswers(heavy), heavy.size());
+    assertThat(getIncludedShare(light)).isGreaterThan(0.9);
+    assertThat(getIncludedShare(heavy)).isBetween(0.05, 0.15);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.cohash.coordinator.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.metadata.ClusterState;
+import dev.cohash.node.query.QueryService;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.cluster.Placement;
+import dev.cohash.rpc.query.DelayInjection;
+import dev.cohash.rpc.simulation.SimulatedTransport;
+import dev.cohash.rpc.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The production dispatcher and query services, on a simulated network and simulated engines. */
+final class SimulatedCluster {
+  static final long FIRST_CONTENT_ID = 1_000_000;
+  static final Duration TIMEOUT = Duration.ofMillis(2_800);
+  private static final PlanNode SCAN = new PlanNode.Scan(0, List.of(), List.of());
+  static final Fragment PARTITIONED_FRAGMENT =
+      new Fragment(new PlanNode.ForEachPartition(SCAN, List.of()), null, List.of(), List.of());
+  static final Fragment REPLICATED_FRAGMENT = new Fragment(SCAN, null, List.of(), List.of());
+  private static final int CELL_SIZE = 40;
+
+  final Simulation simulation;
+  final ClusterState state;
+  final HealthMonitor health;
+  final QueryDispatcher dispatcher;
+  final SimulatedTransport coordinator;
+  final SimulatedTransport[] nodes;
+  final SimulatedBackend[] backends;
+  final int partitionCount;
+  private final SimulatedTransport injector;
+  private final List<SimulatedQuery> activeQueries = new ArrayList<>();
+  private final List<Runnable> pendingChecks = new ArrayList<>();
+  private Consumer<SimulatedBackend> backendSettings = _ -> {};
+
+  SimulatedCluster(long seed, int nodeCount, int partitionCount) {
+    this.partitionCount = partitionCount;
+    simulation = new Simulation(seed);
+    state = createState(nodeCount, partitionCount);
+    nodes = new SimulatedTransport[nodeCount];
+    backends = new SimulatedBackend[nodeCount];
+    IntStream.range(0, nodeCount).forEach(this::startNode);
+    injector = simulation.startProcess(new Address("injector", 1));
+    coordinator = simulation.startProcess(new Address("coordinator", 1));
+    health = new HealthMonitor(coordinator);
+    health.startHeartbeats(() -> state);
+    dispatcher = new QueryDispatcher(coordinator, health, simulation.getRandom(), Runnable::run);
+    simulation.addInvariant(this::checkPromises);
+  }
+
+  private static ClusterState createState(int nodeCount, int partitionCount) {
+    Map<Integer, NodeInfo> nodes = new HashMap<>();
+    int cellCount = Math.ceilDiv(nodeCount, CELL_SIZE);
+    List<List<Integer>> cells = new ArrayList<>();
+    IntStream.range(0, cellCount).forEach(_ -> cells.add(new ArrayList<>()));
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      nodes.put(nodeId, new NodeInfo(nodeId, "node", nodeId + 1));
+      cells.get(nodeId % cellCount).add(nodeId);
+    }
+    List<PartitionPlacement> placements = new ArrayList<>();
+    List<PartitionEntry> entries = new ArrayList<>();
+    for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
+      int primaryId = partitionIndex % nodeCount;
+      List<Integer> cell = cells.get(primaryId % cellCount);
+      int offset = 1 + partitionIndex / nodeCount % (cell.size() - 1);
+      int secondaryId = cell.get((primaryId / cellCount + offset) % cell.size());
+      placements.add(new PartitionPlacement(List.of(primaryId, secondaryId), List.of()));
+      entries.add(new PartitionEntry(FIRST_CONTENT_ID + partitionIndex, PartitionStatistics.EMPTY));
+    }
+    return new ClusterState(
+        new Catalog(partitionCount, List.of(), List.of()),
+        new Manifest(1, entries, new PartitionEntry(1, PartitionStatistics.EMPTY)),
+        new Placement(1, 2, cells, placements),
+        nodes);
+  }
+
+  /** Starts or restarts a node. */
+  void startNode(int nodeId) {
+    nodes[nodeId] = simulation.startProcess(state.getNode(nodeId).getAddress());
+    backends[nodeId] = new SimulatedBackend(nodes[nodeId]);
+    backendSettings.accept(backends[nodeId]);
+    new QueryService(nodes[nodeId], backends[nodeId], simulation.getRandom(), true);
+  }
+
+  void configureBackends(Consumer<SimulatedBackend> settings) {
+    backendSettings = settings;
+    List.of(backends).forEach(settings);
+  }
+
+  /** Runs queries and heartbeats until every node is preferred equally. */
+  SimulatedCluster warmUp() {
+    IntStream.range(0, 12).forEach(_ -> runQuery());
+    simulation.runFor(Duration.ofSeconds(4));
+    List.of(backends).forEach(backend -> backend.executionCount = 0);
+    return this;
+  }
+
+  List<Integer> getReplicas(int partitionIndex) {
+    return state.placement().getReplicaNodeIds(partitionIndex);
+  }
+
+  int getExecutionCount() {
+    return List.of(backends).stream().mapToInt(backend -> backend.executionCount).sum();
+  }
+
+  int getRunningCount() {
+    return List.of(backends).stream().mapToInt(backend -> backend.runningCount).sum();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void injectDelays(int nodeId, Map<Integer, Integer> delayMillisByPartition) {
+    injector.sendRequest(
+        nodes[nodeId].getLocalAddress(), new DelayInjection(delayMillisByPartition), TIMEOUT);
+  }
+
+  DispatchedQuery openQuery(String user, double samplePercent) {
+    long deadlineNanos = simulation.getTimeNanos() + Duration.ofHours(1).toNanos();
+    return dispatcher.openQuery(state, user, samplePercent, deadlineNanos);
+  }
+
+  /** Starts a round, whose promises are checked after every event from now on. */
+  @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"})
+  SimulatedQuery submitRound(DispatchedQuery runner, Fragment fragment, Duration timeout) {
+    long startNanos = simulation.getTimeNanos();
+    long deadlineNanos = startNanos + timeout.toNanos();
+    SimulatedQuery query =
+        new SimulatedQuery(runner.runFragment(fragment, deadlineNanos), startNanos, deadlineNanos);
+    activeQueries.add(query);
+    query.future.whenComplete(
+        (result, _) -> {
+          query.endNanos = simulation.getTimeNanos();
+          activeQueries.remove(query);
+          if (result != null && fragment != REPLICATED_FRAGMENT) {
+            pendingChecks.add(() -> query.checkExactlyOnce(partitionCount));
+          }
+        });
+    return query;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  SimulatedQuery submitQuery(String user, double samplePercent, Fragment fragment) {
+    DispatchedQuery runner = openQuery(user, samplePercent);
+    SimulatedQuery query = submitRound(runner, fragment, TIMEOUT);
+    query.future.whenComplete((_, _) -> runner.close());
+    return query;
+  }
+
+  SimulatedQuery submitQuery() {
+    return submitQuery("analyst", 100, PARTITIONED_FRAGMENT);
+  }
+
+  SimulatedQuery awaitQuery(SimulatedQuery query) {
+    assertThat(simulation.runUntil(query.future::isDone, Duration.ofHours(2))).isTrue();
+    return query;
+  }
+
+  SimulatedQuery runQuery() {
+    return awaitQuery(submitQuery());
+  }
+
+  /** Checks P1 for the queries that just ended, and P3 for the others. */
+  private void checkPromises() {
+    pendingChecks.forEach(Runnable::run);
+    pendingChecks.clear();
+    for (SimulatedQuery query : activeQueries) {
+      if (simulation.getTimeNanos() > query.deadlineNanos) {
+        throw new AssertionError("a query is running after its deadline " + query.deadlineNanos);
+      }
+    }
+  }
+}

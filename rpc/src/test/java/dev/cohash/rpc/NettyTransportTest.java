@@ -1,0 +1,159 @@
+package dev.cohash.rpc;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.query.PartialResult;
+import dev.cohash.rpc.query.PartitionSet;
+import java.io.DataOutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyTransportTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(50);
+
+  record Echo(String text) implements Request<Echo> {}
+
+  record Transfer(byte[] bytes) implements Request<Transfer>, Bulk {}
+
+  record Notification(PartialResult result) implements Message {}
+
+  @AutoClose private final Transport client = NettyTransport.start(Address.createLoopback(0));
+  @AutoClose private final Transport server = NettyTransport.start(Address.createLoopback(0));
+
+  private CompletableFuture<Echo> sendEcho(String text) {
+    return client.sendRequest(server.getLocalAddress(), new Echo(text), TIMEOUT);
+  }
+
+  private static SqlException getFailure(CompletableFuture<?> future) {
+    return (SqlException) future.handle((_, failure) -> failure).join();
+  }
+
+  @Test
+  void matchesConcurrentResponsesToTheirRequests() {
+    server.registerBlockingHandler(Echo.class, request -> request);
+    List<CompletableFuture<Echo>> responses =
+        IntStream.range(0, 2_000).parallel().mapToObj(index -> sendEcho("" + index)).toList();
+    for (int index = 0; index < responses.size(); index++) {
+      assertThat(responses.get(index).join().text()).isEqualTo("" + index);
+    }
+  }
+
+  @Test
+  void deliversAMessageWithItsSenderAndAReplyOnTheSameConnection() {
+    CompletableFuture<Notification> reply = new CompletableFuture<>();
+    server.registerMessageHandler(Notification.class, server::sendMessage);
+    client.registerMessageHandler(Notification.class, (_, message) -> reply.complete(message));
+    PartitionSet partitions = PartitionSet.fromIndexes(0, 64, 3_999);
+    client.sendMessage(
+        server.getLocalAddress(), new Notification(new PartialResult(partitions, new byte[] {7})));
+    assertThat(reply.join().result().partitions()).isEqualTo(partitions);
+  }
+
+  @Test
+  void propagatesSqlStateMessageAndHint() {
+    assertThat(getFailure(sendEcho("")).getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    server.registerBlockingHandler(
+        Echo.class,
+        request -> {
+          throw request.text().isEmpty()
+              ? new IllegalStateException("defect")
+              : new SqlException(SqlState.DISK_FULL, request.text(), "Add a disk.");
+        });
+    assertThat(getFailure(sendEcho("no space")))
+        .returns(SqlState.DISK_FULL, SqlException::getSqlState)
+        .returns("no space", SqlException::getMessage)
+        .returns("Add a disk.", SqlException::getHint);
+    assertThat(getFailure(sendEcho("")).getSqlState()).isEqualTo(SqlState.INTERNAL_ERROR);
+  }
+
+  @Test
+  void timesOutAnUnansweredRequest() {
+    server.registerRequestHandler(Echo.class, _ -> new CompletableFuture<Echo>());
+    assertThat(
+            getFailure(
+                client.sendRequest(server.getLocalAddress(), new Echo(""), Duration.ofMillis(20))))
+        .isInstanceOf(TransportException.class)
+        .hasMessageContaining("Echo timed out after 20 ms");
+  }
+
+  @Test
+  void reportsADisconnectionAndReconnectsToARestartedPeer() throws Exception {
+    CompletableFuture<Address> disconnected = new CompletableFuture<>();
+    CompletableFuture<Echo> received = new CompletableFuture<>();
+    client.addDisconnectListener(disconnected::complete);
+    server.registerRequestHandler(
+        Echo.class,
+        request -> {
+          received.complete(request);
+          return new CompletableFuture<Echo>();
+        });
+    CompletableFuture<Echo> pending = sendEcho("first");
+    received.join();
+    server.close();
+    assertThat(getFailure(pending)).hasMessageContaining("the connection failed");
+    assertThat(disconnected.get(50, SECONDS)).isEqualTo(server.getLocalAddress());
+    assertThat(getFailure(sendEcho("refused"))).isInstanceOf(TransportException.class);
+    try (Transport restarted = NettyTransport.start(server.getLocalAddress())) {
+      restarted.registerBlockingHandler(Echo.class, request -> request);
+      assertThat(sendEcho("second").join().text()).isEqualTo("second");
+    }
+  }
+
+  @Test
+  void transfersBulkDataAndRefusesAnOversizedMessage() {
+    server.registerBlockingHandler(Transfer.class, request -> request);
+    byte[] bytes = new byte[20 << 20];
+    new SplittableRandom(1).nextBytes(bytes);
+    for (int repetition = 0; repetition < 3; repetition++) {
+      Transfer response =
+          client.sendRequest(server.getLocalAddress(), new Transfer(bytes), TIMEOUT).join();
+      assertThat(response.bytes()).isEqualTo(bytes);
+    }
+    Transfer oversized = new Transfer(new byte[Transport.MAX_MESSAGE_BYTES]);
+    assertThat(getFailure(client.sendRequest(server.getLocalAddress(), oversized, TIMEOUT)))
+        .returns(SqlState.PROGRAM_LIMIT_EXCEEDED, SqlException::getSqlState);
+  }
+
+  @Test
+  void boundsTheWriteQueueOfAPeerThatDoesNotRead() throws Exception {
+    try (ServerSocket paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Address address = Address.createLoopback(paused.getLocalPort());
+      Transfer transfer = new Transfer(new byte[8 << 20]);
+      List<CompletableFuture<Transfer>> responses =
+          IntStream.range(0, 16)
+              .mapToObj(_ -> client.sendRequest(address, transfer, TIMEOUT))
+              .toList();
+      assertThat(getFailure(responses.getLast())).hasMessageContaining("the write queue is full");
+    }
+  }
+
+  @Test
+  void closesAConnectionThatAnnouncesAnOversizedFrame() throws Exception {
+    server.registerBlockingHandler(Echo.class, request -> request);
+    try (Socket socket = new Socket(Address.LOOPBACK_HOST, server.getLocalAddress().port())) {
+      new DataOutputStream(socket.getOutputStream()).writeInt(Integer.MAX_VALUE);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    assertThat(sendEcho("alive").join().text()).isEqualTo("alive");
+  }
+
+  @Test
+  void namesTheAddressThatIsInUse() {
+    assertThatThrownBy(() -> NettyTransport.start(server.getLocalAddress()))
+        .hasMessageContaining("cannot listen on " + server.getLocalAddress());
+  }
+}
