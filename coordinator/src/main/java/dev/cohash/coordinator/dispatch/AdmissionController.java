@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Turns overload into smaller planned samples. It keeps about {@link #WINDOW_SECONDS} of work on the
- * nodes, and holds further queries briefly. A query's sample is chosen when it leaves the queue,
- * when both the backlog and the saturated throughput are known. Work is measured in whole queries
- * of an average user. Confined to the event loop. See journal/admission.md.
+ * Turns overload into smaller planned samples. It keeps about {@link #WINDOW_SECONDS} of work on
+ * the nodes, and holds further queries briefly. A query's sample is chosen when it leaves the
+ * queue, when both the backlog and the saturated throughput are known. Work is measured in whole
+ * queries of an average user. Confined to the event loop. See journal/admission.md.
  */
 final class AdmissionController {
   /** A query, as admission sees it. */
@@ -191,7 +191,8 @@ final class AdmissionController {
     // Nodes let a query overtake heavier ones, so other users' work cannot take its whole share.
     int userCount = Math.max(demandByUser.size(), outstandingByUser.size()) + 1;
     double guaranteedWork = (spareWork + outstandingWork) / userCount - getOutstandingWork(entry);
-    double[] demands = demandByUser.values().stream().mapToDouble(value -> value).sorted().toArray();
+    double[] demands =
+        demandByUser.values().stream().mapToDouble(value -> value).sorted().toArray();
     int index = 0;
     while (demands[index] < userDemand && demands[index] * (demands.length - index) < spareWork) {
       spareWork -= demands[index++];

@@ -1,6 +1,5 @@
 package dev.cohash.coordinator.dispatch;
 
-import com.google.common.base.Suppliers;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -13,18 +12,13 @@ import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
 import dev.cohash.rpc.EventLoop;
-import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.Task;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 
 /** The {@link FragmentRunner} of one query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {

@@ -80,7 +80,8 @@ final class QueryRounds implements AdmissionController.Applicant {
   @Override
   public void admitQuery(double fraction) {
     // The tolerance keeps a rounding error, as in 0.07 * 100, from adding a partition.
-    int sampleSize = Math.clamp((long) Math.ceil(fraction * partitionCount - 1e-9), 1, partitionCount);
+    int sampleSize =
+        Math.clamp((long) Math.ceil(fraction * partitionCount - 1e-9), 1, partitionCount);
     sample = new PlannedSample(partitionCount, sampleSize, requester.getRandom());
     List.copyOf(rounds).forEach(Round::startIfAdmitted);
   }
@@ -99,7 +100,8 @@ final class QueryRounds implements AdmissionController.Applicant {
   public double getOutstandingFraction() {
     long outstandingCount = 0;
     for (Round round : rounds) {
-      outstandingCount += round.dispatch instanceof TreeDispatch tree ? tree.getOutstandingCount() : 0;
+      outstandingCount +=
+          round.dispatch instanceof TreeDispatch tree ? tree.getOutstandingCount() : 0;
     }
     return (double) outstandingCount / partitionCount;
   }

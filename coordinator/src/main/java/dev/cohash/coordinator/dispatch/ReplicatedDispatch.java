@@ -10,7 +10,6 @@ import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.Progress;
 import dev.cohash.rpc.query.Task;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,12 +24,12 @@ final class ReplicatedDispatch implements Dispatch {
 
   ReplicatedDispatch(QueryContext query, Task task, long deadlineNanos, Runnable listener) {
     allPartitions = PartitionSet.createRange(query.getPartitionCount());
-    List<NodeInfo> nodes = new ArrayList<>();
-    query.topology().getCells().forEach(cell -> nodes.addAll(cell.members()));
+    List<NodeInfo> nodes =
+        query.state().placement().getNodeIds().stream().map(query.state()::getNode).toList();
     // Queries rotate over the first node of each cell, to which a connection is open.
-    List<Topology.Cell> cells = query.topology().getCells();
+    List<List<Integer>> cells = query.state().placement().cells();
     int cellIndex = query.requester().getRandom().nextInt(cells.size());
-    int firstIndex = nodes.indexOf(cells.get(cellIndex).members().getFirst());
+    int firstIndex = cells.stream().limit(cellIndex).mapToInt(List::size).sum();
     int[] replicaIndexes =
         IntStream.range(0, nodes.size())
             .map(index -> (firstIndex + index) % nodes.size())

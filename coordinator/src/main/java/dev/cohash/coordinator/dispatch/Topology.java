@@ -16,10 +16,11 @@ import java.util.stream.Stream;
 
 /** A placement and its node addresses, indexed by cell. Immutable. */
 final class Topology {
-  /** The nodes of one cell and the partitions that they store. */
+  /**
+   * The partitions whose first replica is in one cell, and the nodes of that cell. While a
+   * partition moves between cells, {@code members} ends with its replicas in other cells.
+   */
   record Cell(List<NodeInfo> members, List<Address> addresses, PartitionSet partitions) {}
-
-  private record Position(int cellIndex, int memberIndex) {}
 
   private final Placement placement;
   private final Map<Integer, NodeInfo> nodes;
@@ -29,31 +30,24 @@ final class Topology {
   Topology(ClusterState state) {
     placement = state.placement();
     nodes = state.nodes();
-    Map<Integer, Position> positions = new HashMap<>();
-    for (int cellIndex = 0; cellIndex < placement.cells().size(); cellIndex++) {
-      List<Integer> nodeIds = placement.cells().get(cellIndex);
-      for (int memberIndex = 0; memberIndex < nodeIds.size(); memberIndex++) {
-        positions.put(nodeIds.get(memberIndex), new Position(cellIndex, memberIndex));
-      }
+    Map<Integer, Integer> cellIndexes = new HashMap<>();
+    List<List<Integer>> memberIds = new ArrayList<>();
+    for (List<Integer> nodeIds : placement.cells()) {
+      nodeIds.forEach(nodeId -> cellIndexes.put(nodeId, memberIds.size()));
+      memberIds.add(new ArrayList<>(nodeIds));
     }
-    List<BitSet> partitions = Stream.generate(BitSet::new).limit(placement.cells().size()).toList();
+    List<BitSet> partitions = Stream.generate(BitSet::new).limit(memberIds.size()).toList();
     replicaIndexes = new int[placement.partitions().size()][];
     for (int partitionIndex = 0; partitionIndex < replicaIndexes.length; partitionIndex++) {
-      List<Position> replicas =
-          placement.getReplicaNodeIds(partitionIndex).stream()
-              .map(nodeId -> requireNonNull(positions.get(nodeId), "a replica is in no cell"))
-              .toList();
-      int cellIndex = replicas.getFirst().cellIndex();
+      List<Integer> replicaIds = placement.getReplicaNodeIds(partitionIndex);
+      int cellIndex = requireNonNull(cellIndexes.get(replicaIds.getFirst()), "node is in no cell");
       partitions.get(cellIndex).set(partitionIndex);
-      replicaIndexes[partitionIndex] =
-          replicas.stream()
-              .filter(replica -> replica.cellIndex() == cellIndex)
-              .mapToInt(Position::memberIndex)
-              .toArray();
+      List<Integer> cellIds = memberIds.get(cellIndex);
+      replicaIds.stream().filter(nodeId -> !cellIds.contains(nodeId)).forEach(cellIds::add);
+      replicaIndexes[partitionIndex] = replicaIds.stream().mapToInt(cellIds::indexOf).toArray();
     }
     for (int cellIndex = 0; cellIndex < partitions.size(); cellIndex++) {
-      List<NodeInfo> members =
-          placement.cells().get(cellIndex).stream().map(state::getNode).toList();
+      List<NodeInfo> members = memberIds.get(cellIndex).stream().map(state::getNode).toList();
       List<Address> addresses = members.stream().map(NodeInfo::getAddress).toList();
       cells.add(new Cell(members, addresses, PartitionSet.fromBits(partitions.get(cellIndex))));
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class TreeDispatch implements Dispatch {
   private final QueryContext query;
   private final PlannedSample sample;
- private final FailureDetector detector;
+  private final FailureDetector detector;
   private final AttemptGroup group;
   private final UnavailablePartitions unavailable = new UnavailablePartitions();
   private final Set<Integer> downNodeIds = new HashSet<>();
@@ -38,11 +38,12 @@ final class TreeDispatch implements Dispatch {
   private final long stallDeadlineNanos;
 
   private PartitionSet requested = PartitionSet.EMPTY;
- private int outstandingCount;
+  private int outstandingCount;
 
-  TreeDispatch(QueryContext query, PlannedSample sample, Task task, long deadlineNanos, Runnable listener) {
+  TreeDispatch(
+      QueryContext query, PlannedSample sample, Task task, long deadlineNanos, Runnable listener) {
     this.query = query;
- this.sample = sample;
+    this.sample = sample;
     detector = query.requester().getDetector();
     stallDeadlineNanos = query.getTimeNanos() + (deadlineNanos - query.getTimeNanos()) / 4;
     group =
@@ -123,7 +124,8 @@ final class TreeDispatch implements Dispatch {
       }
     }
     unavailable.recordUnreachable(unreachable, query.getTimeNanos());
-    outstandingCount = PartitionSet.collectUnion(group.getActiveAttempts(), this::getOutstanding).getCount();
+    outstandingCount =
+        PartitionSet.collectUnion(group.getActiveAttempts(), this::getOutstanding).getCount();
     if (requestSample()) {
       startAttempts();
     }

@@ -253,7 +253,8 @@ class DispatchScenarioTest {
     SimulatedCluster cluster = createCluster(16);
     cluster.simulation.setNetworkPartition(
         (sender, receiver) ->
-            sender.host().equals(receiver.host()) && (sender.port() == 1) != (receiver.port() == 1));
+            sender.host().equals(receiver.host())
+                && (sender.port() == 1) != (receiver.port() == 1));
     cluster.simulation.runFor(ofSeconds(4));
     IntStream.range(0, 10).forEach(_ -> assertExact(cluster.runQuery(), ofMillis(300)));
   }

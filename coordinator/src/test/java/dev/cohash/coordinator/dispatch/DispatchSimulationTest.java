@@ -70,7 +70,9 @@ class DispatchSimulationTest {
       for (int queryIndex = 0; queryIndex < 4; queryIndex++) {
         Duration start = ofMillis(random.nextInt(FAULT_PERIOD_MILLIS));
         cluster.simulation.scheduleTask(start, this::submitQueries);
-        for (int faultIndex = random.nextInt(cluster.nodes.length / 4 + 2); faultIndex > 0; faultIndex--) {
+        for (int faultIndex = random.nextInt(cluster.nodes.length / 4 + 2);
+            faultIndex > 0;
+            faultIndex--) {
           cluster.simulation.scheduleTask(
               start.plusMillis(random.nextInt(-50, 150)), this::injectFault);
         }
@@ -115,7 +117,8 @@ class DispatchSimulationTest {
       BitSet healthy = new BitSet();
       for (int partitionIndex = 0; partitionIndex < cluster.partitionCount; partitionIndex++) {
         healthy.set(
-            partitionIndex, !cluster.getReplicas(partitionIndex).stream().allMatch(faultyNodes::get));
+            partitionIndex,
+            !cluster.getReplicas(partitionIndex).stream().allMatch(faultyNodes::get));
       }
       for (SimulatedQuery query : fullQueries) {
         BitSet lost = (BitSet) healthy.clone();

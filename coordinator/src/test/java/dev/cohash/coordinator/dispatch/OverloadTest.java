@@ -70,7 +70,13 @@ class OverloadTest {
   }
 
   @ParameterizedTest(name = "capacity {0}/s, {1}/s for {2} s from {3} users")
-  @CsvSource({"10, 150, 2, 300", "10, 150, 2, 1", "10, 100, 20, 1", "10, 100, 20, 300", "2, 20, 30, 20"})
+  @CsvSource({
+    "10, 150, 2, 300",
+    "10, 150, 2, 1",
+    "10, 100, 20, 1",
+    "10, 100, 20, 300",
+    "2, 20, 30, 20"
+  })
   void overloadShrinksPlannedSamples(int capacity, int rate, int seconds, int userCount) {
     setCapacity(capacity);
     List<SimulatedQuery> queries =
@@ -80,7 +86,12 @@ class OverloadTest {
     double share = getIncludedShare(queries);
     System.out.printf(
         "capacity %d, rate %d, users %d: share %.3f, unplanned %d of %d, slowest %s%n",
-        capacity, rate, userCount, share, countUnplannedAnswers(queries), queries.size(),
+        capacity,
+        rate,
+        userCount,
+        share,
+        countUnplannedAnswers(queries),
+        queries.size(),
         queries.stream().map(SimulatedQuery::getLatency).max(Duration::compareTo).orElseThrow());
     assertThat(countUnplannedAnswers(queries)).isZero();
     assertThat(share).isGreaterThan(0.8 * capacity / rate);
@@ -107,8 +118,11 @@ class OverloadTest {
     cluster.simulation.runFor(ofSeconds(43));
     System.out.printf(
         "light share %.3f unplanned %d, heavy share %.3f unplanned %d of %d%n",
-        getIncludedShare(light), countUnplannedAnswers(light), getIncludedShare(heavy),
-        countUnplannedAnswers(heavy), heavy.size());
+        getIncludedShare(light),
+        countUnplannedAnswers(light),
+        getIncludedShare(heavy),
+        countUnplannedAnswers(heavy),
+        heavy.size());
     assertThat(getIncludedShare(light)).isGreaterThan(0.9);
     assertThat(getIncludedShare(heavy)).isBetween(0.05, 0.15);
   }

@@ -21,7 +21,7 @@ final class Chunk {
   final List<Runnable> subscribers = new ArrayList<>();
 
   State state = State.QUEUED;
- long busyNanos;
+  long busyNanos;
   byte @Nullable [] rows;
   @Nullable RemoteError error;
 

@@ -49,7 +49,7 @@ final class LocalAttempt implements ResultSource {
 
   private boolean hasAwaitedVersion;
   private int executionCount;
- private long droppedBusyNanos;
+  private long droppedBusyNanos;
   private @Nullable RemoteError error;
 
   LocalAttempt(
@@ -115,7 +115,7 @@ final class LocalAttempt implements ResultSource {
     // A blocked partition counts as requested, although a cancellation may precede its execution.
     int requestedCount = executionCount + delayed.plus(awaitingVersion).getCount();
     long busyNanos = droppedBusyNanos + chunks.stream().mapToLong(chunk -> chunk.busyNanos).sum();
- return new Progress(
+    return new Progress(
         running,
         stalled.intersectWith(required),
         unavailable,
@@ -154,7 +154,7 @@ final class LocalAttempt implements ResultSource {
       }
       if (chunk.error != null || !required.containsAll(chunk.partitions)) {
         chunks.remove(chunk);
- droppedBusyNanos += chunk.busyNanos;
+        droppedBusyNanos += chunk.busyNanos;
         chunk.subscribers.remove(chunkSubscriber);
         hasDroppedChunk = true;
       }

@@ -119,7 +119,7 @@ final class LocalTask {
               runningCount--;
               activityTimeNanos = eventLoop.getTimeNanos();
               chunk.busyNanos = activityTimeNanos - chunkStartNanos;
- busyNanos += chunk.busyNanos;
+              busyNanos += chunk.busyNanos;
               finishChunk(chunk, rows, failure);
               listener.run();
             },

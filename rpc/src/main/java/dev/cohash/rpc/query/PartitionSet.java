@@ -22,7 +22,12 @@ public final class PartitionSet {
     this.bits = bits;
   }
 
+  /** Jackson cannot call a method with variable arity. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static PartitionSet fromArray(int[] indexes) {
+    return fromIndexes(indexes);
+  }
+
   public static PartitionSet fromIndexes(int... indexes) {
     BitSet bits = new BitSet();
     for (int index : indexes) {

@@ -11,6 +11,9 @@ public record Usage(int executionCount, int hedgeCount, long busyNanos) {
   public static final Usage NONE = new Usage(0, 0, 0);
 
   public Usage plus(Usage other) {
-    return new Usage(executionCount + other.executionCount, hedgeCount + other.hedgeCount, busyNanos + other.busyNanos);
+    return new Usage(
+        executionCount + other.executionCount,
+        hedgeCount + other.hedgeCount,
+        busyNanos + other.busyNanos);
   }
 }

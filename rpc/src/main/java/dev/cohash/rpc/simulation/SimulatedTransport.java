@@ -30,6 +30,7 @@ public final class SimulatedTransport implements Transport, EventLoop {
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final List<Consumer<Address>> disconnectListeners = new ArrayList<>();
   private final List<Runnable> deferredTasks = new ArrayList<>();
+  private long receivedCount;
   private boolean isPaused;
   private boolean isClosed;
 
@@ -160,7 +161,10 @@ public final class SimulatedTransport implements Transport, EventLoop {
   private CompletableFuture<?> handleCall(Address sender, Object value, boolean isRequest) {
     Handler handler = handlers.findHandler(HandlerRegistry.getTypeId(value.getClass()));
     if (handler != null) {
-      return handler.invokeHandler(sender, value);
+      // A sample suffices to find a class that does not survive encoding, and costs far less.
+      boolean isEncoded = receivedCount++ % 16 == 0;
+      return handler.invokeHandler(
+          sender, isEncoded ? Cbor.decodeValue(Cbor.encodeValue(value), handler.type()) : value);
     }
     String message = "%s has no handler for %s".formatted(address, value.getClass().getName());
     return isRequest
