@@ -12,6 +12,7 @@ import dev.cohash.planner.join.SemiJoinReducer;
 import dev.cohash.planner.rewrite.ColumnPruner;
 import dev.cohash.planner.rewrite.ExpressionPushdown;
 import dev.cohash.planner.rewrite.KeyReducer;
+import dev.cohash.planner.rewrite.NullSimplifier;
 import dev.cohash.planner.rewrite.PredicatePushdown;
 import dev.cohash.planner.rewrite.ProjectMerger;
 import dev.cohash.planner.rewrite.WindowToJoin;
@@ -32,6 +33,7 @@ public final class Planner {
       List.of(
           SubqueryRewriter::rewriteSubqueries,
           PredicatePushdown::pushPredicates,
+          NullSimplifier::removeNullTests,
           ColumnPruner::pruneColumns,
           WindowToJoin::replaceWindows,
           MERGE_PROJECTS,
@@ -42,6 +44,7 @@ public final class Planner {
           ExpressionPushdown::pushExpressions,
           Distributor::distributePlan,
           KeyReducer::reduceKeys,
+          NullSimplifier::removeNullTests,
           ColumnPruner::pruneColumns,
           MERGE_PROJECTS);
 

@@ -325,9 +325,13 @@ public final class PropertyDeriver {
     properties.rowKey = Set.copyOf(aggregate.keys());
     properties.addDependency(aggregate.keys(), aggregate.getOutputs());
     for (AggregateCall call : aggregate.calls()) {
-      if (call.function() == AggregateFunction.COUNT) {
+      if (call.function() == AggregateFunction.COUNT
+          || (!aggregate.keys().isEmpty()
+              && call.filter() == null
+              && call.arguments().stream().noneMatch(input::isNullable))) {
         properties.nonNullVariables.add(call.output());
-      } else if (call.arguments().getFirst() instanceof Variable argument) {
+      }
+      if (!call.arguments().isEmpty() && call.arguments().getFirst() instanceof Variable argument) {
         addAggregatedColumn(properties, call, argument, determined.contains(argument));
       }
     }

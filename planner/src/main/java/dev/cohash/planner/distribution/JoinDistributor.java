@@ -168,11 +168,18 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context) {
             join.keys());
   }
 
-  /** Returns whether {@code local} is derived from aggregated rows, or is a lookup of one row. */
+  /**
+   * Returns whether {@code local} is derived from aggregated or ranked rows, or is a lookup of one
+   * row.
+   */
   private boolean isReduced(PlanNode local) {
     return context.getProperties(local).isUnique(List.of())
         || Plans.containsMatch(
-            local, node -> node instanceof PlanNode.Aggregate || node instanceof PlanNode.Limit);
+            local,
+            node ->
+                node instanceof PlanNode.Aggregate
+                    || node instanceof PlanNode.Window
+                    || node instanceof PlanNode.Limit);
   }
 
   /** Returns whether no row of the global part of {@code left} can match, for its NULL key. */

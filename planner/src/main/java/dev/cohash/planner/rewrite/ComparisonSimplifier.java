@@ -8,10 +8,12 @@ import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Period;
+import java.time.ZoneId;
 import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,15 @@ final class ComparisonSimplifier {
           ScalarFunction.LESS_OR_EQUAL, ScalarFunction.GREATER_OR_EQUAL,
           ScalarFunction.GREATER, ScalarFunction.LESS,
           ScalarFunction.GREATER_OR_EQUAL, ScalarFunction.LESS_OR_EQUAL);
+
+  /** How a date compares with a later time of day's date, given how it compares with that time. */
+  private static final Map<ScalarFunction, ScalarFunction> COMPARISONS_WITH_TRUNCATED =
+      Map.of(
+          ScalarFunction.LESS, ScalarFunction.LESS_OR_EQUAL,
+          ScalarFunction.LESS_OR_EQUAL, ScalarFunction.LESS_OR_EQUAL,
+          ScalarFunction.GREATER, ScalarFunction.GREATER,
+          ScalarFunction.GREATER_OR_EQUAL, ScalarFunction.GREATER);
+
   private static final int MAX_YEAR = 9999;
 
   /** The values of {@code operand} from {@code start}, and before {@code end}. */
@@ -39,6 +50,11 @@ final class ComparisonSimplifier {
 
   static boolean isComparison(ScalarFunction function) {
     return MIRRORED_COMPARISONS.containsKey(function);
+  }
+
+  /** Returns the comparison that gives the same result for exchanged operands. */
+  static ScalarFunction mirrorComparison(ScalarFunction comparison) {
+    return MIRRORED_COMPARISONS.getOrDefault(comparison, comparison);
   }
 
   /** Returns {@code call} unchanged unless it compares with a constant, which is moved right. */
@@ -56,6 +72,7 @@ final class ComparisonSimplifier {
       return call;
     }
     return removeWideningCast(call.function(), operand, constant)
+        .or(() -> removeZoneCast(call.function(), operand, constant))
         .or(() -> findPreimage(operand, constant).map(range -> compareWithRange(call, range)))
         .orElse(call);
   }
@@ -68,6 +85,13 @@ final class ComparisonSimplifier {
     }
     TypeKind kind = source.type().kind();
     Optional<Literal> narrowed = Optional.empty();
+    if (kind == TypeKind.DATE
+        && constant.value() instanceof LocalDateTime time
+        && !time.toLocalTime().equals(LocalTime.MIDNIGHT)) {
+      Literal date = new Literal(DataType.DATE, time.toLocalDate());
+      return Optional.ofNullable(COMPARISONS_WITH_TRUNCATED.get(comparison))
+          .map(truncated -> Expressions.createComparison(truncated, source, date));
+    }
     if (kind == TypeKind.DATE) {
       narrowed = findDate(constant).map(date -> new Literal(DataType.DATE, date));
     } else if (kind.isInteger()) {
@@ -78,6 +102,23 @@ final class ComparisonSimplifier {
     return narrowed.map(
         literal ->
             simplifyComparison(Call.createCall(DataType.BOOLEAN, comparison, source, literal)));
+  }
+
+  /** A cast to timestamptz keeps the order of values in a zone whose offset never changes. */
+  private static Optional<Expression> removeZoneCast(
+      ScalarFunction comparison, Call operand, Literal constant) {
+    Expression source = operand.arguments().getFirst();
+    if (operand.function() != ScalarFunction.CAST
+        || !(source.type().kind() == TypeKind.DATE || source.type().kind() == TypeKind.TIMESTAMP)
+        || !(constant.value() instanceof Instant instant)
+        || !(operand.arguments().getLast() instanceof Literal(_, String zoneId))
+        || !ZoneId.of(zoneId).getRules().isFixedOffset()) {
+      return Optional.empty();
+    }
+    Literal localTime =
+        new Literal(DataType.TIMESTAMP, LocalDateTime.ofInstant(instant, ZoneId.of(zoneId)));
+    return Optional.of(
+        simplifyComparison((Call) Expressions.createComparison(comparison, source, localTime)));
   }
 
   /** Returns the range that a monotonic date function maps to {@code constant}. */

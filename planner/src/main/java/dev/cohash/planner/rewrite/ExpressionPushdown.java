@@ -4,6 +4,7 @@ import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.ExpressionPrinter;
 import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.JoinType;
@@ -35,9 +36,17 @@ public final class ExpressionPushdown {
 
   public static PlanNode pushExpressions(PlanNode plan, PlannerContext context) {
     PlanNode node = Rewrites.mapInputs(plan, input -> pushExpressions(input, context));
-    if (!(node instanceof PlanNode.Project
-        || node instanceof PlanNode.Aggregate
-        || node instanceof PlanNode.Expand)) {
+    if (node instanceof PlanNode.Join join) {
+      // The condition is evaluated for pairs of rows, as a filter above a cross join would be.
+      ExpressionPushdown pushdown =
+          new ExpressionPushdown(
+              new PlanNode.Join(
+                  JoinType.INNER, join.left(), join.right(), join.keys(), Literal.TRUE),
+              context);
+      return Plans.mapExpressions(join, pushdown::replaceLargestExpressions)
+          .replaceInputs(pushdown.input.getInputs());
+    }
+    if (node.getInputs().size() != 1) {
       return node;
     }
     ExpressionPushdown pushdown = new ExpressionPushdown(node.getInputs().getFirst(), context);
@@ -49,21 +58,27 @@ public final class ExpressionPushdown {
     if (!(expression instanceof Call call)) {
       return expression;
     }
-    Variable pushed = pushedExpressions.get(call);
-    if (pushed != null) {
-      return pushed;
+    return pushExpression(call)
+        .or(() -> ThresholdRounding.roundThreshold(call, this::pushExpression))
+        .orElseGet(() -> Expressions.mapOperands(call, this::replaceLargestExpressions));
+  }
+
+  /** Returns a variable for {@code expression}, if an input of a join below can compute it. */
+  private Optional<Expression> pushExpression(Expression expression) {
+    if (!pushedExpressions.containsKey(expression) && !ErrorAnalysis.canFail(expression)) {
+      String name =
+          expression instanceof Call call
+              ? ExpressionPrinter.getFunctionName(call.function())
+              : "value";
+      Variable output = context.createVariable(name, expression.type());
+      pushAssignment(input, output, expression)
+          .ifPresent(
+              rewritten -> {
+                input = rewritten;
+                pushedExpressions.put(expression, output);
+              });
     }
-    if (!ErrorAnalysis.canFail(call)) {
-      Variable output =
-          context.createVariable(ExpressionPrinter.getFunctionName(call.function()), call.type());
-      Optional<PlanNode> rewritten = pushAssignment(input, output, call);
-      if (rewritten.isPresent()) {
-        input = rewritten.get();
-        pushedExpressions.put(call, output);
-        return output;
-      }
-    }
-    return Expressions.mapOperands(call, this::replaceLargestExpressions);
+    return Optional.ofNullable(pushedExpressions.get(expression));
   }
 
   /** Returns {@code node} with a further output, if a join in it has an input that computes it. */

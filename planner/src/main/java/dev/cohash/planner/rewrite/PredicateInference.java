@@ -7,6 +7,7 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.NullAnalysis;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.planner.support.Joins;
@@ -43,12 +44,25 @@ final class PredicateInference {
         collectConstantComparisons(source, sourceKey, targetKey, known);
         inferred.addAll(known);
       }
-      // The group of a NULL parent key spans partitions, so excluding it saves a fragment.
-      if (((Call) conjunct).function() == ScalarFunction.EQUAL
-          && Plans.containsMatch(
-              target,
-              node -> node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window)) {
-        inferred.add(Expressions.createIsNotNull(targetKey));
+    }
+    // Without NULL keys a group is confined to its partition, and an outer join becomes inner.
+    boolean hasGroups =
+        Plans.containsMatch(
+            target, node -> node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window);
+    boolean hasOuterJoin =
+        Plans.containsMatch(
+            target,
+            node ->
+                node instanceof PlanNode.Join join
+                    && (join.type() == JoinType.LEFT || join.type() == JoinType.FULL));
+    for (Expression conjunct : condition) {
+      if (hasOuterJoin
+          || (hasGroups
+              && conjunct instanceof Call call
+              && call.function() == ScalarFunction.EQUAL)) {
+        NullAnalysis.getNullRejectedVariables(conjunct).stream()
+            .filter(targetOutputs::contains)
+            .forEach(variable -> inferred.add(Expressions.createIsNotNull(variable)));
       }
     }
     return inferred;

@@ -14,7 +14,6 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.NullAnalysis;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlannerContext;
@@ -194,22 +193,8 @@ public final class PredicatePushdown {
                         || rejectsNulls(Joins.getConjuncts(join), Set.of(variable))));
   }
 
-  /** Returns {@code input} filtered by those of {@code conjuncts} that are not proven true. */
-  private PlanNode createFilter(PlanNode input, List<Expression> conjuncts) {
-    if (conjuncts.isEmpty()) {
-      return input;
-    }
-    PlanProperties properties = context.getProperties(input);
-    Expression predicate =
-        Expressions.transformBottomUp(
-            createAnd(conjuncts),
-            operand ->
-                operand instanceof Call call
-                        && call.function() == ScalarFunction.IS_NULL
-                        && !properties.isNullable(call.arguments().getFirst())
-                    ? Literal.FALSE
-                    : operand);
-    return Plans.createFilter(input, ExpressionSimplifier.simplifyExpression(predicate));
+  private static PlanNode createFilter(PlanNode input, List<Expression> conjuncts) {
+    return Plans.createFilter(input, createAnd(conjuncts));
   }
 
   private static PlanNode replaceJoin(

@@ -18,6 +18,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
 import dev.cohash.planner.rewrite.ExpressionSimplifier;
+import dev.cohash.planner.rewrite.ProjectMerger;
 import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.Rewrites;
@@ -207,8 +208,10 @@ final class SubqueryJoiner {
       plan = Joins.createUnkeyedJoin(JoinType.INNER, plan, inner, List.of());
       return Map.of();
     }
+    PlanNode merged = ProjectMerger.mergeProjects(inner);
     Map<Variable, Expression> values = new HashMap<>();
-    if (inner instanceof PlanNode.Project project) {
+    if (merged instanceof PlanNode.Project project
+        && !(project.input() instanceof PlanNode.Aggregate && isCorrelated(project.input()))) {
       Map<Variable, Expression> inputValues = joinSingleRow(project.input());
       for (Assignment assignment : project.assignments()) {
         values.put(
@@ -217,8 +220,14 @@ final class SubqueryJoiner {
       }
       return values;
     }
-    PlanNode.Aggregate aggregate = (PlanNode.Aggregate) projectOuterOperands(inner);
+    PlanNode source = merged instanceof PlanNode.Project project ? project.input() : merged;
+    PlanNode.Aggregate aggregate = (PlanNode.Aggregate) projectOuterOperands(source);
     Decorrelated groups = createDecorrelator(aggregate).groupByBindings(aggregate, values);
+    if (merged instanceof PlanNode.Project project) {
+      groups =
+          GroupProjection.applyAssignments(
+              project.assignments(), aggregate, groups, values, context);
+    }
     joinDecorrelated(JoinType.LEFT, groups, List.of());
     return values;
   }
