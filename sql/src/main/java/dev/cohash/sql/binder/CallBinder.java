@@ -3,6 +3,7 @@ package dev.cohash.sql.binder;
 import static dev.cohash.common.expression.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+import static dev.cohash.sql.type.Constants.createText;
 
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.AggregateFunction;
@@ -23,7 +24,9 @@ import dev.cohash.sql.syntax.ParsedExpression.FunctionCall;
 import dev.cohash.sql.syntax.ParsedExpression.NamedArgument;
 import dev.cohash.sql.syntax.ParsedExpression.NumberLiteral;
 import dev.cohash.sql.syntax.ParsedExpression.Operation;
+import dev.cohash.sql.syntax.ParsedExpression.Row;
 import dev.cohash.sql.syntax.ParsedExpression.Star;
+import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -123,7 +126,12 @@ final class CallBinder {
     }
     ExpressionBinder inner =
         new ExpressionBinder(context, scope.enterClause(Clause.AGGREGATE_ARGUMENT));
-    List<Expression> arguments = inner.bindExpressions(getAggregateArguments(call));
+    List<Expression> arguments =
+        name.equals("count")
+                && call.arguments().size() == 1
+                && call.arguments().getFirst() instanceof Row row
+            ? List.of(encodeRow(inner.bindExpressions(row.fields())))
+            : inner.bindExpressions(getAggregateArguments(call));
     List<SortExpression> order = inner.bindSortItems(call.orderBy());
     Expression filter = call.filter() == null ? null : inner.bindCondition(call.filter(), "FILTER");
     List<Expression> inputs = new ArrayList<>(arguments);
@@ -164,6 +172,26 @@ final class CallBinder {
     }
     return functions.lowerOrderedSetAggregate(
         name, arguments, order.getFirst().value(), order.getFirst().descending());
+  }
+
+  /** Returns a text that is never NULL, and is equal for two rows only if they are not distinct. */
+  private Expression encodeRow(List<Expression> fields) {
+    List<Expression> parts = new ArrayList<>();
+    for (Expression field : fields) {
+      if (!field.type().hasLongEncoding() && !field.type().kind().isText()) {
+        // Equal values of these types can have different texts, such as 1.0 and 1.00.
+        throw createUnsupportedError(
+            "counting rows with a field of type " + Types.describeType(field.type()),
+            "Count the rows of a SELECT DISTINCT subquery.");
+      }
+      parts.add(
+          createCall(
+              DataType.TEXT,
+              ScalarFunction.QUOTE_LITERAL,
+              context.getCoercer().convertValue(field, DataType.TEXT)));
+      parts.add(createText(","));
+    }
+    return new Call(DataType.TEXT, ScalarFunction.CONCAT, List.copyOf(parts));
   }
 
   /** PostgreSQL removes duplicates by sorting, and queries rely on the resulting order. */

@@ -5,6 +5,7 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static dev.cohash.sql.type.Constants.createInteger;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.AggregateFunction;
@@ -54,6 +55,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds value expressions in one scope. */
@@ -109,7 +111,8 @@ final class ExpressionBinder {
       case Cast cast -> bindCast(cast);
       case Operation operation -> createPredicateBinder().bindOperation(operation);
       case Predicate predicate -> createPredicateBinder().bindPredicate(predicate);
-      case ArrayComparison comparison -> createPredicateBinder().bindArrayComparison(comparison);
+      case ArrayComparison comparison ->
+          checkLowered(createPredicateBinder().bindArrayComparison(comparison));
       case SubqueryComparison comparison ->
           createPredicateBinder().bindSubqueryComparison(comparison, bindQuery(comparison.query()));
       case ScalarSubquery subquery -> {
@@ -126,7 +129,7 @@ final class ExpressionBinder {
                   bindExpression(subscript.index()), DataType.INTEGER, "a subscript"));
       case FieldSelection selection -> bindFieldSelection(selection);
       case Case parsedCase -> bindCase(parsedCase);
-      case FunctionCall call -> new CallBinder(context, scope).bindCall(call);
+      case FunctionCall call -> checkLowered(new CallBinder(context, scope).bindCall(call));
       case Star _, Row _ ->
           throw createUnsupportedError("a row value outside a comparison", "List the columns.");
       case NamedArgument argument ->
@@ -135,6 +138,25 @@ final class ExpressionBinder {
       case DefaultValue _ ->
           throw createError(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
     };
+  }
+
+  /**
+   * Lowering may use an argument several times. Nested calls then grow exponentially, and a
+   * repeated subquery would define its variables twice.
+   */
+  private Expression checkLowered(Expression lowered) {
+    Set<Expression> subqueries = Sets.newIdentityHashSet();
+    if (Expressions.containsMatch(
+        lowered,
+        operand -> {
+          context.countExpression();
+          return operand instanceof Subquery && !subqueries.add(operand);
+        })) {
+      throw createUnsupportedError(
+          "a subquery as an argument of this function or array comparison",
+          "Move the subquery to the FROM clause.");
+    }
+    return lowered;
   }
 
   private PredicateBinder createPredicateBinder() {

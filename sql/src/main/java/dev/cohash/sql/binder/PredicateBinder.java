@@ -215,11 +215,7 @@ final class PredicateBinder {
 
   private Expression compareEach(
       Expression value, String symbol, boolean all, List<Expression> elements) {
-    if (elements.size() > 1 && Expressions.containsMatch(value, Subquery.class::isInstance)) {
-      throw createUnsupportedError(
-          "%s ANY or ALL between a subquery and an array".formatted(symbol),
-          "Move the subquery to the FROM clause.");
-    }
+
     List<Expression> comparisons =
         elements.stream()
             .map(

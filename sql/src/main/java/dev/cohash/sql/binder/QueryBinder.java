@@ -34,6 +34,7 @@ final class QueryBinder {
   }
 
   BoundQuery bindQuery(ParsedQuery query, Scope outer) {
+    context.countRelation();
     return context.bindNested(
         () -> {
           Scope scope = bindCommonTables(query.commonTables(), outer);
@@ -117,9 +118,9 @@ final class QueryBinder {
 
   private Scope bindCommonTables(List<ParsedQuery.CommonTable> tables, Scope outer) {
     Scope scope = outer;
+    Limits.RELATION_COUNT.checkCount(tables.size());
     Set<String> names = new HashSet<>();
     for (ParsedQuery.CommonTable table : tables) {
-      context.countRelation();
       if (!names.add(table.name())) {
         throw createError(
             SqlState.DUPLICATE_ALIAS,

@@ -160,7 +160,7 @@ final class SelectBinder {
     List<Expression> arguments = createBinder(Clause.SELECT).bindExpressions(call.arguments());
     DataType labelType = role.getLabelType();
     if (labelType != null && arguments.isEmpty() && call.window() == null) {
-      return Expressions.createNull(labelType);
+      return itemValues.computeIfAbsent(call, _ -> Expressions.createNull(labelType));
     }
     if (labelType == null && arguments.size() == 1 && call.window() == null) {
       TypeKind kind = arguments.getFirst().type().kind();
@@ -172,6 +172,10 @@ final class SelectBinder {
   }
 
   private Expression bindSortKey(ParsedExpression key, String clause) {
+    if (key instanceof FunctionCall call
+        && Field.findRole(call.name().name()).orElse(null) instanceof ColumnRole role) {
+      throw Field.createRoleError(role);
+    }
     return findOutput(key, fields, clause).orElseGet(() -> bindKey(key, Clause.SELECT));
   }
 
@@ -194,6 +198,7 @@ final class SelectBinder {
     context.countExpression();
     boolean namesInput =
         key instanceof ColumnReference(List<String> names)
+            && names.size() == 1
             && Namespace.findField(source.namespace().fields(), names.getLast()).isPresent();
     Expression value =
         (namesInput ? Optional.<Expression>empty() : findOutput(key, fields, "GROUP BY"))

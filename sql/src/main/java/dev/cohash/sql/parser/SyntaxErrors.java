@@ -7,7 +7,6 @@ import com.google.common.base.Ascii;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.antlr.v4.runtime.Token;
@@ -31,7 +30,7 @@ final class SyntaxErrors {
   private static final Set<String> CLAUSE_WORDS =
       splitWords(
           "check current_time cycle deferrable exclude force generated inherits into localtime"
-              + " overlaps placing program returning search tablesample ties unique variadic");
+              + " overlaps placing program returning search tablesample unique variadic");
   private static final Set<String> TABLE_CLAUSE_WORDS =
       splitWords("as collate default like match on partition randomly tablespace using with");
   private static final Map<String, String> HINTS =
@@ -53,13 +52,16 @@ final class SyntaxErrors {
     }
     List<String> words =
         tokens.subList(startIndex, errorIndex + 1).stream()
-            .map(token -> token.getText().toLowerCase(Locale.ROOT))
+            .map(token -> Ascii.toUpperCase(token.getText()))
             .toList();
     Token token = tokens.get(errorIndex);
     String construct = token.getType() == Token.EOF ? null : findUnsupportedConstruct(words);
     if (construct != null) {
       return createUnsupportedError(
-          construct.toUpperCase(Locale.ROOT), HINTS.getOrDefault(words.getLast(), DEFAULT_HINT));
+          construct,
+          HINTS.getOrDefault(
+              Ascii.toLowerCase(construct.equals("DEFAULT") ? construct : token.getText()),
+              DEFAULT_HINT));
     }
     if (token.getType() == Token.EOF) {
       return createError(SqlState.SYNTAX_ERROR, "syntax error at end of input");
@@ -88,24 +90,27 @@ final class SyntaxErrors {
     if (DEFINITION_WORDS.contains(first) && words.size() <= 2) {
       return String.join(" ", words);
     }
-    if (first.equals("alter")) {
+    if (first.equals("ALTER")) {
       return "ALTER TABLE ... " + last;
     }
-    if (first.equals("copy") && (previous.equals("from") || previous.equals("to"))) {
+    if (first.equals("COPY") && (previous.equals("FROM") || previous.equals("TO"))) {
       return "COPY with a file or program on the server (use STDIN, STDOUT or psql's \\copy)";
     }
     if (CLAUSE_WORDS.contains(last)
-        || (first.equals("create") && TABLE_CLAUSE_WORDS.contains(last) && !words.contains("view"))
-        || (first.equals("create") && previous.equals("default"))
-        || ((first.equals("explain") || first.equals("with"))
-            && Set.of("insert", "update", "delete").contains(last))
-        || (first.equals("rollback") && last.equals("to"))) {
-      return previous.equals("default") ? previous : first + " ... " + last;
+        || (first.equals("CREATE") && TABLE_CLAUSE_WORDS.contains(last) && !words.contains("VIEW"))
+        || (first.equals("CREATE") && previous.equals("DEFAULT"))
+        || ((first.equals("EXPLAIN") || first.equals("WITH"))
+            && Set.of("INSERT", "UPDATE", "DELETE").contains(last))
+        || (first.equals("ROLLBACK") && last.equals("TO"))) {
+      return previous.equals("DEFAULT") ? previous : last + " in " + first;
     }
-    return last.equals("for") ? "FOR UPDATE or FOR SHARE" : null;
+    if (last.equals("WITH") && previous.startsWith("ROW")) {
+      return "FETCH WITH TIES";
+    }
+    return last.equals("FOR") ? "FOR UPDATE or FOR SHARE" : null;
   }
 
   private static Set<String> splitWords(String words) {
-    return Set.of(words.split(" ", -1));
+    return Set.of(Ascii.toUpperCase(words).split(" ", -1));
   }
 }

@@ -6,10 +6,10 @@ import dev.cohash.common.error.SqlState;
 /** The size limits of a statement. They bound the time, heap and stack of every later stage. */
 public enum Limits {
   SQL_LENGTH(16 << 20, "characters in the SQL text"),
-  TOKEN_COUNT(1_000_000, "tokens in the SQL text"),
+  TOKEN_COUNT(500_000, "tokens in the SQL text"),
   NESTING_DEPTH(200, "levels of nested expressions, joins and subqueries"),
   EXPRESSION_COUNT(1_000_000, "expressions after views and WITH queries are expanded"),
-  RELATION_COUNT(1_000, "table references after views and WITH queries are expanded"),
+  RELATION_COUNT(2_000, "tables and queries after views and WITH queries are expanded"),
   GROUPING_SET_COUNT(4_096, "grouping sets"),
   COLUMN_COUNT(1_600, "columns"),
   KEY_COLUMN_COUNT(32, "columns in a key"),
@@ -36,7 +36,10 @@ public enum Limits {
   /** Throws SQLSTATE 54000 if {@code count} exceeds this limit. */
   public void checkCount(long count) {
     if (count > maximum) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, getMessage());
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          getMessage(),
+          "Split or simplify the statement. Load many rows with COPY.");
     }
   }
 }

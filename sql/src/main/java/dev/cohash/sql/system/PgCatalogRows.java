@@ -8,12 +8,10 @@ import dev.cohash.common.type.PgType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.BindContext;
 import dev.cohash.sql.parser.Tokens;
-import dev.cohash.sql.syntax.Limits;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -174,9 +172,7 @@ final class PgCatalogRows {
   }
 
   private Stream<Row> describeSettings() {
-    Map<String, String> settings = new TreeMap<>(session.settings());
-    settings.put("max_index_keys", String.valueOf(Limits.KEY_COLUMN_COUNT.getMaximum()));
-    return settings.entrySet().stream()
+    return session.settings().entrySet().stream()
         .map(
             entry ->
                 new Row().setValue("name", entry.getKey()).setValue("setting", entry.getValue()));

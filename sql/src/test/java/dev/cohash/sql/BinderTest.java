@@ -1,0 +1,195 @@
+package dev.cohash.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.plan.ColumnRole;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.type.DataType;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests what a comparison of results with PostgreSQL cannot show; system-tests has those. */
+final class BinderTest {
+  private final TestSchema schema = new TestSchema();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT * FROM orders WHERE order_date >= $1 AND total < $2 LIMIT $3 => [date, numeric, bigint]
+          SELECT $2, $1 + 1 => [integer, text]
+          SELECT 1 FROM orders WHERE $1 IS NULL OR order_id = ANY ($2) OR total = $1 => [numeric, bigint[]]
+          SELECT date_trunc($1, order_date), round(total, $2) FROM orders => [text, integer]
+          SELECT percentile_cont($1) WITHIN GROUP (ORDER BY total) FROM orders => [double precision]
+          SELECT sum(total) OVER (ROWS $1 PRECEDING) FROM orders WHERE $2 => [bigint, boolean]
+          SELECT $1::regclass, $2::date - $3::int => [text, date, integer]
+          INSERT INTO products VALUES ($1, $2, $3) => [integer, character varying, numeric]
+          INSERT INTO orders (order_id, order_date) SELECT $1, $2 => [bigint, date]
+          """)
+  void infersParameterTypes(String sql, String expectedTypes) {
+    StatementDescription description =
+        Binder.describeStatement(TestSchema.parseStatement(sql), schema.createContext(), List.of());
+    assertThat(description.parameterTypes()).hasToString(expectedTypes);
+  }
+
+  @Test
+  void keepsDeclaredParameterTypes() {
+    StatementDescription description =
+        Binder.describeStatement(
+            TestSchema.parseStatement("SELECT $1 + $2"),
+            schema.createContext(),
+            Arrays.asList(null, DataType.DOUBLE));
+    assertThat(description.parameterTypes()).containsExactly(DataType.DOUBLE, DataType.DOUBLE);
+    assertThat(schema.catchError("SELECT $1").getSqlState())
+        .isEqualTo(SqlState.UNDEFINED_PARAMETER);
+  }
+
+  @Test
+  void keepsNumericScalesFixed() {
+    Statement statement =
+        Binder.bindStatement(
+            TestSchema.parseStatement(
+                """
+                SELECT total * (1 - $1), total + '0.125', total::numeric, order_id::numeric,
+                  CASE WHEN total > 1 THEN total ELSE 0 END, coalesce(NULL, total),
+                  round(total / 3, 1 + 3), total / 3
+                FROM orders
+                """),
+            schema.createContext(),
+            List.of(new Literal(DataType.NUMERIC, new BigDecimal("0.1"))));
+    assertThat(((Statement.Query) statement).plan().root().getOutputs())
+        .extracting(output -> output.type().scale())
+        .containsExactly(3, 3, 2, 0, 2, 2, 4, DataType.UNSPECIFIED);
+  }
+
+  @Test
+  void marksColumnsThatDependOnAggregates() {
+    QueryPlan plan =
+        schema.bindQuery(
+            """
+            WITH totals AS (SELECT customer_id, avg(total) AS mean FROM orders GROUP BY 1)
+            SELECT customer_id, mean + 1, rank() OVER (ORDER BY customer_id),
+              (SELECT max(price) FROM products), (SELECT price FROM products LIMIT 1)
+            FROM totals UNION ALL SELECT 1, 2, 3, 4, 5
+            """);
+    assertThat(plan.columns())
+        .extracting(QueryPlan.OutputColumn::dependsOnAggregate)
+        .containsExactly(false, true, true, true, false);
+  }
+
+  @Test
+  void labelsOnlyQueriesOfUserTables() {
+    schema.executeDdl("CREATE VIEW recent AS SELECT * FROM orders");
+    assertThat(schema.bindQuery("SELECT 1 WHERE EXISTS (TABLE recent)").readsUserTable()).isTrue();
+    assertThat(schema.bindQuery("SELECT 'orders'::regclass FROM pg_class").readsUserTable())
+        .isFalse();
+  }
+
+  @Test
+  void bindsRoleFunctions() {
+    QueryPlan plan =
+        schema.bindQuery(
+            """
+            SELECT order_date, cohash_answer(), cohash_low(sum(total)) AS low,
+              cohash_high(sum(total)), cohash_load_version()
+            FROM orders GROUP BY 1, 2, cohash_load_version() ORDER BY sum(total)
+            """);
+    assertThat(plan.columns())
+        .extracting(QueryPlan.OutputColumn::name, QueryPlan.OutputColumn::role)
+        .containsExactly(
+            tuple("order_date", ColumnRole.VALUE),
+            tuple("cohash_answer", ColumnRole.ANSWER),
+            tuple("low", ColumnRole.LOW),
+            tuple("cohash_high", ColumnRole.HIGH),
+            tuple("cohash_load_version", ColumnRole.LOAD_VERSION));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT cohash_low(sum(total)) + 1 FROM orders",
+        "SELECT cohash_low(sum(total)) AS low FROM orders ORDER BY low",
+        "SELECT * FROM (SELECT cohash_answer() FROM orders) t",
+        "SELECT cohash_answer() FROM orders UNION SELECT 'x'",
+        "SELECT 1 FROM orders WHERE cohash_status() = 'present'",
+        "SELECT 'exact' IN (SELECT cohash_answer() FROM orders)",
+        "INSERT INTO customers SELECT 1, cohash_answer() FROM orders",
+        "CREATE VIEW v AS SELECT cohash_answer() FROM orders",
+      })
+  void refusesRoleFunctionsOutsideResult(String sql) {
+    assertThat(schema.catchError(sql).getSqlState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+  }
+
+  @Test
+  void suggestsSimilarNames() {
+    assertThat(schema.catchError("SELECT totl FROM orders").getHint()).contains("\"total\"");
+    assertThat(schema.catchError("SELECT * FROM \"Orders\"").getHint()).contains("\"orders\"");
+    assertThat(schema.catchError("SELECT weight FROM orders").getHint()).isNull();
+  }
+
+  @Test
+  void readsStoredRowsOnlyForPartialUpsert() {
+    String upsert =
+        "INSERT INTO products VALUES (1, 'a', 2) ON CONFLICT (product_id) DO UPDATE SET ";
+    Statement.Insert whole =
+        (Statement.Insert)
+            schema.bindStatement(upsert + "name = excluded.name, price = excluded.price");
+    Statement.Insert partial =
+        (Statement.Insert) schema.bindStatement(upsert + "price = excluded.price");
+    assertThat(List.of(whole, partial))
+        .extracting(Statement.Insert::onConflict, insert -> insert.source().readsUserTable())
+        .containsExactly(tuple(ConflictAction.REPLACE, false), tuple(ConflictAction.REPLACE, true));
+    assertThat(partial.source().root().getOutputs())
+        .extracting(Variable::type)
+        .isEqualTo(schema.getTable("products").getColumnTypes());
+  }
+
+  @Test
+  void bindsCopyOptions() {
+    Statement expected =
+        new Statement.CopyFrom(
+            schema.getTable("orders"),
+            List.of(3, 0),
+            new CopyOptions(
+                CopyOptions.Format.CSV,
+                CopyOptions.Header.PRESENT,
+                ';',
+                "NA",
+                '"',
+                '"',
+                Set.of(),
+                Set.of()),
+            ConflictAction.ERROR);
+    String copy = "COPY orders (total, order_id) FROM STDIN ";
+    assertThat(schema.bindStatement(copy + "(FORMAT csv, HEADER, DELIMITER ';', NULL 'NA')"))
+        .isEqualTo(expected)
+        .isEqualTo(schema.bindStatement(copy + "WITH DELIMITER AS ';' NULL 'NA' CSV HEADER"));
+    assertThat(schema.catchError(copy + "(DELIMITER ';;')")).hasMessageContaining("one-byte");
+    assertThat(schema.catchError(copy + "(FREEZE true)")).hasMessageContaining("freeze");
+    assertThat(schema.catchError(copy + "(ON_CONFLICT 'update')"))
+        .hasMessageContaining("some columns");
+    assertThat(schema.bindStatement("COPY orders FROM STDIN (ON_CONFLICT update)"))
+        .hasFieldOrPropertyWithValue("onConflict", ConflictAction.REPLACE);
+  }
+
+  @Test
+  void refusesViewCycle() {
+    schema.executeDdl("CREATE VIEW a AS SELECT 1 AS x; CREATE VIEW b AS SELECT x FROM a");
+    assertThat(schema.catchError("CREATE OR REPLACE VIEW a AS SELECT x FROM b"))
+        .hasMessage("view \"a\" would depend on itself");
+  }
+}
