@@ -35,6 +35,10 @@ public final class IntervalBuilder {
   }
 
   public Interval build() {
+    return build(SqlState.DATETIME_FIELD_OVERFLOW);
+  }
+
+  Interval build(SqlState overflowState) {
     try {
       return new Interval(
           months.intValueExact(),
@@ -42,7 +46,7 @@ public final class IntervalBuilder {
           micros.setScale(0, RoundingMode.HALF_EVEN).longValueExact());
     } catch (ArithmeticException _) {
       throw new SqlException(
-          SqlState.DATETIME_FIELD_OVERFLOW,
+          overflowState,
           "interval of %s months, %s days and %s microseconds is out of range"
               .formatted(months, days, micros));
     }

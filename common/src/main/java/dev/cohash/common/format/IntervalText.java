@@ -8,6 +8,7 @@ import static dev.cohash.common.format.DateField.SECOND;
 import static dev.cohash.common.format.DateField.WEEK;
 import static dev.cohash.common.format.DateField.YEAR;
 
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import java.math.BigDecimal;
@@ -38,7 +39,7 @@ final class IntervalText {
     Matcher isoForm = ISO_FORM.matcher(input);
     if (isoForm.matches()) {
       addGroups(builder, isoForm, 1, BigDecimal.ONE, ISO_UNITS);
-      return builder.build();
+      return builder.build(SqlState.INTERVAL_FIELD_OVERFLOW);
     }
     boolean isPast = input.endsWith(" ago");
     BigDecimal direction = BigDecimal.valueOf(isPast ? -1 : 1);
@@ -46,7 +47,7 @@ final class IntervalText {
     do {
       remainder = remainder.substring(addLeadingTerm(builder, remainder, direction, text));
     } while (!remainder.isEmpty());
-    return builder.build();
+    return builder.build(SqlState.INTERVAL_FIELD_OVERFLOW);
   }
 
   static String formatInterval(Interval interval) {

@@ -87,11 +87,14 @@ final class BranchBlender {
     return new DoubleVector(values, blendNulls(results, branches, rowCount));
   }
 
+  @SuppressWarnings("ShortCircuitBoolean") // Avoids a branch per row.
   private boolean @Nullable [] blendNulls(
       @Nullable Vector[] results, long[] branches, int rowCount) {
     boolean[] nulls = null;
     for (int branch = 0; branch < results.length; branch++) {
-      if (results[branch] instanceof Vector result && result.nulls() instanceof boolean[] flags) {
+      Vector result = results[branch];
+      boolean[] flags = result == null ? null : result.nulls();
+      if (flags != null) {
         boolean keepsFlags = nulls != null;
         nulls = buffers.getFlags(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

@@ -43,6 +43,7 @@ final class Buffers {
   }
 
   /** Returns the NULL flags of a result that is NULL where either operand is. */
+  @SuppressWarnings("ShortCircuitBoolean") // Avoids a branch per row.
   boolean @Nullable [] mergeNulls(
       boolean @Nullable [] left, boolean @Nullable [] right, int rowCount) {
     if (left == null || right == null) {

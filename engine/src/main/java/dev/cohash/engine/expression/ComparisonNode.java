@@ -35,29 +35,34 @@ final class ComparisonNode extends CallNode {
     Vector right = evaluateArgument(1);
     boolean[] nulls = buffers.mergeNulls(left.nulls(), right.nulls(), rowCount);
     long[] result = buffers.getLongs(rowCount);
-    if (left instanceof LongVector first && right instanceof LongVector second) {
-      compareLongs(first.values(), second.values(), result, rowCount);
-    } else if (left instanceof DoubleVector first && right instanceof DoubleVector second) {
-      compareLongs(
-          toOrderKeys(first.values(), leftKeys.getLongs(rowCount), rowCount),
-          toOrderKeys(second.values(), rightKeys.getLongs(rowCount), rowCount),
-          result,
-          rowCount);
-    } else if (left instanceof TextVector first && right instanceof TextVector second) {
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        if (nulls == null || !nulls[rowIndex]) {
-          int order =
-              first
-                  .dictionary()
-                  .compareEntries(
-                      first.codes()[rowIndex], second.dictionary(), second.codes()[rowIndex]);
-          result[rowIndex] = order == 0 ? ifEqual : order < 0 ? ifLess : ifGreater;
-        }
+    switch (left) {
+      case LongVector first when right instanceof LongVector second ->
+          compareLongs(first.values(), second.values(), result, rowCount);
+      case DoubleVector first when right instanceof DoubleVector second ->
+          compareLongs(
+              toOrderKeys(first.values(), leftKeys.getLongs(rowCount), rowCount),
+              toOrderKeys(second.values(), rightKeys.getLongs(rowCount), rowCount),
+              result,
+              rowCount);
+      case TextVector first when right instanceof TextVector second ->
+          compareTexts(first, second, result, rowCount);
+      default -> {
+        return null;
       }
-    } else {
-      return null;
     }
     return new LongVector(result, nulls, 0, 1);
+  }
+
+  private void compareTexts(TextVector left, TextVector right, long[] result, int rowCount) {
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      if (!left.isNull(rowIndex) && !right.isNull(rowIndex)) {
+        int order =
+            left.dictionary()
+                .compareEntries(
+                    left.codes()[rowIndex], right.dictionary(), right.codes()[rowIndex]);
+        result[rowIndex] = order == 0 ? ifEqual : order < 0 ? ifLess : ifGreater;
+      }
+    }
   }
 
   private void compareLongs(long[] left, long[] right, long[] result, int rowCount) {

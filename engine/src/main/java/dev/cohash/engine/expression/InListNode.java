@@ -36,7 +36,8 @@ final class InListNode extends CallNode {
     int valueCount = 0;
     LongStream.Builder longs = LongStream.builder();
     for (Expression candidate : call.arguments().subList(1, call.arguments().size())) {
-      if (((Literal) candidate).value() instanceof Object value) {
+      Object value = ((Literal) candidate).value();
+      if (value != null) {
         values[valueCount++] = value;
         addEncoding(value, longs);
       }

@@ -78,7 +78,8 @@ final class KernelSelector {
 
   private @Nullable Long getEncodedConstant(int index) {
     DataType type = arguments.get(index).type();
-    return getConstant(index, null) instanceof Object value && LongEncoding.canEncode(type, value)
+    Object value = getConstant(index, null);
+    return value != null && LongEncoding.canEncode(type, value)
         ? LongEncoding.encodeValue(type, value)
         : null;
   }

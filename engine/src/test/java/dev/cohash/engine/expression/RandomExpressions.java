@@ -69,10 +69,10 @@ final class RandomExpressions {
 
   Object createValue(DataType type, boolean allowsExtremes) {
     boolean isExtreme = allowsExtremes && random.nextInt(4) == 0;
-    long small = random.nextInt(41) - 20;
+    long small = random.nextInt(41) - 20L;
     long large =
         choose(List.of(Long.MAX_VALUE, Long.MIN_VALUE, random.nextLong() >> random.nextInt(40)));
-    long day = isExtreme ? random.nextInt(200_000) - 100_000 : FIRST_DAY + small;
+    long day = isExtreme ? random.nextInt(200_000) - 100_000L : FIRST_DAY + small;
     return switch (type.kind()) {
       case BOOLEAN -> random.nextBoolean();
       case INTEGER -> isExtreme ? large >> 32 : small;

@@ -119,7 +119,8 @@ public final class ScalarFunctions {
   private static @Nullable Object findExtreme(Arguments arguments, int direction) {
     Object extreme = null;
     for (int index = 0; index < arguments.getCount(); index++) {
-      if (arguments.getNullable(index) instanceof Object argument) {
+      Object argument = arguments.getNullable(index);
+      if (argument != null) {
         Object value =
             Casts.castValue(
                 argument, arguments.getType(index), arguments.getResultType(), ZoneOffset.UTC);
