@@ -7,8 +7,8 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.aggregate.DistinctScope;
 import dev.cohash.engine.aggregate.HashAggregation;
-import dev.cohash.engine.aggregate.ParallelAggregation;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.join.HashJoinOperator;
 import dev.cohash.engine.join.IndexLookup;
@@ -23,62 +23,87 @@ import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.operator.PartitionCursor;
 import dev.cohash.engine.operator.PartitionLoopOperator;
 import dev.cohash.engine.operator.ProjectOperator;
+import dev.cohash.engine.operator.Sink;
 import dev.cohash.engine.operator.UnionOperator;
 import dev.cohash.engine.scan.IndexScan;
+import dev.cohash.engine.scan.MorselCursor;
+import dev.cohash.engine.scan.MorselLoopOperator;
 import dev.cohash.engine.scan.MorselQueue;
 import dev.cohash.engine.scan.ScanFilter;
 import dev.cohash.engine.scan.SequentialScan;
 import dev.cohash.engine.sort.Sort;
 import dev.cohash.engine.window.Window;
 import dev.cohash.storage.PartitionSnapshot;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Builds the operators of one execution. Each ForEachPartition has a compiler of its own. */
+/** Builds the operators of one execution that run in one {@link Scope}. */
 final class OperatorCompiler {
   private final SharedState shared;
   private final ExecutionLimits limits;
   private final Pipelines pipelines;
   private final Supplier<List<PartitionSnapshot>> partitions;
-  private final PartitionCursor cursor = new PartitionCursor();
-  private final boolean isInLoop;
+  private final PartitionCursor cursor;
+  private final Scope scope;
 
-  /** Shared by the copies of a join that the workers of a parallel aggregation run. */
-  private final Map<PlanNode, PartitionJoinTable> joinTables = new IdentityHashMap<>();
+  /**
+   * The join tables of this scope. Those of a partition are shared by the workers on its morsels.
+   */
+  private final Map<PlanNode, ScopedJoinTable> joinTables = new IdentityHashMap<>();
+
+  /** The tables of the enclosing partition that the operators of this morsel scope read. */
+  private final List<ScopedJoinTable> partitionTables = new ArrayList<>();
 
   /** {@code partitions} returns the partitions of the current execution. */
   OperatorCompiler(SharedState shared, Supplier<List<PartitionSnapshot>> partitions) {
-    this(shared, partitions, false);
+    this(shared, partitions, new PartitionCursor(), new Scope.Execution());
   }
 
   private OperatorCompiler(
-      SharedState shared, Supplier<List<PartitionSnapshot>> partitions, boolean isInLoop) {
+      SharedState shared,
+      Supplier<List<PartitionSnapshot>> partitions,
+      PartitionCursor cursor,
+      Scope scope) {
     this.shared = shared;
     this.partitions = partitions;
-    this.isInLoop = isInLoop;
+    this.cursor = cursor;
+    this.scope = scope;
     limits = shared.getLimits();
     pipelines = new Pipelines(shared);
   }
 
   Operator compilePlan(PlanNode node) {
-    if (isInLoop && !node.getInputs().isEmpty() && !shared.readsPartition(node)) {
+    if (scope instanceof Scope.Partition
+        && !node.getInputs().isEmpty()
+        && !shared.readsPartition(node)) {
       return createBatchOperator(node, () -> shared.getRows(node));
     }
-    Optional<ScanFilter> filter = findPartitionedScan(node).or(() -> ScanFilter.matchScan(node));
-    if (filter.isPresent()) {
-      return compileScanPipeline(node, filter.get(), null);
+    Optional<MorselPlan> morsels = findMorselPlan(node, plan -> !plan.localOperators().isEmpty());
+    if (morsels.isPresent()) {
+      MorselCursor morsel = new MorselCursor(createQueue(morsels.get()));
+      return new MorselLoopOperator(
+          enterMorselScope(morsels.get(), morsel).compilePlan(node), morsel, true);
     }
+    return Pipelines.findScan(node)
+        .filter(filter -> shared.readsPartition(filter.scan()) || !Pipelines.isStreaming(node))
+        .map(filter -> compileScanPipeline(node, filter))
+        .orElseGet(() -> compileNode(node));
+  }
+
+  private Operator compileNode(PlanNode node) {
     return switch (node) {
       case PlanNode.Filter _, PlanNode.Project _, PlanNode.Join _ ->
           compileStreaming(node, compilePlan(node.getInputs().getFirst()));
       case PlanNode.Values values -> createBatchOperator(node, values::rows);
       case PlanNode.Input input ->
           createBatchOperator(node, () -> shared.getInput(input.inputIndex()));
-      case PlanNode.Aggregate aggregate -> createBatchOperator(node, compileAggregate(aggregate));
+      case PlanNode.Aggregate aggregate -> compileAggregate(aggregate);
       case PlanNode.Expand expand -> new ExpandOperator(compilePlan(expand.input()), expand);
       case PlanNode.Window window ->
           createBatchOperator(
@@ -92,9 +117,11 @@ final class OperatorCompiler {
       case PlanNode.UnionAll union ->
           new UnionOperator(union.inputs().stream().map(this::compilePlan).toList());
       case PlanNode.ForEachPartition loop -> {
-        OperatorCompiler body = new OperatorCompiler(shared, partitions, true);
+        PartitionCursor partition = new PartitionCursor();
+        OperatorCompiler body =
+            new OperatorCompiler(shared, partitions, partition, new Scope.Partition(partition));
         yield new PartitionLoopOperator(
-            body.compilePlan(loop.input()), loop, partitions, body.cursor);
+            body.compilePlan(loop.input()), loop, partitions, partition);
       }
       case PlanNode.Scan _, PlanNode.Gather _, PlanNode.Broadcast _ ->
           throw new IllegalArgumentException(
@@ -106,21 +133,34 @@ final class OperatorCompiler {
     return new BatchOperator(Layouts.getTypes(node.getOutputs()), producer, limits);
   }
 
-  private Optional<ScanFilter> findPartitionedScan(PlanNode pipeline) {
-    return Pipelines.findScan(pipeline).filter(filter -> shared.readsPartition(filter.scan()));
+  private Optional<MorselPlan> findMorselPlan(PlanNode node, Predicate<MorselPlan> isUseful) {
+    return scope instanceof Scope.Partition
+        ? MorselPlan.listCandidates(node, shared, partitions.get()).stream()
+            .filter(isUseful)
+            .findFirst()
+        : Optional.empty();
   }
 
-  private Operator compileScanPipeline(
-      PlanNode pipeline, ScanFilter filter, @Nullable MorselQueue morsels) {
-    Supplier<PartitionSnapshot> partition =
-        shared.readsPartition(filter.scan())
-            ? cursor::getPartition
-            : shared::getReplicatedPartition;
+  private MorselQueue createQueue(MorselPlan plan) {
+    return new MorselQueue(plan.tableId(), plan.childTableIds(), cursor::getPartition);
+  }
+
+  private OperatorCompiler enterMorselScope(MorselPlan plan, MorselCursor morsel) {
+    return new OperatorCompiler(shared, partitions, cursor, new Scope.Morsel(plan, morsel, this));
+  }
+
+  private Operator compileScanPipeline(PlanNode pipeline, ScanFilter filter) {
     return compilePipeline(
         pipeline,
         filter,
         new SequentialScan(
-            filter, partition, Pipelines.createPruner(pipeline, filter), morsels, limits));
+            filter,
+            shared.readsPartition(filter.scan())
+                ? cursor::getPartition
+                : shared::getReplicatedPartition,
+            Pipelines.createPruner(pipeline, filter),
+            scope instanceof Scope.Morsel morsel ? morsel.cursor() : null,
+            limits));
   }
 
   /** Builds a pipeline on {@code scan}, which applies the ranges of {@code filter}. */
@@ -173,29 +213,28 @@ final class OperatorCompiler {
     if (!shared.readsPartition(join.right())) {
       return new HashJoinOperator(join, left, shared.getJoinTable(join), () -> {}, limits);
     }
-    PartitionJoinTable joinTable = joinTables.get(join);
-    if (joinTable == null) {
-      joinTable = new PartitionJoinTable(new JoinTable(join, limits), compilePlan(join.right()));
-      joinTables.put(join, joinTable);
-    }
-    return new HashJoinOperator(join, left, joinTable.table, joinTable::refreshTable, limits);
+    ScopedJoinTable table = getJoinTable(join);
+    return new HashJoinOperator(join, left, table.table, table::refreshTable, limits);
   }
 
-  private Supplier<Batch> compileAggregate(PlanNode.Aggregate aggregate) {
-    ExecutionContext context = shared.getContext();
-    ScanFilter filter = findPartitionedScan(aggregate.input()).orElse(null);
-    if (filter == null || context.parallelism() == 1) {
-      return new HashAggregation(compilePlan(aggregate.input()), aggregate, limits)::computeRows;
+  private ScopedJoinTable getJoinTable(PlanNode.Join join) {
+    if (scope instanceof Scope.Morsel morsel && !morsel.plan().localOperators().contains(join)) {
+      partitionTables.add(morsel.partitionCompiler().getJoinTable(join));
+      return partitionTables.getLast();
     }
-    MorselQueue morsels =
-        new MorselQueue(() -> cursor.getPartition().getTable(filter.scan().tableId()));
-    Supplier<HashAggregation> workerFactory =
-        () ->
-            new HashAggregation(
-                compileScanPipeline(aggregate.input(), filter, morsels), aggregate, limits);
-    return new ParallelAggregation(
-            workerFactory, morsels, context.executor(), context.parallelism())
-        ::computeRows;
+    ScopedJoinTable table = joinTables.get(join);
+    if (table == null) {
+      table = new ScopedJoinTable(new JoinTable(join, limits), compilePlan(join.right()));
+      joinTables.put(join, table);
+    }
+    return table;
+  }
+
+  private Operator compileAggregate(PlanNode.Aggregate aggregate) {
+    return compileSink(
+        aggregate,
+        plan -> aggregate.calls().stream().anyMatch(plan::hasLocalArguments),
+        (input, distinctScope) -> new HashAggregation(input, aggregate, distinctScope, limits));
   }
 
   /** Builds a plan of which only the first {@code rowLimit} rows are read. */
@@ -209,27 +248,63 @@ final class OperatorCompiler {
   }
 
   private Operator compileSort(PlanNode.Sort sort, long rowLimit) {
-    Operator input = compilePlan(sort.input());
+    return compileSink(
+        sort,
+        _ -> false,
+        (input, _) -> new Sort(input, sort.getOutputs(), sort.keys(), rowLimit, limits));
+  }
+
+  /** Builds a blocking node, with a sink per worker if its input can run by morsel. */
+  private <S extends Sink<S>> Operator compileSink(
+      PlanNode node,
+      Predicate<MorselPlan> isPreferred,
+      BiFunction<Operator, DistinctScope, S> sinkFactory) {
+    PlanNode input = node.getInputs().getFirst();
+    MorselPlan plan =
+        findMorselPlan(input, isPreferred.or(candidate -> !candidate.localOperators().isEmpty()))
+            .or(() -> findMorselPlan(input, _ -> true))
+            .orElse(null);
+    if (plan == null) {
+      return createBatchOperator(
+          node, sinkFactory.apply(compilePlan(input), DistinctScope.WHOLE_INPUT)::computeRows);
+    }
+    MorselQueue queue = createQueue(plan);
+    Supplier<ParallelSink.Worker<S>> workerFactory =
+        () -> {
+          MorselCursor morsel = new MorselCursor(queue);
+          OperatorCompiler body = enterMorselScope(plan, morsel);
+          return new ParallelSink.Worker<>(
+              sinkFactory.apply(
+                  new MorselLoopOperator(body.compilePlan(input), morsel, false),
+                  call -> plan.hasLocalArguments(call) ? morsel::getSequenceNumber : null),
+              () -> body.partitionTables.forEach(ScopedJoinTable::refreshTable));
+        };
     return createBatchOperator(
-        sort, new Sort(input, sort.getOutputs(), sort.keys(), rowLimit, limits)::computeRows);
+        node, new ParallelSink<>(workerFactory, queue, shared.getContext())::computeRows);
   }
 
   /** The table of a join whose right input reads partitions. */
-  private final class PartitionJoinTable {
+  private final class ScopedJoinTable {
     private final JoinTable table;
     private final Operator input;
     private long builtSequenceNumber = -1;
 
-    PartitionJoinTable(JoinTable table, Operator input) {
+    ScopedJoinTable(JoinTable table, Operator input) {
       this.table = table;
       this.input = input;
     }
 
-    /** Builds the table once per partition inside a loop, and once per execution outside. */
+    /** Builds the table unless it was built in this iteration of the scope. */
     void refreshTable() {
-      if (!isInLoop || builtSequenceNumber != cursor.getSequenceNumber()) {
+      long sequenceNumber =
+          switch (scope) {
+            case Scope.Execution _ -> builtSequenceNumber + 1;
+            case Scope.Partition partition -> partition.cursor().getSequenceNumber();
+            case Scope.Morsel morsel -> morsel.cursor().getSequenceNumber();
+          };
+      if (sequenceNumber != builtSequenceNumber) {
         table.buildTable(input);
-        builtSequenceNumber = cursor.getSequenceNumber();
+        builtSequenceNumber = sequenceNumber;
       }
     }
   }

@@ -31,7 +31,7 @@ public final class PreparedFragment {
    */
   public Batch execute(List<PartitionSnapshot> partitions) {
     Execution idle = idleExecutions.poll();
-    Execution execution = idle == null ? new Execution() : idle;
+    Execution execution = idle == null ? new Execution(partitions) : idle;
     execution.partitions = partitions;
     // The result passes to the caller, so later executions are not charged for it.
     ExecutionLimits resultLimits =
@@ -44,7 +44,12 @@ public final class PreparedFragment {
 
   /** An operator tree with its buffers. One that has failed is not reused. */
   private final class Execution {
-    private List<PartitionSnapshot> partitions = List.of();
-    private final Operator root = new OperatorCompiler(shared, () -> partitions).compilePlan(plan);
+    private final Operator root;
+    private List<PartitionSnapshot> partitions;
+
+    Execution(List<PartitionSnapshot> firstPartitions) {
+      partitions = firstPartitions;
+      root = new OperatorCompiler(shared, () -> partitions).compilePlan(plan);
+    }
   }
 }

@@ -63,13 +63,17 @@ final class SharedState {
     return replicated;
   }
 
+  Table getTable(int tableId) {
+    return requireNonNull(tablesById.get(tableId), "the fragment lacks a table");
+  }
+
   boolean readsPartition(PlanNode plan) {
     return Plans.containsMatch(
         plan,
         node ->
             node instanceof PlanNode.ForEachPartition
                 || (node instanceof PlanNode.Scan scan
-                    && !requireNonNull(tablesById.get(scan.tableId())).isReplicated()));
+                    && !getTable(scan.tableId()).isReplicated()));
   }
 
   /** Returns the table of a join whose right input reads no partition. */

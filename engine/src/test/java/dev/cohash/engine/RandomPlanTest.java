@@ -28,7 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
 class RandomPlanTest {
   private static final int PLAN_COUNT = Integer.getInteger("cohash.planCount", 300);
   private static final List<Integer> SMALL_PARTITIONS = List.of(0, 1, 2, 3, 4);
-  private static final int LARGE_PARTITION = 6;
+
+  /** Has several morsels of each kind, and lines that arrived after their orders. */
+  private static final int LARGE_PARTITION = 5;
 
   private static TestDatabase database;
 
@@ -43,8 +45,8 @@ class RandomPlanTest {
     database.loadBatch(3, 600);
     database.loadBatch(3, 30);
     database.loadBatch(4, 1);
-    database.loadBatch(LARGE_PARTITION, 30_000);
-    database.loadBatch(LARGE_PARTITION, 30_000);
+    database.loadBatch(LARGE_PARTITION, 20_000);
+    database.loadBatch(LARGE_PARTITION, 20_000);
   }
 
   @AfterAll
@@ -78,6 +80,16 @@ class RandomPlanTest {
   @Test
   void matchesReferenceWithSeveralWorkers() {
     checkPlans(PLAN_COUNT / 15, List.of(LARGE_PARTITION, 1), RandomPlanTest::createParentJoins);
+  }
+
+  @Test
+  void matchesReferenceOnMorselsOfOrders() {
+    checkPlans(PLAN_COUNT / 10, List.of(LARGE_PARTITION, 1), RandomPlanTest::createOrderLocalPlan);
+  }
+
+  private static PlanNode createOrderLocalPlan(RandomPlans plans) {
+    return plans.createAggregate(
+        plans.createJoin(plans.createOrderRelation(), plans.createOrderRelation()));
   }
 
   private static PlanNode createParentJoins(RandomPlans plans) {

@@ -101,6 +101,15 @@ final class RandomPlans {
     return new PlanNode.Join(type, left, right, keys, condition);
   }
 
+  /** Returns orders, lines, or lines grouped by order; the first output is the order id. */
+  PlanNode createOrderRelation() {
+    PlanNode scan = createScan(random.nextInt(3) == 0 ? TestDatabase.ORDERS : TestDatabase.LINES);
+    List<Variable> layout = scan.getOutputs();
+    return random.nextInt(3) == 0
+        ? new PlanNode.Aggregate(scan, layout.subList(0, 1), List.of(createAggregateCall(layout)))
+        : scan;
+  }
+
   PlanNode createAggregate(PlanNode input) {
     List<Variable> layout = input.getOutputs();
     List<Variable> keys = new ArrayList<>(chooseElements(layout, random.nextInt(4)));
@@ -119,7 +128,7 @@ final class RandomPlans {
   }
 
   private AggregateCall createAggregateCall(List<Variable> layout) {
-    Variable argument = chooseElement(layout);
+    Variable argument = random.nextInt(4) == 0 ? layout.getFirst() : chooseElement(layout);
     DataType type = argument.type();
     AggregateFunction function = AggregateFunction.COUNT;
     List<Expression> arguments = List.of(argument);

@@ -8,34 +8,57 @@ import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.group.GroupTable;
 import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the distinct (group, arguments) tuples, and finally passes them to an accumulator. */
+/**
+ * Collects the distinct (group, arguments) tuples, and passes them to another accumulator at the
+ * end of the input, or of each epoch of its {@link DistinctScope}.
+ */
 final class DistinctAccumulator implements Accumulator {
   private final Accumulator delegate;
+  private final @Nullable LongSupplier epochCounter;
   private final TupleAdapter adapter;
   private final GroupTable tuples;
   private final int[] tupleIds = new int[Chunks.CHUNK_SIZE];
+  private long epoch;
 
-  DistinctAccumulator(Accumulator delegate, List<DataType> argumentTypes, ExecutionLimits limits) {
+  DistinctAccumulator(
+      Accumulator delegate,
+      List<DataType> argumentTypes,
+      @Nullable LongSupplier epochCounter,
+      ExecutionLimits limits) {
     this.delegate = delegate;
+    this.epochCounter = epochCounter;
     adapter = new TupleAdapter(argumentTypes);
     tuples = new GroupTable(adapter.getTupleTypes(), limits);
   }
 
   @Override
   public void addRows(GroupedRows rows, ColumnSource arguments) {
+    if (epochCounter != null && epochCounter.getAsLong() != epoch) {
+      epoch = epochCounter.getAsLong();
+      flushTuples(rows.groupCount());
+    }
     tuples.insertKeys(adapter.createTuples(rows, arguments), rows.rowCount(), tupleIds);
   }
 
   @Override
   public void mergeGroups(Accumulator other, GroupedRows mapping) {
-    Batch otherTuples = ((DistinctAccumulator) other).tuples.getKeys();
-    adapter.replayTuples(otherTuples, group -> mapping.groups()[group], mapping.groupCount(), this);
+    DistinctAccumulator source = (DistinctAccumulator) other;
+    if (epochCounter == null) {
+      Batch otherTuples = source.tuples.getKeys();
+      adapter.replayTuples(
+          otherTuples, group -> mapping.groups()[group], mapping.groupCount(), this);
+    } else {
+      source.flushTuples(mapping.rowCount());
+      delegate.mergeGroups(source.delegate, mapping);
+    }
   }
 
   @Override
   public Vector computeResults(int groupCount) {
-    adapter.replayTuples(tuples.getKeys(), group -> group, groupCount, delegate);
+    flushTuples(groupCount);
     return delegate.computeResults(groupCount);
   }
 
@@ -43,5 +66,10 @@ final class DistinctAccumulator implements Accumulator {
   public void clearGroups(int groupCount) {
     tuples.clearGroups();
     delegate.clearGroups(groupCount);
+  }
+
+  private void flushTuples(int groupCount) {
+    adapter.replayTuples(tuples.getKeys(), group -> group, groupCount, delegate);
+    tuples.clearGroups();
   }
 }

@@ -16,7 +16,6 @@ import dev.cohash.engine.operator.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /** The state of all calls of an aggregation. Routes to each call the rows that it must read. */
 final class GroupedCalls {
@@ -31,19 +30,29 @@ final class GroupedCalls {
   private final int[] selectedGroups = new int[CHUNK_SIZE];
   private int groupCount;
 
-  GroupedCalls(List<AggregateCall> calls, List<Variable> layout, ExecutionLimits limits) {
-    accumulators = new Accumulator[calls.size()];
+  GroupedCalls(
+      List<AggregateCall> calls,
+      List<Variable> layout,
+      DistinctScope distinctScope,
+      ExecutionLimits limits) {
+    accumulators =
+        calls.stream()
+            .map(call -> Accumulators.createAccumulator(call, distinctScope, limits))
+            .toArray(Accumulator[]::new);
     selectedColumns = new GatheredColumns(Layouts.getTypes(layout));
-    firstRowCalls = createCallSet(calls, CallSet::readsFirstRow, layout, limits);
+    firstRowCalls = new CallSet(calls, accumulators, Accumulators::readsFirstRow, layout);
     unfilteredCalls =
-        createCallSet(
-            calls, call -> call.filter() == null && !CallSet.readsFirstRow(call), layout, limits);
+        new CallSet(
+            calls,
+            accumulators,
+            call -> call.filter() == null && !Accumulators.readsFirstRow(call),
+            layout);
     for (Expression filter :
         calls.stream().map(AggregateCall::filter).filter(Objects::nonNull).distinct().toList()) {
       filteredCalls.add(
           new FilteredCalls(
               ExpressionCompiler.compilePredicate(filter, layout),
-              createCallSet(calls, call -> filter.equals(call.filter()), layout, limits)));
+              new CallSet(calls, accumulators, call -> filter.equals(call.filter()), layout)));
     }
   }
 
@@ -57,7 +66,7 @@ final class GroupedCalls {
         filtered.calls().addRows(selectRows(rows, selectedCount), selectedColumns);
       }
     }
-    if (rows.groupCount() > groupCount && !firstRowCalls.getAccumulators().isEmpty()) {
+    if (rows.groupCount() > groupCount && !firstRowCalls.isEmpty()) {
       int selectedCount = FirstValueAccumulator.selectFirstRows(rows, groupCount, selection);
       if (selectedCount < rows.rowCount()) {
         input.retainRows(selection, selectedCount);
@@ -92,19 +101,5 @@ final class GroupedCalls {
   private GroupedRows selectRows(GroupedRows rows, int selectedCount) {
     Chunks.gatherInts(rows.groups(), selection, selectedCount, selectedGroups);
     return new GroupedRows(selectedGroups, selectedCount, rows.groupCount(), false);
-  }
-
-  private CallSet createCallSet(
-      List<AggregateCall> calls,
-      Predicate<AggregateCall> isMember,
-      List<Variable> layout,
-      ExecutionLimits limits) {
-    List<AggregateCall> members = calls.stream().filter(isMember).toList();
-    CallSet callSet = new CallSet(members, layout, limits);
-    for (int memberIndex = 0; memberIndex < members.size(); memberIndex++) {
-      accumulators[calls.indexOf(members.get(memberIndex))] =
-          callSet.getAccumulators().get(memberIndex);
-    }
-    return callSet;
   }
 }

@@ -13,11 +13,12 @@ import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.group.GroupTable;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
+import dev.cohash.engine.operator.Sink;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Aggregates the rows of one input on one thread. Reusable: each run replaces the groups. */
-public final class HashAggregation {
+/** Aggregates the rows of one input on one thread. */
+public final class HashAggregation implements Sink<HashAggregation> {
   private final Operator input;
   private final ExecutionLimits limits;
   private final List<DataType> outputTypes;
@@ -29,7 +30,11 @@ public final class HashAggregation {
   private final int[] groups = new int[CHUNK_SIZE];
   private int[] groupMapping = {};
 
-  public HashAggregation(Operator input, PlanNode.Aggregate aggregate, ExecutionLimits limits) {
+  public HashAggregation(
+      Operator input,
+      PlanNode.Aggregate aggregate,
+      DistinctScope distinctScope,
+      ExecutionLimits limits) {
     this.input = input;
     this.limits = limits;
     List<Variable> layout = aggregate.input().getOutputs();
@@ -39,24 +44,15 @@ public final class HashAggregation {
     hasKeys = !keyTypes.isEmpty();
     keys = keyIndex -> input.getColumn(keyColumnIndexes[keyIndex]);
     table = new GroupTable(keyTypes, limits);
-    calls = new GroupedCalls(aggregate.calls(), layout, limits);
+    calls = new GroupedCalls(aggregate.calls(), layout, distinctScope, limits);
     mergedKeys = new GatheredColumns(keyTypes);
   }
 
-  /** Aggregates the whole input, and returns the result, valid until the next run. */
-  public Batch computeRows() {
-    openInput();
-    consumeInput();
-    return getResult();
-  }
-
-  void openInput() {
+  @Override
+  public void consumeInput() {
     table.clearGroups();
     calls.clearGroups();
     input.openCursor();
-  }
-
-  void consumeInput() {
     for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
       // Without keys every group id stays 0, and one row suffices to create that group.
       table.insertKeys(keys, hasKeys ? rowCount : 1, groups);
@@ -64,8 +60,8 @@ public final class HashAggregation {
     }
   }
 
-  /** Adds the groups of {@code other}, which has aggregated other rows of the same input. */
-  void mergeGroups(HashAggregation other) {
+  @Override
+  public void mergeState(HashAggregation other) {
     Batch otherKeys = other.table.getKeys();
     int otherGroupCount = otherKeys.rowCount();
     if (otherGroupCount == 0) {
@@ -82,7 +78,8 @@ public final class HashAggregation {
         other.calls, new GroupedRows(groupMapping, otherGroupCount, table.getGroupCount(), false));
   }
 
-  Batch getResult() {
+  @Override
+  public Batch computeResult() {
     int groupCount = hasKeys ? table.getGroupCount() : 1;
     List<Vector> columns = new ArrayList<>(table.getKeys().columns());
     calls.appendResults(groupCount, columns);

@@ -56,7 +56,7 @@ public final class GroupTable {
   /** Writes the group of each row of a chunk to {@code groups}, adding the absent keys. */
   public void insertKeys(ColumnSource keys, int rowCount, int[] groups) {
     LongVector[] codes = insertEncoder.encodeKeys(keys, rowCount);
-    KeyLayout extended = layout.extendRanges(codes, rowCount);
+    KeyLayout extended = layout.extendRanges(codes, rowCount, getGroupCount() > 0);
     if (!extended.equals(layout)) {
       changeLayout(extended);
     }

@@ -62,11 +62,14 @@ final class KeyLayout {
     return (wordCount - 1) * Long.SIZE + lastWordBitCount;
   }
 
-  /** Returns this layout if it can pack {@code keys}, and otherwise a wider one. */
-  KeyLayout extendRanges(LongVector[] keys, int rowCount) {
+  /**
+   * Returns this layout if it can pack {@code keys}, and otherwise another one. That one can also
+   * pack what this one can, if {@code hasStoredKeys}.
+   */
+  KeyLayout extendRanges(LongVector[] keys, int rowCount, boolean hasStoredKeys) {
     Range[] extended = null;
     for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-      Range range = extendRange(ranges[keyIndex], keys[keyIndex], rowCount);
+      Range range = extendRange(ranges[keyIndex], keys[keyIndex], rowCount, hasStoredKeys);
       if (range != null) {
         extended = extended == null ? ranges.clone() : extended;
         extended[keyIndex] = range;
@@ -158,7 +161,8 @@ final class KeyLayout {
   }
 
   /** Returns a range that holds {@code range} and {@code codes}, or null if {@code range} does. */
-  private static @Nullable Range extendRange(Range range, LongVector codes, int rowCount) {
+  private static @Nullable Range extendRange(
+      Range range, LongVector codes, int rowCount, boolean hasStoredKeys) {
     boolean isNullable = range.isNullable() || codes.nulls() != null;
     LongVector bounded = codes;
     if (!range.containsBounds(codes)
@@ -167,6 +171,13 @@ final class KeyLayout {
     }
     if (range.containsBounds(bounded)) {
       return isNullable == range.isNullable() ? null : new Range(range.min(), range.max(), true);
+    }
+    if (!hasStoredKeys && range.min() <= range.max()) {
+      // Successive morsels have ranges of the same width, so the range moves rather than grows.
+      long mask = range.max() - range.min();
+      if ((bounded.min() & ~mask) == (bounded.max() & ~mask) && mask != -1) {
+        return new Range(bounded.min() & ~mask, bounded.min() | mask, isNullable);
+      }
     }
     long min = Math.min(range.min(), bounded.min());
     long max = Math.max(range.max(), bounded.max());

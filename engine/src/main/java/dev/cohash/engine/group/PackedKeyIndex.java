@@ -20,6 +20,9 @@ final class PackedKeyIndex {
   /** Above this size, a hash table misses the L2 cache and its buckets are prefetched. */
   private static final int MAX_CACHED_BUCKET_COUNT = 1 << 15;
 
+  /** A loop without a branch is faster if new keys are more frequent than this. */
+  private static final int MAX_ROWS_PER_MISPREDICTION = 16;
+
   private static final int MIN_BUCKET_COUNT = 16;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -33,6 +36,7 @@ final class PackedKeyIndex {
   private long[][] keyWords = {{}};
 
   private boolean isDirect = true;
+  private boolean expectsNewKeys;
 
   /** Holds the id plus one at the index of each key. */
   private int[] directSlots = new int[1];
@@ -102,7 +106,13 @@ final class PackedKeyIndex {
       rebuildIndex(keyCount + rowCount);
     }
     if (isDirect) {
-      insertDirect(words[0], rowCount, ids);
+      int previousCount = keyCount;
+      if (expectsNewKeys) {
+        insertDirectWithoutBranch(words[0], rowCount, ids);
+      } else {
+        insertDirect(words[0], rowCount, ids);
+      }
+      expectsNewKeys = (keyCount - previousCount) * MAX_ROWS_PER_MISPREDICTION > rowCount;
     } else {
       insertHashed(words, computeFingerprints(words, rowCount, fingerprintBuffer), rowCount, ids);
     }
@@ -138,6 +148,23 @@ final class PackedKeyIndex {
         entry = ++count;
         slots[slot] = entry;
       }
+      ids[row] = entry - 1;
+    }
+    keyCount = count;
+  }
+
+  private void insertDirectWithoutBranch(long[] keys, int rowCount, int[] ids) {
+    int[] slots = directSlots;
+    long[] storedKeys = keyWords[0];
+    int count = keyCount;
+    for (int row = 0; row < rowCount; row++) {
+      int slot = (int) keys[row];
+      int entry = slots[slot];
+      int newKeyMask = (entry - 1) >> 31;
+      storedKeys[count] = slot;
+      count -= newKeyMask;
+      entry |= count & newKeyMask;
+      slots[slot] = entry;
       ids[row] = entry - 1;
     }
     keyCount = count;

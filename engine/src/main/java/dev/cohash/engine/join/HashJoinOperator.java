@@ -8,41 +8,57 @@ import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.operator.Operator;
 import java.util.function.Supplier;
 
-/** Chooses, once its table is built, between the join for unique keys and the general one. */
+/**
+ * Builds its table when the first left chunk arrives, so a pruned left input costs no build, and
+ * then chooses between the join for unique keys and the general one.
+ */
 public final class HashJoinOperator implements Operator {
-  private final boolean isFullJoin;
+  private final JoinType type;
   private final JoinTable table;
   private final Runnable tableBuilder;
+  private final PeekedInput left;
   private final Operator lookupJoin;
   private final Supplier<Operator> pairJoin;
   private Operator delegate;
+  private boolean isStarted;
 
-  /** {@code tableBuilder} brings {@code table} up to date for the current partition. */
+  /** {@code tableBuilder} brings {@code table} up to date for the current partition or morsel. */
   public HashJoinOperator(
       PlanNode.Join join,
-      Operator left,
+      Operator leftInput,
       JoinTable table,
       Runnable tableBuilder,
       ExecutionLimits limits) {
     this.table = table;
     this.tableBuilder = tableBuilder;
+    type = join.type();
+    PeekedInput peeked = new PeekedInput(leftInput);
+    left = peeked;
     HashLookup lookup = new HashLookup(join, table);
-    isFullJoin = join.type() == JoinType.FULL;
-    lookupJoin = new LookupJoinOperator(join, left, lookup);
-    pairJoin = Suppliers.memoize(() -> new PairJoinOperator(join, left, lookup, limits));
+    lookupJoin = new LookupJoinOperator(join, peeked, lookup);
+    pairJoin = Suppliers.memoize(() -> new PairJoinOperator(join, peeked, lookup, limits));
     delegate = lookupJoin;
   }
 
   @Override
   public void openCursor() {
-    tableBuilder.run();
-    delegate = table.isUnique() && !isFullJoin ? lookupJoin : pairJoin.get();
-    delegate.openCursor();
+    left.input.openCursor();
+    isStarted = false;
   }
 
   @Override
   public int nextChunk() {
-    return delegate.nextChunk();
+    if (!isStarted) {
+      if (left.peekChunk() == 0 && type != JoinType.FULL) {
+        return 0;
+      }
+      tableBuilder.run();
+      delegate = table.isUnique() && type != JoinType.FULL ? lookupJoin : pairJoin.get();
+      delegate.openCursor();
+      isStarted = true;
+    }
+    boolean requiresMatch = type == JoinType.INNER || type == JoinType.SEMI;
+    return requiresMatch && table.isEmpty() ? 0 : delegate.nextChunk();
   }
 
   @Override
@@ -53,5 +69,42 @@ public final class HashJoinOperator implements Operator {
   @Override
   public void retainRows(int[] selection, int rowCount) {
     delegate.retainRows(selection, rowCount);
+  }
+
+  /** An input that is already open, and whose first chunk has been read ahead. */
+  private static final class PeekedInput implements Operator {
+    private static final int NOT_PEEKED = -1;
+
+    private final Operator input;
+    private int peekedRowCount = NOT_PEEKED;
+
+    PeekedInput(Operator input) {
+      this.input = input;
+    }
+
+    int peekChunk() {
+      peekedRowCount = input.nextChunk();
+      return peekedRowCount;
+    }
+
+    @Override
+    public void openCursor() {}
+
+    @Override
+    public int nextChunk() {
+      int rowCount = peekedRowCount == NOT_PEEKED ? input.nextChunk() : peekedRowCount;
+      peekedRowCount = NOT_PEEKED;
+      return rowCount;
+    }
+
+    @Override
+    public Vector getColumn(int columnIndex) {
+      return input.getColumn(columnIndex);
+    }
+
+    @Override
+    public void retainRows(int[] selection, int rowCount) {
+      input.retainRows(selection, rowCount);
+    }
   }
 }

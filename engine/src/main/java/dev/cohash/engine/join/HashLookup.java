@@ -30,11 +30,6 @@ final class HashLookup implements RowLookup {
   }
 
   @Override
-  public boolean openLookup() {
-    return !table.isEmpty();
-  }
-
-  @Override
   public void findMatches(ColumnSource left, int rowCount, int[] matches) {
     finder.findKeys(keyIndex -> left.getColumn(keyColumnIndexes[keyIndex]), rowCount, matches);
     for (int keyIndex = 0; keyIndex < keyColumnIndexes.length; keyIndex++) {

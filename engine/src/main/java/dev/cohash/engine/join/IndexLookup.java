@@ -35,10 +35,8 @@ public final class IndexLookup implements RowLookup {
   }
 
   @Override
-  public boolean openLookup() {
-    scan.openCursor();
+  public void openLookup() {
     right.openCursor();
-    return true;
   }
 
   @Override

@@ -27,7 +27,6 @@ public final class LookupJoinOperator implements Operator {
   private final int[] selection = new int[CHUNK_SIZE];
   private final int[] candidateLeftRows;
   private final int[] candidateRightRows;
-  private boolean isEmpty;
 
   public LookupJoinOperator(PlanNode.Join join, Operator left, RowLookup lookup) {
     this.left = left;
@@ -42,17 +41,13 @@ public final class LookupJoinOperator implements Operator {
 
   @Override
   public void openCursor() {
-    isEmpty = !lookup.openLookup() && requiresMatch();
-    if (!isEmpty) {
-      left.openCursor();
-    }
+    lookup.openLookup();
+    left.openCursor();
   }
 
   @Override
   public int nextChunk() {
-    if (isEmpty) {
-      return 0;
-    }
+
     for (int rowCount = left.nextChunk(); rowCount > 0; rowCount = left.nextChunk()) {
       lookup.findMatches(left, rowCount, matches);
       if (condition != null) {

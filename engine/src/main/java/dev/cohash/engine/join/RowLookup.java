@@ -5,8 +5,8 @@ import dev.cohash.engine.expression.ColumnSource;
 
 /** The right side of a join, as a function from a left row to at most one right row. */
 public interface RowLookup extends ColumnSource {
-  /** Prepares for the current partition; returns false if no row can match. */
-  boolean openLookup();
+  /** Prepares for the current partition. */
+  default void openLookup() {}
 
   /**
    * Writes for each left row the index of its match in the columns of this lookup, or {@link

@@ -63,7 +63,8 @@ public final class OrdinalRewriter {
       case PlanNode.Project project -> rewriteProject(project);
       case PlanNode.Join join -> rewriteJoin(join);
       case PlanNode.Aggregate aggregate -> rewriteAggregate(aggregate);
-      case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _ -> {
+      case PlanNode.Window window -> rewriteWindow(window);
+      case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Limit _ -> {
         Result input = rewriteNode(node.getInputs().getFirst());
         yield new Result(node.replaceInputs(List.of(input.node())), input.ordinals());
       }
@@ -161,18 +162,12 @@ public final class OrdinalRewriter {
 
   private Result rewriteAggregate(PlanNode.Aggregate aggregate) {
     Result input = rewriteNode(aggregate.input());
-    List<Variable> keys = new ArrayList<>(aggregate.keys());
+    List<Variable> keys = replaceGroupKeys(aggregate.keys(), input.ordinals());
     List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
     calls.replaceAll(call -> rewriteDistinctCount(call, input.ordinals()));
-    for (KeyOrdinal known : input.ordinals()) {
-      if (known.identifiesKey() && keys.containsAll(known.key())) {
-        keys.removeAll(known.key());
-        if (!keys.contains(known.ordinal())) {
-          keys.add(known.ordinal());
-        }
-        known.key().forEach(variable -> calls.add(createAnyValue(variable)));
-      }
-    }
+    aggregate.keys().stream()
+        .filter(key -> !keys.contains(key))
+        .forEach(key -> calls.add(createAnyValue(key)));
     List<Variable> groupValues = new PlanNode.Aggregate(input.node(), keys, calls).getOutputs();
     for (KeyOrdinal known : input.ordinals()) {
       if (aggregate.keys().containsAll(known.key())
@@ -183,6 +178,25 @@ public final class OrdinalRewriter {
     }
     PlanNode rewritten = new PlanNode.Aggregate(input.node(), keys, calls);
     return new Result(rewritten, retainVisible(input.ordinals(), rewritten));
+  }
+
+  private Result rewriteWindow(PlanNode.Window window) {
+    Result input = rewriteNode(window.input());
+    List<Variable> partitionBy = replaceGroupKeys(window.partitionBy(), input.ordinals());
+    return new Result(
+        new PlanNode.Window(input.node(), partitionBy, window.orderBy(), window.calls()),
+        input.ordinals());
+  }
+
+  private static List<Variable> replaceGroupKeys(List<Variable> keys, List<KeyOrdinal> ordinals) {
+    List<Variable> replaced = new ArrayList<>(keys);
+    for (KeyOrdinal known : ordinals) {
+      if (known.identifiesKey() && replaced.containsAll(known.key())) {
+        replaced.removeAll(known.key());
+        replaced.add(known.ordinal());
+      }
+    }
+    return replaced.stream().distinct().toList();
   }
 
   private static AggregateCall createAnyValue(Variable variable) {

@@ -1,61 +1,76 @@
 package dev.cohash.engine.scan;
 
 import dev.cohash.engine.column.Chunks;
-import dev.cohash.storage.TableSnapshot;
+import dev.cohash.storage.PartitionSnapshot;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
-/** Hands out the rows of a table in morsels: ranges that one worker scans. Thread-safe. */
+/**
+ * Divides a partition into morsels, and hands each to one worker. A morsel is a range of the rows
+ * of one table, together with their rows in some child tables.
+ */
 public final class MorselQueue {
   private static final int MORSEL_ROW_COUNT = 32 * Chunks.CHUNK_SIZE;
 
-  /** A further worker costs about as much as scanning this many rows. */
-  private static final int MIN_ROWS_PER_WORKER = 2 * MORSEL_ROW_COUNT;
+  /** With children, the tables of one morsel's joins and groupings should fit the L2 cache. */
+  private static final int PARENT_MORSEL_ROW_COUNT = 4 * Chunks.CHUNK_SIZE;
 
-  /** The rows {@code [start, end)}, which are empty once the queue is exhausted. */
-  record Morsel(int start, int end) {}
+  private static final int MIN_MORSELS_PER_WORKER = 2;
 
-  private final Supplier<TableSnapshot> tables;
-  private int nextOrdinal;
-  private int ordinalCount;
-  private int segmentIndex;
+  private final int tableId;
+  private final Set<Integer> childTableIds;
+  private final Supplier<PartitionSnapshot> partitions;
+  private final AtomicInteger nextMorselIndex = new AtomicInteger();
+  private int morselRowCount;
+  private int morselCount;
 
-  /** {@code tables} returns the table in the current partition. */
-  public MorselQueue(Supplier<TableSnapshot> tables) {
-    this.tables = tables;
+  /** {@code partitions} returns the current partition. */
+  public MorselQueue(
+      int tableId, Set<Integer> childTableIds, Supplier<PartitionSnapshot> partitions) {
+    this.tableId = tableId;
+    this.childTableIds = childTableIds;
+    this.partitions = partitions;
   }
 
-  /** Refills the queue with all rows of the current partition. */
-  public synchronized void resetQueue() {
-    ordinalCount = tables.get().getOrdinalCount();
-    nextOrdinal = 0;
-    segmentIndex = 0;
-  }
-
-  public synchronized void discardMorsels() {
-    nextOrdinal = ordinalCount;
-  }
-
-  public synchronized int getUsefulWorkerCount() {
-    return Math.max(1, ordinalCount / MIN_ROWS_PER_WORKER);
-  }
-
-  /**
-   * A morsel ends with its segment, so that chunks coincide with blocks, but takes in the following
-   * segments for as long as all of them together fit in one chunk.
-   */
-  synchronized Morsel takeMorsel() {
-    int start = nextOrdinal;
-    if (start < ordinalCount) {
-      TableSnapshot table = tables.get();
-      while (table.getSegmentStart(segmentIndex + 1) <= start) {
-        segmentIndex++;
+  /** Refills the queue from the current partition. No worker may be running. */
+  public void resetQueue() {
+    PartitionSnapshot partition = partitions.get();
+    morselRowCount = childTableIds.isEmpty() ? MORSEL_ROW_COUNT : PARENT_MORSEL_ROW_COUNT;
+    morselCount =
+        Math.max(1, Math.ceilDiv(partition.getTable(tableId).getOrdinalCount(), morselRowCount));
+    for (int childTableId : childTableIds) {
+      var child = partition.getTable(childTableId);
+      if (child.getOrdinalCount() > 0 && !child.isSortedByParent()) {
+        morselCount = 1;
       }
-      while (segmentIndex + 1 < table.getSegmentCount()
-          && table.getSegmentStart(segmentIndex + 2) - start <= Chunks.CHUNK_SIZE) {
-        segmentIndex++;
-      }
-      nextOrdinal += Math.min(table.getSegmentStart(segmentIndex + 1) - start, MORSEL_ROW_COUNT);
     }
-    return new Morsel(start, nextOrdinal);
+    nextMorselIndex.set(0);
+  }
+
+  public void discardMorsels() {
+    nextMorselIndex.set(morselCount);
+  }
+
+  public int getUsefulWorkerCount() {
+    return Math.max(1, morselCount / MIN_MORSELS_PER_WORKER);
+  }
+
+  int getTableId() {
+    return tableId;
+  }
+
+  /** Moves {@code cursor} to the next morsel; returns false if there is none. */
+  boolean takeMorsel(MorselCursor cursor) {
+    int morselIndex = nextMorselIndex.getAndIncrement();
+    if (morselIndex >= morselCount) {
+      return false;
+    }
+    cursor.setRange(
+        morselIndex == 0 ? MorselCursor.UNBOUNDED_START : morselIndex * morselRowCount,
+        morselIndex == morselCount - 1
+            ? MorselCursor.UNBOUNDED_END
+            : (morselIndex + 1) * morselRowCount);
+    return true;
   }
 }

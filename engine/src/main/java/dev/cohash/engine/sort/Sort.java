@@ -16,6 +16,7 @@ import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.expression.ValueOrder;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
+import dev.cohash.engine.operator.Sink;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * it has doubled, and input rows whose first key is past the last retained row are discarded before
  * their other columns are read.
  */
-public final class Sort {
+public final class Sort implements Sink<Sort> {
   private final Operator input;
   private final List<SortKey> keys;
   private final int[] keyColumnIndexes;
@@ -54,8 +55,8 @@ public final class Sort {
     spareBuffer = new RowAppender(types, limits);
   }
 
-  /** Returns the sorted rows, valid until the next call. */
-  public Batch computeRows() {
+  @Override
+  public void consumeInput() {
     buffer.clearRows();
     input.openCursor();
     @Nullable Vector retainedKeys = null;
@@ -65,14 +66,20 @@ public final class Sort {
         buffer.appendRows(input, candidateCount);
       }
       if (buffer.getRowCount() >= CHUNK_SIZE && buffer.getRowCount() / 2 >= rowLimit) {
-        Batch retained = sortBuffer();
+        Batch retained = computeResult();
         retainedKeys = keys.isEmpty() ? null : retained.columns().get(keyColumnIndexes[0]);
       }
     }
-    return sortBuffer();
   }
 
-  private Batch sortBuffer() {
+  @Override
+  public void mergeState(Sort other) {
+    Batch otherRows = other.buffer.getBatch();
+    buffer.appendRows(otherRows.columns()::get, otherRows.rowCount());
+  }
+
+  @Override
+  public Batch computeResult() {
     Batch unsorted = buffer.getBatch();
     List<SortColumn> sortColumns = new ArrayList<>();
     for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {

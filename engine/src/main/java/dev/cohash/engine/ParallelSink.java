@@ -1,68 +1,66 @@
-package dev.cohash.engine.aggregate;
+package dev.cohash.engine;
 
 import com.google.common.base.Throwables;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.operator.Sink;
 import dev.cohash.engine.scan.MorselQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
- * Aggregates a large scan on several workers. Each has its own operators and groups and takes
- * morsels from one queue; the calling thread merges the groups at the end.
+ * Runs an aggregation or a sort on several workers. Each has its own operators and state and takes
+ * morsels from one queue; the calling thread merges the states at the end.
  */
-public final class ParallelAggregation {
-  private final Supplier<HashAggregation> workerFactory;
+final class ParallelSink<S extends Sink<S>> {
+  /** {@code sharedTableBuilder} builds the join tables that all workers read. */
+  record Worker<S>(S sink, Runnable sharedTableBuilder) {}
+
+  private final Supplier<Worker<S>> workerFactory;
   private final MorselQueue morsels;
-  private final Executor executor;
-  private final int parallelism;
-  private final List<HashAggregation> workers = new ArrayList<>();
+  private final ExecutionContext context;
+  private final List<Worker<S>> workers = new ArrayList<>();
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
 
-  /** Every aggregation from {@code workerFactory} scans the rows that {@code morsels} hands out. */
-  public ParallelAggregation(
-      Supplier<HashAggregation> workerFactory,
-      MorselQueue morsels,
-      Executor executor,
-      int parallelism) {
+  ParallelSink(Supplier<Worker<S>> workerFactory, MorselQueue morsels, ExecutionContext context) {
     this.workerFactory = workerFactory;
     this.morsels = morsels;
-    this.executor = executor;
-    this.parallelism = parallelism;
+    this.context = context;
     workers.add(workerFactory.get());
   }
 
-  /** Aggregates the whole input, and returns the result, valid until the next run. */
-  public Batch computeRows() {
+  /** Consumes all morsels, and returns the result, valid until the next run. */
+  Batch computeRows() {
     morsels.resetQueue();
-    HashAggregation primary = workers.getFirst();
-    // Opening builds the join tables that the other workers then share.
-    primary.openInput();
-    int workerCount = Math.min(parallelism, morsels.getUsefulWorkerCount());
+    S primary = workers.getFirst().sink();
+    int workerCount = Math.min(context.parallelism(), morsels.getUsefulWorkerCount());
+    if (workerCount == 1) {
+      return primary.computeRows();
+    }
+    workers.getFirst().sharedTableBuilder().run();
     List<Task> tasks = new ArrayList<>();
     for (int workerIndex = 1; workerIndex < workerCount; workerIndex++) {
       if (workerIndex == workers.size()) {
         workers.add(workerFactory.get());
       }
-      tasks.add(new Task(workers.get(workerIndex)));
+      tasks.add(new Task(workers.get(workerIndex).sink()));
     }
     runWorker(
         () -> {
-          tasks.forEach(executor::execute);
+          tasks.forEach(context.executor()::execute);
           primary.consumeInput();
         });
-    tasks.removeIf(task -> !task.awaitIfStarted());
+    List<Task> startedTasks = tasks.stream().filter(Task::awaitIfStarted).toList();
     Throwable error = failure.getAndSet(null);
     if (error != null) {
       Throwables.throwIfUnchecked(error);
       throw new IllegalStateException(error);
     }
-    tasks.forEach(task -> primary.mergeGroups(task.worker));
-    return primary.getResult();
+    startedTasks.forEach(task -> primary.mergeState(task.sink));
+    return primary.computeResult();
   }
 
   private void runWorker(Runnable work) {
@@ -75,22 +73,18 @@ public final class ParallelAggregation {
   }
 
   private final class Task implements Runnable {
-    private final HashAggregation worker;
+    private final S sink;
     private final AtomicBoolean isClaimed = new AtomicBoolean();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
-    Task(HashAggregation worker) {
-      this.worker = worker;
+    Task(S sink) {
+      this.sink = sink;
     }
 
     @Override
     public void run() {
       if (isClaimed.compareAndSet(false, true)) {
-        runWorker(
-            () -> {
-              worker.openInput();
-              worker.consumeInput();
-            });
+        runWorker(sink::consumeInput);
         completion.complete(true);
       }
     }

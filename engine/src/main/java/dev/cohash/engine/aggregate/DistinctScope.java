@@ -1,0 +1,16 @@
+package dev.cohash.engine.aggregate;
+
+import dev.cohash.common.plan.AggregateCall;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a DISTINCT aggregate when it may forget the values that it has seen. */
+public interface DistinctScope {
+  DistinctScope WHOLE_INPUT = _ -> null;
+
+  /**
+   * Returns a counter such that no argument of {@code call} recurs, in this or any parallel input,
+   * once the counter has changed; or null if there is none.
+   */
+  @Nullable LongSupplier findEpochCounter(AggregateCall call);
+}

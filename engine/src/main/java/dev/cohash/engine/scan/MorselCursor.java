@@ -1,0 +1,41 @@
+package dev.cohash.engine.scan;
+
+/** The morsel that the scans below one {@link MorselLoopOperator} read. */
+public final class MorselCursor {
+  /** The start of the first morsel, which therefore holds the children without a parent. */
+  static final int UNBOUNDED_START = -1;
+
+  static final int UNBOUNDED_END = Integer.MAX_VALUE;
+
+  private final MorselQueue queue;
+  private int start;
+  private int end;
+  private long sequenceNumber;
+
+  public MorselCursor(MorselQueue queue) {
+    this.queue = queue;
+  }
+
+  /** Returns a number that changes with the morsel. */
+  public long getSequenceNumber() {
+    return sequenceNumber;
+  }
+
+  MorselQueue getQueue() {
+    return queue;
+  }
+
+  int getStart() {
+    return start;
+  }
+
+  int getEnd() {
+    return end;
+  }
+
+  void setRange(int start, int end) {
+    this.start = start;
+    this.end = end;
+    sequenceNumber++;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.cohash.engine.scan;
+
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.operator.Operator;
+
+/** Reopens its input for each morsel that it takes from a queue. */
+public final class MorselLoopOperator implements Operator {
+  private final Operator input;
+  private final MorselCursor cursor;
+  private final boolean ownsQueue;
+  private int rowCount;
+
+  /** Unless this operator {@code ownsQueue}, another refills the queue before it is opened. */
+  public MorselLoopOperator(Operator input, MorselCursor cursor, boolean ownsQueue) {
+    this.input = input;
+    this.cursor = cursor;
+    this.ownsQueue = ownsQueue;
+  }
+
+  @Override
+  public void openCursor() {
+    if (ownsQueue) {
+      cursor.getQueue().resetQueue();
+    }
+    rowCount = 0;
+  }
+
+  @Override
+  public int nextChunk() {
+    if (rowCount > 0) {
+      rowCount = input.nextChunk();
+    }
+    while (rowCount == 0 && cursor.getQueue().takeMorsel(cursor)) {
+      input.openCursor();
+      rowCount = input.nextChunk();
+    }
+    return rowCount;
+  }
+
+  @Override
+  public Vector getColumn(int columnIndex) {
+    return input.getColumn(columnIndex);
+  }
+
+  @Override
+  public void retainRows(int[] selection, int rowCount) {
+    input.retainRows(selection, rowCount);
+  }
+}
