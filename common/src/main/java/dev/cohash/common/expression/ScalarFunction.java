@@ -62,6 +62,9 @@ public enum ScalarFunction {
   MODULO,
   /** (number) or (interval). */
   NEGATE,
+  /** (int, int) -> int, as for BIT_OR. */
+  BIT_AND,
+  BIT_OR,
 
   /** (number) -> the same type. */
   ABS,

@@ -104,6 +104,8 @@ public final class ScalarFunctions {
               : DateTimeArithmetic.applyOperator(arguments);
       case ABS, SIGN, FLOOR, CEIL, ROUND, TRUNC, SQRT, EXP, LN, LOG10, LOG, POWER, CBRT ->
           NumberFunctions.applyFunction(arguments);
+      case BIT_AND -> arguments.getLong(0) & arguments.getLong(1);
+      case BIT_OR -> arguments.getLong(0) | arguments.getLong(1);
       case WIDTH_BUCKET -> NumberFunctions.findBucket(arguments);
       case LIKE, ILIKE, SIMILAR_TO, REGEXP_LIKE, REGEXP_REPLACE, REGEXP_MATCH, REGEXP_SUBSTRING ->
           PatternFunctions.applyFunction(arguments);
