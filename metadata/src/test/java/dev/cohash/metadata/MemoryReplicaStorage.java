@@ -31,6 +31,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   private final Map<Long, Map<Integer, List<String>>> stagedBatches = new TreeMap<>();
   private MetadataVersion version = MetadataVersion.NONE;
   private int importCount;
+  private long writeCount;
 
   /** Returns a backup of this disk. */
   public synchronized MemoryReplicaStorage copyDisk() {
@@ -43,6 +44,10 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
   public synchronized Replica getReplica(int partitionIndex) {
     return replicas.getOrDefault(partitionIndex, Replica.EMPTY);
+  }
+
+  public synchronized long getWriteCount() {
+    return writeCount;
   }
 
   public synchronized int getImportCount() {
@@ -84,6 +89,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
             List<String> deltas = new ArrayList<>(replica.deltas());
             deltas.addAll(staged);
             replicas.put(partitionIndex, new Replica(contentId, List.copyOf(deltas)));
+            writeCount++;
           }
         });
     return missingIndexes;
@@ -124,6 +130,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   @Override
   public synchronized void dropStagedBatch(long stagingId) {
     stagedBatches.remove(stagingId);
+    writeCount++;
   }
 
   @Override
@@ -140,6 +147,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
           synchronized (this) {
             replicas.put(partitionIndex, Cbor.decodeValue(bytes, Replica.class));
             importCount++;
+            writeCount++;
           }
         });
   }
@@ -147,6 +155,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   @Override
   public synchronized void dropPartitions(Set<Integer> partitionIndexes) {
     replicas.keySet().removeAll(partitionIndexes);
+    writeCount++;
   }
 
   @Override

@@ -109,7 +109,9 @@ record TransportRpc(
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.protobuf());
         checkCandidate(request);
-        yield server.requestVote(request);
+        // Ratis ignores the vote of an empty log, unless the reply omits the log's position. The
+        // guard makes such a vote safe, and one surviving disk must be enough to recover.
+        yield server.requestVote(request).toBuilder().clearLastEntry().build();
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.protobuf());

@@ -1,17 +1,29 @@
 package dev.cohash.metadata.repair;
 
+import com.google.common.collect.Sets;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.metadata.placement.ClusterCondition;
+import dev.cohash.metadata.placement.Rebalancer;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
+import dev.cohash.metadata.state.Membership;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.NodeReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +41,14 @@ public final class RepairController {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration MOVE_STALL_TIMEOUT = Duration.ofMinutes(1);
+
   private final Consensus consensus;
   private final NodeSynchronizer synchronizer;
   private final EventLoop eventLoop;
   private final Duration gracePeriod;
   private final Map<Integer, NodeReport> lastReports = new HashMap<>();
-  private final Map<Integer, Long> downSinceNanos = new HashMap<>();
+  private final OutageTracker outages = new OutageTracker();
   private long polledRevision = -1;
   private int idleTickCount;
 
@@ -57,7 +71,7 @@ public final class RepairController {
     MetadataState state = consensus.getLocalState();
     CompletableFuture<?> round = CompletableFuture.completedFuture(null);
     if (!consensus.isLeader() || !synchronizer.isLogTrusted()) {
-      downSinceNanos.clear();
+      outages.resetOutages();
     } else if (state.revision() != polledRevision
         || ++idleTickCount >= IDLE_TICK_COUNT
         || state.placement().partitions().stream().anyMatch(PartitionPlacement::isMoving)) {
@@ -91,6 +105,54 @@ public final class RepairController {
     if (!releasableVersions.isEmpty()) {
       commands.add(new Command.ReleaseDeltas(releasableVersions));
     }
+    planPlacementChange(census).ifPresent(commands::add);
+    for (int nodeId : state.membership().decommissionedNodeIds()) {
+      if (state.canRemoveNode(nodeId)) {
+        commands.add(new Command.RemoveNode(nodeId));
+      }
+    }
     return commands;
+  }
+
+  private Optional<Command> planPlacementChange(ReplicaCensus census) {
+    MetadataState state = census.state();
+    Membership membership = state.membership();
+    Placement placement = state.placement();
+    Set<Integer> reachableIds = census.reports().keySet();
+    Set<Integer> loadedIds = new HashSet<>();
+    placement.partitions().forEach(partition -> loadedIds.addAll(partition.nodeIds()));
+    outages.recordPoll(
+        Sets.difference(membership.nodes().keySet(), reachableIds),
+        loadedIds,
+        eventLoop.getTimeNanos());
+    ClusterCondition condition =
+        new ClusterCondition(
+            membership.nodes(),
+            new TreeSet<>(Sets.intersection(membership.getActiveNodeIds(), reachableIds)),
+            outages.findNodesDownFor(MOVE_STALL_TIMEOUT),
+            outages.findNodesDownFor(gracePeriod),
+            membership.decommissionedNodeIds(),
+            census::isCurrent,
+            index -> countRows(state.manifest().getEntry(index)));
+    Placement next = Rebalancer.planStep(placement, condition, !outages.isMassOutage());
+    if (next.equals(placement)) {
+      return Optional.empty();
+    }
+    Map<Integer, PartitionPlacement> changes = new TreeMap<>();
+    for (int index = 0; index < next.partitions().size(); index++) {
+      if (!next.partitions().get(index).equals(placement.partitions().get(index))) {
+        changes.put(index, next.partitions().get(index));
+      }
+    }
+    LOGGER.info(
+        "Changing the placement of {} partitions in {} cells; lost nodes: {}",
+        changes.size(),
+        next.cells().size(),
+        condition.lostNodeIds());
+    return Optional.of(new Command.ChangePlacement(placement.version(), next.cells(), changes));
+  }
+
+  private static long countRows(PartitionEntry entry) {
+    return entry.statistics().tables().values().stream().mapToLong(TableStatistics::rowCount).sum();
   }
 }

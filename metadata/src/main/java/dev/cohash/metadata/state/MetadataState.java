@@ -51,6 +51,14 @@ public record MetadataState(
     }
   }
 
+  /** Returns whether a node is decommissioned, and no cell or pending delta names it any more. */
+  public boolean canRemoveNode(int nodeId) {
+    return membership.nodes().containsKey(nodeId)
+        && membership.decommissionedNodeIds().contains(nodeId)
+        && placement.findCellIndex(nodeId) < 0
+        && !staging.isHolder(nodeId);
+  }
+
   public ClusterState toClusterState() {
     return new ClusterState(catalog, manifest, placement, membership.nodes());
   }

@@ -36,7 +36,7 @@ public record Staging(
         pendingDeltas);
   }
 
-  public boolean isHolder(int nodeId) {
+  boolean isHolder(int nodeId) {
     return pendingDeltas.values().stream()
         .flatMap(List::stream)
         .anyMatch(delta -> delta.holderNodeIds().contains(nodeId));

@@ -137,18 +137,17 @@ final class StateEditor {
     membership = new Membership(membership.nodes(), decommissionedIds);
   }
 
-  /** Forgets a decommissioned node, unless a cell or a pending delta still names it. */
   void removeNode(int nodeId) {
-    if (membership.decommissionedNodeIds().contains(nodeId)
-        && placement.findCellIndex(nodeId) < 0
-        && !staging.isHolder(nodeId)) {
+    if (original.canRemoveNode(nodeId)) {
       Map<Integer, NodeInfo> nodes = Maps.filterKeys(membership.nodes(), id -> id != nodeId);
       membership = new Membership(nodes, membership.decommissionedNodeIds());
     }
   }
 
   void changePlacement(Command.ChangePlacement command) {
-    if (command.expectedVersion() == placement.version()) {
+    // A node may have been removed since the change was planned.
+    if (command.expectedVersion() == placement.version()
+        && command.cells().stream().allMatch(membership.nodes().keySet()::containsAll)) {
       List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
       command.partitions().forEach(partitions::set);
       placement =

@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import com.google.common.collect.Maps;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeAssignment;
@@ -37,6 +38,10 @@ final class Reconciler {
   private final Map<Integer, Long> unassignedSinceNanos = new HashMap<>();
   private NodeAssignment assignment;
   private MetadataVersion storedVersion;
+
+  /** The store shows a change before it is on stable storage; reports must not. */
+  private Map<Integer, Long> durableContentIds = Map.of();
+
   private Set<Integer> unobtainableIndexes = Set.of();
   private boolean isFetching;
   private boolean isRetryScheduled;
@@ -83,7 +88,9 @@ final class Reconciler {
   }
 
   private List<ReplicaProgress> compareReplicas() {
-    return ReplicaProgress.compareReplicas(assignment, context.storage().getContentIds());
+    Set<Integer> intactIndexes = context.storage().getContentIds().keySet();
+    return ReplicaProgress.compareReplicas(
+        assignment, Maps.filterKeys(durableContentIds, intactIndexes::contains));
   }
 
   private CompletableFuture<Void> runPass() {
@@ -114,6 +121,8 @@ final class Reconciler {
             (_, failure) -> {
               if (failure == null) {
                 storedVersion = version;
+                durableContentIds = new HashMap<>(context.storage().getContentIds());
+                durableContentIds.keySet().removeAll(copyingIndexes);
                 startCatchUp(passAssignment, copyingIndexes);
               } else {
                 LOGGER.warn("Cannot apply {}: {}", version, failure.toString());

@@ -1,0 +1,30 @@
+package dev.cohash.metadata.placement;
+
+import dev.cohash.rpc.cluster.NodeInfo;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.IntToLongFunction;
+
+/**
+ * What the {@link Rebalancer} knows of the nodes.
+ *
+ * @param availableNodeIds nodes that answer and may receive replicas
+ * @param stalledNodeIds nodes that have been down long enough to cancel moves to them
+ * @param lostNodeIds nodes that have been down for the grace period
+ * @param isCurrent whether a node, the first argument, has all batches of a partition
+ * @param rowCounts by partition index
+ */
+public record ClusterCondition(
+    Map<Integer, NodeInfo> nodes,
+    Set<Integer> availableNodeIds,
+    Set<Integer> stalledNodeIds,
+    Set<Integer> lostNodeIds,
+    Set<Integer> decommissionedNodeIds,
+    BiPredicate<Integer, Integer> isCurrent,
+    IntToLongFunction rowCounts) {
+
+  boolean mustEvacuate(int nodeId) {
+    return lostNodeIds.contains(nodeId) || decommissionedNodeIds.contains(nodeId);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.cohash.metadata.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.metadata.Fixtures;
+import dev.cohash.metadata.MemoryReplicaStorage;
+import dev.cohash.metadata.MemoryReplicaStorage.Replica;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.replication.PendingDelta;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Keeps its own record of what committed, and checks the disks and the metadata against it. */
+final class HistoryChecker {
+  record Batch(String batchId, long key, Map<Integer, List<String>> deltas) {}
+
+  /**
+   * {@code requiredCopyCount} is how many copies of the batch must exist, given the disks lost so
+   * far.
+   */
+  private static final class Commit {
+    final long stagingId;
+    final long contentId;
+    final List<String> allDeltas;
+    int requiredCopyCount;
+
+    Commit(long stagingId, long contentId, List<String> allDeltas, int requiredCopyCount) {
+      this.stagingId = stagingId;
+      this.contentId = contentId;
+      this.allDeltas = allDeltas;
+      this.requiredCopyCount = requiredCopyCount;
+    }
+  }
+
+  private final Map<Integer, MemoryReplicaStorage> disks;
+  private final Map<Long, Batch> stagedBatches = new HashMap<>();
+  private final Map<Integer, List<Commit>> commitsByPartition = new TreeMap<>();
+  private final Map<String, Long> versionsByBatchId = new HashMap<>();
+  private final Map<Long, Long> versionsByKey = new HashMap<>();
+  private final Set<Long> stagingIdsAtDiskLoss = new HashSet<>();
+  private long loadVersion;
+  private long checkedWriteCount = -1;
+
+  HistoryChecker(Map<Integer, MemoryReplicaStorage> disks) {
+    this.disks = disks;
+  }
+
+  void recordStaging(long stagingId, Batch batch) {
+    stagedBatches.put(stagingId, batch);
+  }
+
+  boolean hasKey(long key, long atVersion) {
+    return versionsByKey.getOrDefault(key, Long.MAX_VALUE) <= atVersion;
+  }
+
+  /** Records the commit, if any, that the latest log entry made. */
+  void recordState(MetadataState state) {
+    if (state.getLoadVersion() == loadVersion) {
+      return;
+    }
+    assertThat(state.getLoadVersion()).isEqualTo(++loadVersion);
+    long stagingId =
+        state.staging().pendingDeltas().values().stream()
+            .map(List::getLast)
+            .filter(delta -> delta.loadVersion() == loadVersion)
+            .mapToLong(PendingDelta::stagingId)
+            .findFirst()
+            .orElseThrow();
+    Batch batch = stagedBatches.get(stagingId);
+    assertThat(versionsByBatchId.put(batch.batchId(), loadVersion))
+        .as("earlier commit of the id")
+        .isNull();
+    assertThat(versionsByKey.put(batch.key(), loadVersion))
+        .as("earlier commit of the key")
+        .isNull();
+    batch
+        .deltas()
+        .forEach(
+            (index, deltas) -> {
+              List<Commit> commits =
+                  commitsByPartition.computeIfAbsent(index, _ -> new ArrayList<>());
+              List<String> allDeltas =
+                  new ArrayList<>(commits.isEmpty() ? List.of() : commits.getLast().allDeltas);
+              allDeltas.addAll(deltas);
+              PartitionEntry entry = state.manifest().getEntry(index);
+              int copyCount = stagingIdsAtDiskLoss.contains(stagingId) ? 1 : 2;
+              commits.add(new Commit(stagingId, entry.contentId(), allDeltas, copyCount));
+              assertThat(entry.statistics().getTable(Fixtures.TABLE_ID).rowCount())
+                  .isEqualTo(commits.size());
+            });
+    checkedWriteCount = -1;
+  }
+
+  void checkAcknowledgement(String batchId, long acknowledgedVersion) {
+    assertThat(versionsByBatchId.get(batchId))
+        .as("version of %s", batchId)
+        .isEqualTo(acknowledgedVersion);
+  }
+
+  /** Lowers the expected copy count of everything that exists, because a disk is being lost. */
+  void recordDiskLoss() {
+    stagingIdsAtDiskLoss.addAll(stagedBatches.keySet());
+    commitsByPartition
+        .values()
+        .forEach(commits -> commits.forEach(commit -> commit.requiredCopyCount = 1));
+  }
+
+  /** Expects two copies of everything again; the cluster has converged. */
+  void recordRecovery() {
+    commitsByPartition
+        .values()
+        .forEach(commits -> commits.forEach(commit -> commit.requiredCopyCount = 2));
+    checkedWriteCount = -1;
+  }
+
+  /**
+   * Checks P4 if anything changed: replicas are committed versions, and no copy is released early.
+   */
+  void checkDisks() {
+    long writeCount = disks.values().stream().mapToLong(MemoryReplicaStorage::getWriteCount).sum();
+    if (writeCount != checkedWriteCount) {
+      checkedWriteCount = writeCount;
+      commitsByPartition.forEach(this::checkPartition);
+    }
+  }
+
+  private void checkPartition(int partitionIndex, List<Commit> commits) {
+    int[] copyCounts = new int[commits.size()];
+    for (MemoryReplicaStorage disk : disks.values()) {
+      int appliedCount = countAppliedCommits(disk.getReplica(partitionIndex), commits);
+      for (int index = 0; index < commits.size(); index++) {
+        if (index < appliedCount
+            || disk.getDeltaCount(commits.get(index).stagingId, partitionIndex) > 0) {
+          copyCounts[index]++;
+        }
+      }
+    }
+    for (int index = 0; index < commits.size(); index++) {
+      if (copyCounts[index] < commits.get(index).requiredCopyCount) {
+        throw new AssertionError(
+            "commit %d of partition %d has %d copies"
+                .formatted(index, partitionIndex, copyCounts[index]));
+      }
+    }
+  }
+
+  private static int countAppliedCommits(Replica replica, List<Commit> commits) {
+    if (replica.contentId() == 0) {
+      return 0;
+    }
+    for (int index = commits.size() - 1; index >= 0; index--) {
+      Commit commit = commits.get(index);
+      if (commit.contentId == replica.contentId() && commit.allDeltas.equals(replica.deltas())) {
+        return index + 1;
+      }
+    }
+    throw new AssertionError(replica + " is not a committed version");
+  }
+}

@@ -1,0 +1,117 @@
+package dev.cohash.metadata.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.metadata.MemoryReplicaStorage;
+import dev.cohash.rpc.cluster.Placement;
+import dev.cohash.rpc.replication.MetadataVersion;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RepairScenarioTest {
+  private static final Duration GRACE_PERIOD = Duration.ofMinutes(10);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(1, new SimulatedCluster.Settings(16, 32, 2, GRACE_PERIOD));
+  private final SimulatedLoader loader = new SimulatedLoader(cluster);
+
+  @Test
+  void deadNodeIsRebuiltOnlyAfterTheGracePeriod() {
+    loadBatches(1);
+    Placement before = cluster.getState().placement();
+    cluster.stopNode(3);
+    cluster.simulation.runFor(GRACE_PERIOD.minusSeconds(5));
+    assertThat(cluster.getState().placement()).isEqualTo(before);
+    cluster.runUntil(
+        () ->
+            cluster.getState().placement().partitions().stream()
+                .noneMatch(partition -> partition.nodeIds().contains(3)),
+        TIMEOUT);
+    cluster.disks.put(3, new MemoryReplicaStorage());
+    cluster.checker.recordRecovery();
+    cluster.checker.checkDisks();
+  }
+
+  @Test
+  void massOutageMovesNothingEvenWhenNodesReturnSlowly() {
+    loadBatches(1);
+    Placement before = cluster.getState().placement();
+    IntStream.range(0, 8).forEach(index -> cluster.stopNode(2 * index));
+    cluster.simulation.runFor(Duration.ofHours(1));
+    for (int index = 0; index < 8; index++) {
+      cluster.startNode(2 * index);
+      cluster.simulation.runFor(Duration.ofMinutes(1));
+    }
+    assertThat(cluster.getState().placement()).isEqualTo(before);
+    assertThat(cluster.disks.values()).allMatch(disk -> disk.getImportCount() == 0);
+  }
+
+  @Test
+  void pausedLeaderDoesNotUseUpTheGracePeriod() {
+    Placement before = cluster.getState().placement();
+    cluster.stopNode(3);
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    cluster.coordinators.get(0).transport().pauseProcess();
+    cluster.simulation.runFor(Duration.ofHours(1));
+    cluster.coordinators.get(0).transport().resumeProcess();
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.getState().placement()).isEqualTo(before);
+  }
+
+  @Test
+  void deltasKeptForADownNodeAreBoundedAndItThenCopiesWholePartitions() {
+    cluster.simulation.addInvariant(cluster.checker::checkDisks);
+    cluster.stopNode(3);
+    loadBatches(40);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getState().staging().getPendingDeltas(-1)).hasSize(32);
+    cluster.startNode(3);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    assertThat(cluster.disks.get(3).getImportCount()).isPositive();
+  }
+
+  @Test
+  void batchOfACrashedCoordinatorIsCollectedButAClaimedOneIsNot() {
+    List<Long> stagingIds =
+        IntStream.of(1, 2)
+            .mapToObj(
+                index ->
+                    cluster
+                        .coordinators
+                        .get(index)
+                        .committer()
+                        .openBatches()
+                        .beginBatch(index, TIMEOUT))
+            .peek(future -> cluster.runUntil(future::isDone, TIMEOUT))
+            .map(future -> future.join())
+            .toList();
+    stagingIds.forEach(id -> cluster.disks.get(0).stageDeltas(id, 0, List.of("row")));
+    cluster.startCoordinator(1);
+    cluster.simulation.runFor(Duration.ofMinutes(30));
+    assertThat(cluster.disks.get(0).listStagingIds()).containsExactly(stagingIds.getLast());
+  }
+
+  @Test
+  void nodeOfAnotherClusterIsRefusedAndKeepsItsData() {
+    MemoryReplicaStorage disk = new MemoryReplicaStorage();
+    disk.writeVersion(new MetadataVersion(99, 1, 1, 5));
+    disk.stageDeltas(1, 0, List.of("row"));
+    cluster.disks.put(16, disk);
+    cluster.startNode(16);
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.getState().membership().nodes()).doesNotContainKey(16);
+    assertThat(cluster.getState().rollback()).isNull();
+    assertThat(disk.listStagingIds()).containsExactly(1L);
+  }
+
+  private void loadBatches(int batchCount) {
+    for (int index = 0; index < batchCount; index++) {
+      int acknowledgedCount = loader.getAcknowledgedCount();
+      loader.sendFullBatch();
+      cluster.runUntil(() -> loader.getAcknowledgedCount() > acknowledgedCount, TIMEOUT);
+    }
+  }
+}

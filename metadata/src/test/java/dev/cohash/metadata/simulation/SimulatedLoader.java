@@ -1,0 +1,199 @@
+package dev.cohash.metadata.simulation;
+
+import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.metadata.BatchCommit;
+import dev.cohash.metadata.BatchIdentity;
+import dev.cohash.metadata.CommitResult;
+import dev.cohash.metadata.Fixtures;
+import dev.cohash.metadata.KeyRanges;
+import dev.cohash.metadata.PartitionDelta;
+import dev.cohash.metadata.TableWrite;
+import dev.cohash.metadata.repair.BatchCommitter;
+import dev.cohash.metadata.simulation.HistoryChecker.Batch;
+import dev.cohash.metadata.simulation.SimulatedCluster.Coordinator;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A client and the staging steps of a load, on top of the production commit. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class SimulatedLoader {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final SimulatedCluster cluster;
+  private final List<Batch> sentBatches = new ArrayList<>();
+  private int acknowledgedCount;
+
+  SimulatedLoader(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  int getAcknowledgedCount() {
+    return acknowledgedCount;
+  }
+
+  /** Sends a batch to a coordinator. Some repeat the previous batch, and some only its key. */
+  void sendRandomBatch() {
+    int choice = sentBatches.isEmpty() ? -1 : cluster.random.nextInt(8);
+    if (choice == 0) {
+      sendBatch(sentBatches.getLast());
+    } else {
+      sendBatch(createBatch(choice == 1 ? sentBatches.getLast().key() : sentBatches.size(), 0.5));
+    }
+  }
+
+  void sendFullBatch() {
+    sendBatch(createBatch(sentBatches.size(), 1));
+  }
+
+  private Batch createBatch(long key, double partitionFraction) {
+    String batchId = "b" + sentBatches.size();
+    Map<Integer, List<String>> deltas = new TreeMap<>();
+    for (int index = REPLICATED_PARTITION_INDEX;
+        index < cluster.settings.partitionCount();
+        index++) {
+      if (index == 0 || cluster.random.nextDouble() < partitionFraction) {
+        String prefix = batchId + "/" + index + "/";
+        deltas.put(
+            index,
+            IntStream.range(0, cluster.random.nextInt(1, 3))
+                .mapToObj(part -> prefix + part)
+                .toList());
+      }
+    }
+    return new Batch(batchId, key, deltas);
+  }
+
+  private void sendBatch(Batch batch) {
+    sentBatches.add(batch);
+    Coordinator coordinator =
+        cluster.coordinators.get(cluster.random.nextInt(SimulatedCluster.COORDINATOR_COUNT));
+    coordinator
+        .committer()
+        .openBatches()
+        .beginBatch(cluster.random.nextInt(), TIMEOUT)
+        .thenAccept(stagingId -> loadBatch(coordinator, stagingId, batch));
+  }
+
+  private void loadBatch(Coordinator coordinator, long stagingId, Batch batch) {
+    BatchCommitter committer = coordinator.committer();
+    cluster.checker.recordStaging(stagingId, batch);
+    committer
+        .consensus()
+        .readLatestState(TIMEOUT)
+        .thenCompose(
+            state ->
+                Futures.collectSuccesses(
+                        batch.deltas().keySet(),
+                        index -> stagePartition(coordinator, state, stagingId, batch, index))
+                    .thenCompose(
+                        holders -> commitBatch(committer, state, stagingId, batch, holders)))
+        .whenComplete(
+            (_, failure) -> {
+              committer.openBatches().abortBatch(stagingId);
+              if (failure != null && !(failure.getCause() instanceof SqlException)) {
+                cluster.simulation.execute(
+                    () -> {
+                      throw new AssertionError(failure);
+                    });
+              }
+            });
+  }
+
+  private CompletableFuture<List<Integer>> stagePartition(
+      Coordinator coordinator,
+      MetadataState state,
+      long stagingId,
+      Batch batch,
+      int partitionIndex) {
+    List<Integer> substituteIds = new ArrayList<>(state.placement().getNodeIds());
+    Collections.shuffle(substituteIds, cluster.random);
+    List<Integer> nodeIds = new ArrayList<>(state.placement().getReplicaNodeIds(partitionIndex));
+    int replicaCount = nodeIds.size();
+    substituteIds.removeAll(nodeIds);
+    nodeIds.addAll(substituteIds.subList(0, Math.min(3, substituteIds.size())));
+    Map<Integer, List<String>> deltas = Map.of(partitionIndex, batch.deltas().get(partitionIndex));
+    Function<List<Integer>, CompletableFuture<List<Integer>>> stageOn =
+        ids ->
+            Futures.collectSuccesses(
+                    ids,
+                    id ->
+                        coordinator
+                            .transport()
+                            .sendRequest(
+                                state.membership().getNode(id).getAddress(),
+                                new SimulatedCluster.Stage(id, stagingId, deltas),
+                                Duration.ofMillis(500)))
+                .thenApply(replies -> List.copyOf(replies.keySet()));
+    CompletableFuture<List<Integer>> holders = stageOn.apply(nodeIds.subList(0, replicaCount));
+    for (int substituteId : nodeIds.subList(replicaCount, nodeIds.size())) {
+      holders =
+          holders.thenCompose(
+              ids ->
+                  ids.size() >= 2
+                      ? CompletableFuture.completedFuture(ids)
+                      : stageOn
+                          .apply(List.of(substituteId))
+                          .thenApply(
+                              added -> Stream.concat(ids.stream(), added.stream()).toList()));
+    }
+    return holders;
+  }
+
+  /** Leaves it to the state machine to reject a batch that has too few holders. */
+  private CompletableFuture<Void> commitBatch(
+      BatchCommitter committer,
+      MetadataState state,
+      long stagingId,
+      Batch batch,
+      Map<Integer, List<Integer>> holders) {
+    if (cluster.checker.hasKey(batch.key(), state.getLoadVersion())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<PartitionDelta> deltas =
+        batch.deltas().keySet().stream()
+            .map(
+                index ->
+                    new PartitionDelta(
+                        index, Fixtures.createRowStatistics(1, index), holders.get(index)))
+            .toList();
+    TableWrite write =
+        new TableWrite(Fixtures.TABLE_ID, KeyRanges.coverValues(new long[] {batch.key()}), false);
+    BatchCommit commit =
+        new BatchCommit(
+            stagingId,
+            new BatchIdentity(batch.batchId(), ""),
+            state.getLoadVersion(),
+            List.of(write),
+            deltas);
+    return committer
+        .commitBatch(commit, TIMEOUT)
+        .thenAccept(
+            result -> {
+              switch (result) {
+                case CommitResult.Committed(long version) -> acknowledgeBatch(batch, version);
+                case CommitResult.Duplicate(long version) -> acknowledgeBatch(batch, version);
+                case CommitResult.Conflict(long version) ->
+                    assertThat(cluster.checker.hasKey(batch.key(), version)).isTrue();
+                case CommitResult.DigestMismatch _ -> throw new AssertionError(result);
+              }
+            });
+  }
+
+  private void acknowledgeBatch(Batch batch, long loadVersion) {
+    cluster.checker.checkAcknowledgement(batch.batchId(), loadVersion);
+    acknowledgedCount++;
+  }
+}

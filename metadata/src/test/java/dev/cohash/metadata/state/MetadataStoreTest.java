@@ -1,0 +1,246 @@
+package dev.cohash.metadata.state;
+
+import static dev.cohash.metadata.Fixtures.TABLE_ID;
+import static dev.cohash.metadata.Fixtures.assertSqlState;
+import static dev.cohash.metadata.Fixtures.createRootTable;
+import static dev.cohash.metadata.Fixtures.createTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.type.DataType;
+import dev.cohash.metadata.BatchCommit;
+import dev.cohash.metadata.BatchIdentity;
+import dev.cohash.metadata.CommitResult;
+import dev.cohash.metadata.CommitResult.Committed;
+import dev.cohash.metadata.CommitResult.Conflict;
+import dev.cohash.metadata.Fixtures;
+import dev.cohash.metadata.KeyRanges;
+import dev.cohash.metadata.PartitionDelta;
+import dev.cohash.metadata.TableWrite;
+import dev.cohash.rpc.cluster.NodeInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MetadataStoreTest {
+  private static final int PARTITION_COUNT = 400;
+  private static final ForeignKey CUSTOMER_KEY = new ForeignKey(List.of(0), TABLE_ID);
+
+  private MetadataStore store = new MetadataStore();
+  private long lastRequestId;
+
+  @BeforeEach
+  void createCluster() {
+    applyCommand(new Command.CreateCluster(7, PARTITION_COUNT, 3, 2));
+    IntStream.range(0, 3)
+        .forEach(id -> applyCommand(new Command.RegisterNode(new NodeInfo(id, "host", id))));
+    changeCatalog(createRootTable("customers"));
+  }
+
+  @Test
+  void batchIdCommitsOnce() {
+    assertThat(commitBatch(createCommit(new BatchIdentity("a", "rows"), 0, createInsert(1))))
+        .isEqualTo(new Committed(1));
+    assertThat(commitBatch(createCommit(new BatchIdentity("a", "rows"), 0, createInsert(1))))
+        .isEqualTo(new CommitResult.Duplicate(1));
+    assertThat(commitBatch(createCommit(new BatchIdentity("a", "other"), 1, createInsert(2))))
+        .isEqualTo(new CommitResult.DigestMismatch(1));
+    assertThat(store.getState().getLoadVersion()).isEqualTo(1);
+    assertThat(store.getState().staging().openStagingIds()).isEmpty();
+  }
+
+  @Test
+  void repeatedCommitWithoutBatchIdFindsItsOutcome() {
+    BatchCommit commit = createCommit(null, 0, createInsert(1));
+    assertThat(commitBatch(commit)).isEqualTo(new Committed(1));
+    applyCommand(new Command.AbortBatch(commit.stagingId()));
+    assertThat(commitBatch(commit)).isEqualTo(new Committed(1));
+    assertThat(store.getState().getLoadVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void onlyOneOfTwoBatchesWithTheSameKeyCommitsUnchecked() {
+    commitBatch(createCommit(null, 0, createInsert(1)));
+    assertThat(commitBatch(createCommit(null, 0, createInsert(2)))).isEqualTo(new Committed(2));
+    BatchCommit racing = createCommit(null, 0, createInsert(1));
+    assertThat(commitBatch(racing)).isEqualTo(new Conflict(2));
+    assertThat(
+            commitBatch(
+                new BatchCommit(
+                    racing.stagingId(), null, 2, racing.tableWrites(), racing.deltas())))
+        .isEqualTo(new Committed(3));
+  }
+
+  @Test
+  void deleteConflictsWithAnInsertThatReferencesItsTableInEitherOrder() {
+    changeCatalog(
+        createTable("orders", new Distribution.Colocated(CUSTOMER_KEY), List.of(CUSTOMER_KEY)));
+    TableWrite delete = new TableWrite(TABLE_ID, KeyRanges.EMPTY, true);
+    TableWrite childInsert = new TableWrite(TABLE_ID + 1, KeyRanges.EMPTY, false);
+    commitBatch(createCommit(null, 0, delete));
+    assertThat(commitBatch(createCommit(null, 0, childInsert))).isEqualTo(new Conflict(1));
+    commitBatch(createCommit(null, 1, childInsert));
+    assertThat(commitBatch(createCommit(null, 1, delete))).isEqualTo(new Conflict(2));
+  }
+
+  @Test
+  void checkOlderThanTheRetainedFootprintsConflicts() {
+    for (int version = 0; version < 1_100; version++) {
+      commitBatch(createCommit(null, version, createInsert(version)));
+    }
+    assertThat(commitBatch(createCommit(null, 0, createInsert(0)))).isEqualTo(new Conflict(1_100));
+    assertThat(store.getManifest(1_090).loadVersion()).isEqualTo(1_090);
+    assertSqlState(SqlState.INVALID_PARAMETER_VALUE, () -> store.getManifest(1));
+  }
+
+  @Test
+  void deltaOnOneNodeIsRejected() {
+    PartitionDelta delta =
+        new PartitionDelta(0, Fixtures.createRowStatistics(1, 1), List.of(1, 1, 99));
+    BatchCommit commit = new BatchCommit(beginBatch(), null, 0, List.of(), List.of(delta));
+    MetadataState before = store.getState();
+    assertSqlState(SqlState.SERIALIZATION_FAILURE, () -> commitBatch(commit));
+    assertThat(store.getState()).isSameAs(before);
+  }
+
+  @Test
+  void dropCascadesAndFailsAnOpenBatch() {
+    changeCatalog(
+        createTable("orders", new Distribution.Colocated(CUSTOMER_KEY), List.of(CUSTOMER_KEY)));
+    changeCatalog(createTable("notes", new Distribution.Replicated(), List.of(CUSTOMER_KEY)));
+    changeCatalog(createView("recent", "orders"));
+    changeCatalog(createView("top", "recent"));
+    commitBatch(createCommit(null, 0, createInsert(1)));
+    BatchCommit late = createCommit(null, 1, createInsert(2));
+    assertSqlState(
+        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+        () -> changeCatalog(new CatalogChange.DropTables(List.of("customers"), false, false)));
+
+    assertThat(
+            changeCatalog(new CatalogChange.DropTables(List.of("customers", "absent"), true, true)))
+        .containsExactly(
+            "table \"absent\" does not exist, skipping",
+            "drop cascades to table orders",
+            "drop cascades to view recent",
+            "drop cascades to view top",
+            "drop cascades to a foreign key on table notes");
+    assertThat(store.getState().manifest().getEntry(0).statistics().tables()).isEmpty();
+    changeCatalog(createRootTable("customers"));
+    assertThat(store.getState().catalog().tables()).extracting(Table::id).containsExactly(3, 4);
+    assertSqlState(SqlState.UNDEFINED_TABLE, () -> commitBatch(late));
+  }
+
+  @Test
+  void catalogChangesAreValidatedAndApplyOnce() {
+    Command create = new Command.ChangeCatalog(-1, createRootTable("products"));
+    applyCommand(create);
+    applyCommand(create);
+    assertSqlState(SqlState.DUPLICATE_TABLE, () -> changeCatalog(createRootTable("products")));
+    changeCatalog(createView("first", "products"));
+    changeCatalog(createView("second", "first"));
+    assertSqlState(
+        SqlState.INVALID_TABLE_DEFINITION, () -> changeCatalog(createView("first", "second")));
+    assertSqlState(
+        SqlState.WRONG_OBJECT_TYPE, () -> changeCatalog(createView("products", "first")));
+    assertSqlState(SqlState.UNDEFINED_TABLE, () -> changeCatalog(createView("third", "absent")));
+    commitBatch(createCommit(null, 0, createInsert(1)));
+    Column column = new Column("required", DataType.BIGINT, false);
+    assertSqlState(
+        SqlState.NOT_NULL_VIOLATION,
+        () -> changeCatalog(new CatalogChange.AddColumn(TABLE_ID, column, false)));
+  }
+
+  @Test
+  void decommissioningKeepsEnoughNodes() {
+    applyCommand(new Command.DecommissionNode(0));
+    assertSqlState(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        () -> applyCommand(new Command.DecommissionNode(1)));
+    assertSqlState(SqlState.UNDEFINED_OBJECT, () -> applyCommand(new Command.DecommissionNode(9)));
+    applyCommand(new Command.RemoveNode(0));
+    assertThat(store.getState().membership().nodes()).containsKey(0);
+  }
+
+  @Test
+  void snapshotBetweenTheChunksOfACommitLosesNothing(@TempDir Path directory) throws IOException {
+    BatchCommit first = createCommit(new BatchIdentity("first", "rows"), 0, createInsert(1));
+    commitBatch(first);
+    List<PartitionDelta> deltas =
+        IntStream.range(-1, PARTITION_COUNT)
+            .mapToObj(
+                index ->
+                    new PartitionDelta(
+                        index, Fixtures.createRowStatistics(100, index + 0.1), List.of(0, 1)))
+            .toList();
+    List<Command> commands =
+        CommitCodec.encodeCommit(new BatchCommit(beginBatch(), null, 1, List.of(), deltas));
+    assertThat(commands).hasSize(2);
+    applyCommand(commands.getFirst());
+    Path file = directory.resolve("snapshot");
+    store.writeSnapshot(file);
+    CommandResult expectedResult = applyCommand(commands.getLast());
+    MetadataState expectedState = store.getState();
+
+    store = new MetadataStore();
+    store.loadSnapshot(file);
+    assertThat(applyCommand(commands.getLast())).isEqualTo(expectedResult);
+    assertThat(store.getState()).isEqualTo(expectedState);
+    assertThat(commitBatch(first)).isEqualTo(new Committed(1));
+    assertThat(store.findBatch("first")).isPresent();
+    assertThat(commitBatch(createCommit(null, 0, createInsert(1)))).isEqualTo(new Conflict(2));
+
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+    assertSqlState(SqlState.DATA_CORRUPTED, () -> store.loadSnapshot(file));
+  }
+
+  private static CatalogChange createView(String name, String dependency) {
+    return new CatalogChange.CreateView(
+        new View(name, List.of("id"), "TABLE " + dependency, List.of(dependency)), true);
+  }
+
+  private static TableWrite createInsert(long key) {
+    return new TableWrite(TABLE_ID, KeyRanges.coverValues(new long[] {key}), false);
+  }
+
+  private BatchCommit createCommit(BatchIdentity identity, long checkedVersion, TableWrite write) {
+    PartitionDelta delta = new PartitionDelta(0, Fixtures.createRowStatistics(1, 1), List.of(0, 1));
+    return new BatchCommit(beginBatch(), identity, checkedVersion, List.of(write), List.of(delta));
+  }
+
+  private long beginBatch() {
+    return ((CommandResult.BatchOpened) applyCommand(new Command.BeginBatch(-1))).stagingId();
+  }
+
+  private CommitResult commitBatch(BatchCommit commit) {
+    List<CommandResult> results =
+        CommitCodec.encodeCommit(commit).stream().map(this::applyCommand).toList();
+    return ((CommandResult.CommitDecided) results.getLast()).result();
+  }
+
+  private List<String> changeCatalog(CatalogChange change) {
+    return ((CommandResult.Applied)
+            applyCommand(new Command.ChangeCatalog(++lastRequestId, change)))
+        .notices();
+  }
+
+  private CommandResult applyCommand(Command command) {
+    CommandResult result = store.applyCommand(command);
+    if (result instanceof CommandResult.Rejected rejected) {
+      throw rejected.error().toException();
+    }
+    return result;
+  }
+}
