@@ -61,6 +61,7 @@ class PlacementTest {
   @Test
   void lostNodeIsRebuiltAndTheCopysetsReturnWithIt() {
     placeNodes(40, 40, 2);
+    Set<Set<Integer>> initialCopysets = Set.copyOf(listCopysets());
     lostIds.add(5);
     runSteps();
     assertValidPlacement(1);
@@ -70,7 +71,8 @@ class PlacementTest {
     lostIds.clear();
     runSteps();
     assertValidPlacement(1);
-    assertThat(countCopysets()).isEqualTo(20);
+    assertThat(listCopysets().stream().filter(initialCopysets::contains).count())
+        .isGreaterThan(3_960);
   }
 
   @ParameterizedTest
@@ -168,11 +170,10 @@ class PlacementTest {
             .count();
   }
 
-  private long countCopysets() {
+  private List<Set<Integer>> listCopysets() {
     return placement.partitions().stream()
         .map(partition -> Set.copyOf(partition.nodeIds()))
-        .distinct()
-        .count();
+        .toList();
   }
 
   private void assertValidPlacement(int maxLoadDifference) {

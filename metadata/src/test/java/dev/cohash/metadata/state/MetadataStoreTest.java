@@ -208,7 +208,12 @@ class MetadataStoreTest {
 
   private static CatalogChange createView(String name, String dependency) {
     return new CatalogChange.CreateView(
-        new View(name, List.of("id"), "TABLE " + dependency, List.of(dependency)), true);
+        new View(
+            name,
+            List.of(new Column("id", DataType.BIGINT, true)),
+            "TABLE " + dependency,
+            List.of(dependency)),
+        true);
   }
 
   private static TableWrite createInsert(long key) {
