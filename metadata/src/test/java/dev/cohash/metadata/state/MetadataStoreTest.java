@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -212,7 +213,7 @@ class MetadataStoreTest {
             name,
             List.of(new Column("id", DataType.BIGINT, true)),
             "TABLE " + dependency,
-            List.of(dependency)),
+            Map.of(dependency, 1)),
         true);
   }
 
