@@ -39,6 +39,7 @@ public final class Coordinator implements AutoCloseable {
     Closer closer = Closer.create();
     try {
       SessionServices services = startServices(config.metadata(), closer);
+      QueryWarmUp.runQueries(config.metadata().dataDirectory().resolve("warm-up"));
       PgServer server =
           PgServer.start(
               config.sqlAddress(),

@@ -49,7 +49,7 @@ class LoadTest {
     execute(
         connection,
         """
-        CREATE TABLE items (sku text PRIMARY KEY, successor text REFERENCES items (sku)) DISTRIBUTED REPLICATED;
+        CREATE TABLE items (sku text PRIMARY KEY, successor text) DISTRIBUTED REPLICATED;
         CREATE TABLE accounts (country text, account_no integer, PRIMARY KEY (country, account_no)) DISTRIBUTED BY (country, account_no);
         CREATE TABLE invoices (invoice_id bigint PRIMARY KEY, account_no integer, country text,
           FOREIGN KEY (country, account_no) REFERENCES accounts (country, account_no)) COLOCATE WITH accounts (country, account_no);

@@ -1,0 +1,166 @@
+package dev.cohash.coordinator;
+
+import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.Engine;
+import dev.cohash.engine.ExecutionContext;
+import dev.cohash.estimation.AnswerMode;
+import dev.cohash.estimation.QueryEnvironment;
+import dev.cohash.estimation.QueryExecutor;
+import dev.cohash.planner.Planner;
+import dev.cohash.sql.BindContext;
+import dev.cohash.sql.Binder;
+import dev.cohash.sql.ParsedStatement;
+import dev.cohash.sql.SqlParser;
+import dev.cohash.sql.Statement;
+import dev.cohash.storage.Delta;
+import dev.cohash.storage.DeltaEncoder;
+import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.StagingWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs sample queries, exact and approximate, on a few private rows before a coordinator accepts
+ * clients. Otherwise the first query would spend most of its deadline loading and linking classes.
+ * Every partition holds the same rows.
+ */
+final class QueryWarmUp {
+  private static final int PARTITION_COUNT = 8;
+  private static final int REPETITION_COUNT = 3;
+  private static final long STAGING_ID = 1;
+  private static final long CONTENT_ID = PartitionEntry.computeContentId(0, STAGING_ID);
+  private static final ExecutionContext CONTEXT =
+      ExecutionContext.createSerial(() -> false, Long.MAX_VALUE);
+
+  private final List<Table> tables = new ArrayList<>();
+  private final Catalog catalog = new Catalog(PARTITION_COUNT, tables, List.of());
+  private final Map<Integer, Batch> partitionedRows = new HashMap<>();
+  private final Map<Integer, Batch> replicatedRows = new HashMap<>();
+
+  private QueryWarmUp() {}
+
+  /** Creates and deletes {@code scratchDirectory}. */
+  static void runQueries(Path scratchDirectory) throws IOException {
+    QueryWarmUp warmUp = new QueryWarmUp();
+    List<ParsedStatement> queries = new ArrayList<>();
+    for (ParsedStatement parsed :
+        SqlParser.parseStatements(
+            Resources.toString(Resources.getResource(QueryWarmUp.class, "warm-up.sql"), UTF_8))) {
+      switch (warmUp.bindStatement(parsed)) {
+        case Statement.ChangeCatalog(CatalogChange.CreateTable(Table table, _), _) ->
+            warmUp.tables.add(
+                new Table(
+                    warmUp.tables.size() + 1,
+                    table.name(),
+                    table.columns(),
+                    table.primaryKey(),
+                    table.foreignKeys(),
+                    table.distribution()));
+        case Statement.Insert insert ->
+            (insert.table().isReplicated() ? warmUp.replicatedRows : warmUp.partitionedRows)
+                .put(
+                    insert.table().id(),
+                    Engine.executePlan(insert.source().root(), List.of(), CONTEXT));
+        default -> queries.add(parsed);
+      }
+    }
+    deleteDirectory(scratchDirectory);
+    try (ReplicaStore store = ReplicaStore.open(scratchDirectory)) {
+      Manifest manifest =
+          new Manifest(
+              1,
+              Collections.nCopies(
+                  PARTITION_COUNT, warmUp.storeRows(store, 0, warmUp.partitionedRows)),
+              warmUp.storeRows(store, REPLICATED_PARTITION_INDEX, warmUp.replicatedRows));
+      for (int missingCount = 0; missingCount < REPETITION_COUNT; missingCount++) {
+        FragmentRunner runner = createRunner(store, PARTITION_COUNT - missingCount);
+        queries.forEach(query -> warmUp.runQuery(query, manifest, runner));
+      }
+    }
+    deleteDirectory(scratchDirectory);
+  }
+
+  private Statement bindStatement(ParsedStatement parsed) {
+    return Binder.bindStatement(
+        parsed, new BindContext(catalog, ZoneOffset.UTC, Instant.EPOCH, "", Map.of(), List.of()));
+  }
+
+  private PartitionEntry storeRows(
+      ReplicaStore store, int partitionIndex, Map<Integer, Batch> rows) {
+    Delta delta = new DeltaEncoder(catalog).encodeDelta(rows);
+    try (StagingWriter writer = store.beginStaging(STAGING_ID)) {
+      writer.appendDelta(partitionIndex, delta.bytes());
+      writer.finishStaging();
+    }
+    store.applyBatch(STAGING_ID, 1, Map.of(partitionIndex, CONTENT_ID));
+    return new PartitionEntry(CONTENT_ID, delta.statistics());
+  }
+
+  private void runQuery(ParsedStatement parsed, Manifest manifest, FragmentRunner runner) {
+    QueryPlan plan =
+        Planner.planQuery(((Statement.Query) bindStatement(parsed)).plan(), catalog, manifest);
+    long deadlineNanos = System.nanoTime() + Duration.ofHours(1).toNanos();
+    QueryExecutor.executeQuery(
+        plan,
+        new QueryEnvironment(
+            catalog, manifest, runner, deadlineNanos, AnswerMode.BEST_EFFORT, 1, true, CONTEXT));
+  }
+
+  private static FragmentRunner createRunner(ReplicaStore store, int includedCount) {
+    PartitionSnapshot partition = store.findSnapshot(0, CONTENT_ID).orElseThrow();
+    PartitionSnapshot replicated =
+        store.findSnapshot(REPLICATED_PARTITION_INDEX, CONTENT_ID).orElseThrow();
+    BitSet included = new BitSet();
+    included.set(0, includedCount);
+    BitSet missing = new BitSet();
+    missing.set(includedCount, PARTITION_COUNT);
+    return (fragment, _) -> {
+      Fragment received = Cbor.decodeValue(Cbor.encodeValue(fragment), Fragment.class);
+      Batch result =
+          Engine.prepareFragment(received, replicated, CONTEXT)
+              .execute(Collections.nCopies(includedCount, partition));
+      return CompletableFuture.completedFuture(
+          new FragmentResult(
+              List.of(Batch.fromBytes(result.toBytes())),
+              included,
+              Map.of(MissingReason.DOWN, missing),
+              includedCount,
+              0));
+    };
+  }
+
+  private static void deleteDirectory(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}
