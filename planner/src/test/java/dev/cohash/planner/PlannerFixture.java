@@ -1,11 +1,16 @@
 package dev.cohash.planner;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanPrinter;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.sql.BindContext;
 import dev.cohash.sql.Binder;
@@ -15,8 +20,10 @@ import dev.cohash.sql.Statement;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Plans SQL text against a catalog without rows. */
 final class PlannerFixture {
@@ -50,7 +57,23 @@ final class PlannerFixture {
 
   String formatPlan(String sql, Manifest manifest) {
     QueryPlan plan = Planner.planQuery(bindQuery(sql), getCatalog(), manifest);
+    assertWellFormed(plan.root(), new HashSet<>());
     return String.join("\n", PlanPrinter.formatPlan(plan.root(), getCatalog())) + "\n";
+  }
+
+  /** Asserts that each variable has one definition, and is read only where an input outputs it. */
+  private static void assertWellFormed(PlanNode node, Set<Variable> defined) {
+    Set<Variable> available = new HashSet<>();
+    for (PlanNode input : node.getInputs()) {
+      assertWellFormed(input, defined);
+      available.addAll(input.getOutputs());
+    }
+    assertThat(Plans.getReferencedVariables(node)).isSubsetOf(available);
+    for (Variable output : node.getOutputs()) {
+      assertThat(available.contains(output) || defined.add(output))
+          .as("%s has one definition", output)
+          .isTrue();
+    }
   }
 
   private Statement bindStatement(ParsedStatement statement) {

@@ -11,8 +11,8 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
-import dev.cohash.common.plan.Plans;
 import dev.cohash.planner.support.Joins;
+import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.Rewrites;
 import java.util.ArrayList;
@@ -42,21 +42,34 @@ public final class KeyReducer {
       return aggregate;
     }
     List<Variable> keys = aggregate.keys();
-    List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
-    List<Assignment> restoredKeys = new ArrayList<>();
     for (Variable key : aggregate.keys().reversed()) {
       List<Variable> others = keys.stream().filter(other -> !other.equals(key)).toList();
       if (!others.isEmpty()
           && input.getDependentVariables(others).contains(key)
           && input.getLocality(others) instanceof Locality.Confined) {
         keys = others;
-        Variable value = context.copyVariable(key);
-        calls.add(AggregateCall.createCall(value, AggregateFunction.ANY_VALUE, key));
-        restoredKeys.add(new Assignment(key, value));
       }
     }
-    return Plans.appendAssignments(
-        new PlanNode.Aggregate(aggregate.input(), keys, calls), restoredKeys);
+    if (keys.equals(aggregate.keys())) {
+      return aggregate;
+    }
+    // A dropped key becomes the output of a call, so the input must not define it as well.
+    PlanCopy copy = new PlanCopy(aggregate, context);
+    PlanNode.Aggregate copied = (PlanNode.Aggregate) copy.getPlan();
+    List<AggregateCall> calls = new ArrayList<>(copied.calls());
+    List<Assignment> outputs = new ArrayList<>();
+    for (Variable output : aggregate.getOutputs()) {
+      Variable value = copy.getVariable(output);
+      if (aggregate.keys().contains(output) && !keys.contains(output)) {
+        calls.add(
+            AggregateCall.createCall(
+                context.copyVariable(output), AggregateFunction.ANY_VALUE, value));
+        value = calls.getLast().output();
+      }
+      outputs.add(new Assignment(output, value));
+    }
+    return new PlanNode.Project(
+        new PlanNode.Aggregate(copied.input(), copy.getVariables(keys), calls), outputs);
   }
 
   private static PlanNode reduceJoinKeys(PlanNode.Join join, PlannerContext context) {
