@@ -37,6 +37,8 @@ public final class Binder {
       ParsedStatement statement, BindContext context, List<@Nullable DataType> declaredTypes) {
     Parameters parameters = Parameters.fromTypes(declaredTypes, statement.parameterCount());
     Statement bound = new CommandBinder(context, parameters).bindCommand(statement.command());
-    return new StatementDescription(parameters.getTypes(), bound);
+List<DataType> types = parameters.getTypes();
+// A later use of a parameter may have decided the type of an earlier one in the select list.
+return types.equals(declaredTypes) ? new StatementDescription(types, bound) : describeStatement(statement, context, new ArrayList<>(types));
   }
 }

@@ -82,11 +82,7 @@ final class SetFunctionRows {
         Expressions.createCase(
             Expressions.createComparison(
                 ScalarFunction.GREATER, rowCount, createInteger(limit.getMaximum())),
-            createCall(
-                rowCount.type(),
-                ScalarFunction.RAISE_ERROR,
-                createText(SqlState.PROGRAM_LIMIT_EXCEEDED.getCode()),
-                createText(limit.getMessage())),
+            Errors.createRaisingCall(rowCount.type(), SqlState.PROGRAM_LIMIT_EXCEEDED, limit.getMessage()),
             rowCount);
     return new PlanNode.Filter(
         FromBinder.createCrossJoin(input, createPositions(limit.getMaximum())),

@@ -136,8 +136,7 @@ final class StatementContext {
   /** Returns the plan of a whole query, whose outputs are {@code outputs}. */
   QueryPlan createQueryPlan(PlanNode input, List<Field> outputs) {
     return new QueryPlan(
-        projectFields(
-            input, outputs.stream().map(field -> new Field(field.name(), field.value())).toList()),
+        PseudoTypeEraser.erasePlan(projectFields( input, outputs.stream().map(field -> new Field(field.name(), field.value())).toList())),
         outputs.stream()
             .map(
                 field ->

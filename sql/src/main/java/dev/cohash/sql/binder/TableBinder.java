@@ -91,7 +91,7 @@ final class TableBinder {
     DataType type = Types.resolveType(column.type());
     if (type.kind() == TypeKind.ARRAY
         || type.kind() == TypeKind.INTERVAL
-        || type.precision() < DataType.UNSPECIFIED
+        || PseudoTypes.isPseudoType(type)
         || type.equals(DataType.NUMERIC)
         || type.equals(DataType.createChar(DataType.UNSPECIFIED))) {
       throw createUnsupportedError(

@@ -184,9 +184,8 @@ final class CatalogFunctions {
   }
 
   private static Expression getSetting(List<Expression> arguments, FunctionContext context) {
-    if (!(Constants.requireConstant(arguments.getFirst(), "a setting name")
-        instanceof String name)) {
-      return createText(null);
+    if (!(arguments.getFirst() instanceof Literal(_, String name))) {
+      return createLookup(createCall(TEXT, ScalarFunction.LOWER, arguments.getFirst()), TEXT, context.session().settings());
     }
     String value = context.session().settings().get(name.toLowerCase(Locale.ROOT));
     if (value == null && (arguments.size() == 1 || arguments.getLast().equals(Literal.FALSE))) {

@@ -26,10 +26,13 @@ import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.EnumSet;
 
 /** The date, time and formatting functions. */
 final class DateFunctions {
-  private DateFunctions() {}
+  private static final Set<DateField> TIME_FIELDS = Sets.immutableEnumSet(EnumSet.range(DateField.HOUR, DateField.MICROSECOND));
+
+private DateFunctions() {}
 
   static void addOverloads(Overloads table) {
     addCurrentTime(table);
@@ -114,11 +117,15 @@ final class DateFunctions {
   }
 
   private static Expression extractNumeric(List<Expression> arguments, FunctionContext context) {
-    DataType type =
-        Constants.findConstant(arguments.getFirst()).orElse(null) instanceof Literal(_, String name)
-            ? DateField.parseField(name).getResultType(arguments.getLast().type().kind())
-            : NUMERIC;
-    return extractField(type, arguments, context);
+    if (!(arguments.getFirst() instanceof Literal(_, String name))) {
+      return extractField(NUMERIC, arguments, context);
+    }
+    DateField field = DateField.parseField(name);
+    TypeKind sourceKind = arguments.getLast().type().kind();
+    if (sourceKind == TypeKind.DATE && TIME_FIELDS.contains(field)) {
+      throw createUnsupportedError("unit \"" + name + "\" for type date", "A date has no time of day.");
+    }
+    return extractField(field.getResultType(sourceKind), arguments, context);
   }
 
   private static Expression extractField(

@@ -251,6 +251,10 @@ public final class Operators {
     for (DataType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ)) {
       addCommutedOverload(table, "+", INTERVAL, type);
     }
+    for (DataType type : List.of(DataType.SMALLINT, INTEGER, DataType.BIGINT)) {
+      table.addCall("&", type, ScalarFunction.BIT_AND, type, type);
+      table.addCall("|", type, ScalarFunction.BIT_OR, type, type);
+    }
     table.addCall("^", DOUBLE, ScalarFunction.POWER, DOUBLE, DOUBLE);
     table.addCall("^", NUMERIC, ScalarFunction.POWER, NUMERIC, NUMERIC);
     table.addCall("|/", DOUBLE, ScalarFunction.SQRT, DOUBLE);

@@ -76,6 +76,10 @@ public final class ScalarFunctions {
       case "format" -> {
         return Optional.of(TextFunctions.createFormatCall(arguments, context.coercer()));
       }
+      case "json_build_object" -> {
+        // SQLAlchemy's reflection applies it to the rows of system tables that are always empty.
+        return Optional.of(Errors.createRaisingCall(DataType.TEXT, SqlState.FEATURE_NOT_SUPPORTED, "JSON is not supported"));
+      }
       case "pg_typeof" -> {
         return Optional.of(Constants.createText(Types.describeType(arguments.getFirst().type())));
       }

@@ -15,6 +15,11 @@ public final class Errors {
     return new SqlException(sqlState, String.format(format, arguments));
   }
 
+  /** Returns an expression that fails for any row that evaluates it. */
+  public static Expression createRaisingCall(DataType type, SqlState sqlState, String message) {
+    return createCall(type, ScalarFunction.RAISE_ERROR, new Literal(DataType.TEXT, sqlState.getCode()), new Literal(DataType.TEXT, message));
+  }
+
   /** Returns SQLSTATE 0A000 for {@code construct}, which is valid in PostgreSQL. */
   public static SqlException createUnsupportedError(String construct, String hint) {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported", hint);

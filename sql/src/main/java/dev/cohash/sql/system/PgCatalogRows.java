@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 final class PgCatalogRows {
   private static final long HEAP_OID = 2;
   private static final long BTREE_OID = 403;
-  private static final long DEFAULT_COLLATION_OID = 100;
+  
 
   private final SystemCatalog catalog;
   private final BindContext session;
@@ -53,8 +53,7 @@ final class PgCatalogRows {
           Stream.of(
               createNamedRow(HEAP_OID, "amname", "columnar").setValue("amtype", "t"),
               createNamedRow(BTREE_OID, "amname", "btree").setValue("amtype", "i"));
-      case "pg_collation" ->
-          Stream.of(createNamedRow(DEFAULT_COLLATION_OID, "collname", "default"));
+      
       case "pg_database" -> Stream.of(new Row().setValue("datname", BindContext.DATABASE_NAME));
       case "pg_tablespace" -> Stream.of(new Row());
       case "pg_roles", "pg_user" ->
@@ -97,7 +96,7 @@ final class PgCatalogRows {
                   .setValue("atttypmod", PgType.getTypeModifier(type))
                   .setValue("attlen", array ? -1 : PgType.fromDataType(type).getByteLength())
                   .setValue("attnotnull", !column.nullable())
-                  .setValue("attcollation", type.kind().isText() ? DEFAULT_COLLATION_OID : 0);
+                  ;
             });
   }
 
@@ -115,7 +114,7 @@ final class PgCatalogRows {
             .setValue("typcategory", category)
             .setValue("typarray", type.getArrayOid())
             .setValue("typinput", type.getTypeName() + "in")
-            .setValue("typcollation", kind.isText() ? DEFAULT_COLLATION_OID : 0),
+            ,
         createNamedRow(type.getArrayOid(), "typname", "_" + type.getTypeName())
             .setValue("typcategory", "A")
             .setValue("typelem", type.getOid())

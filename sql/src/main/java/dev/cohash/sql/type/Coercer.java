@@ -54,7 +54,7 @@ public final class Coercer {
 
   /** Returns {@code expression} in a type that a client can receive. */
   public Expression convertForOutput(Expression expression) {
-    return expression.type().precision() < DataType.UNSPECIFIED
+    return PseudoTypes.isPseudoType(expression.type())
         ? convertValue(expression, DataType.TEXT)
         : expression;
   }
@@ -82,7 +82,7 @@ public final class Coercer {
           describeType(type));
     }
     // Unlike the input function, an explicit cast truncates a string that is too long.
-    return isUnknown(expression) && type.kind().isText()
+    return isUnknown(expression) && type.kind().isText() && !PseudoTypes.isPseudoType(type)
         ? convertValue(convertValue(expression, Types.removeModifiers(type)), type)
         : convertValue(expression, type);
   }
@@ -182,6 +182,12 @@ public final class Coercer {
     if (PseudoTypes.isObjectReference(type)) {
       return objectNames.createReference(createText(text), type);
     }
+    if (type.equals(PseudoTypes.REGPROC)) {
+      return createText(text.substring(text.lastIndexOf('.') + 1));
+    }
+    if (type.equals(PseudoTypes.VECTOR)) {
+      throw createUnsupportedError("an int2vector or oidvector literal", "Use an array.");
+    }
     return Constants.createLiteral(type, TextFormat.parseValue(type, text, timeZone, dateOrder));
   }
 
@@ -197,11 +203,7 @@ public final class Coercer {
         ScalarFunction.CASE,
         Expressions.createComparison(
             ScalarFunction.GREATER, length, Constants.createInteger(type.precision())),
-        createCall(
-            type,
-            ScalarFunction.RAISE_ERROR,
-            createText(SqlState.STRING_DATA_RIGHT_TRUNCATION.getCode()),
-            createText("value too long for type " + type)),
+        Errors.createRaisingCall(type, SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type),
         Expressions.createCast(text, type));
   }
 
@@ -232,7 +234,7 @@ public final class Coercer {
       return findCommonType(Types.getElementType(left), Types.getElementType(right))
           .map(DataType::createArray);
     }
-    return left.kind().isText() && left.kind() == right.kind()
+    return left.kind().isText() && (left.kind() == right.kind() || (left.kind() == TypeKind.VARCHAR && right.kind().isText()))
         ? Optional.of(Types.removeModifiers(left))
         : CommonTypes.findCommonType(left, right);
   }

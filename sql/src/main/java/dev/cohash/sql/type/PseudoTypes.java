@@ -23,7 +23,15 @@ public final class PseudoTypes {
   /** The record (x, n) that {@code _pg_expandarray} returns, as an array of two elements. */
   public static final DataType ARRAY_ENTRY = new DataType(TypeKind.ARRAY, -7, 0, DataType.BIGINT);
 
+  /** The name of a function, without its schema. */
+  public static final DataType REGPROC = new DataType(TypeKind.TEXT, -8, 0, null);
+
   private PseudoTypes() {}
+
+  public static boolean isPseudoType(DataType type) {
+    return type.precision() < DataType.UNSPECIFIED;
+  }
+
 
   public static boolean isObjectReference(DataType type) {
     return type.equals(REGCLASS) || type.equals(REGTYPE) || type.equals(REGNAMESPACE);

@@ -167,7 +167,7 @@ public final class Types {
     types.put("regclass", PseudoTypes.REGCLASS);
     types.put("regtype", PseudoTypes.REGTYPE);
     types.put("regnamespace", PseudoTypes.REGNAMESPACE);
-    types.put("regproc", DataType.TEXT);
+    types.put("regproc", PseudoTypes.REGPROC);
     types.put("int2vector", PseudoTypes.VECTOR);
     types.put("oidvector", PseudoTypes.VECTOR);
     return Map.copyOf(types);
