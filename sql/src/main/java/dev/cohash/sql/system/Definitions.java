@@ -16,7 +16,9 @@ import java.util.List;
 
 /** Writes parts of table definitions as SQL. */
 public final class Definitions {
-  private Definitions() {}
+  private static final Set<String> RESERVED_WORDS = Set.copyOf(Tokens.getReservedWords());
+
+private Definitions() {}
 
   /** Returns the clause of CREATE TABLE that gives {@code table} its distribution. */
   public static String describeDistribution(Catalog catalog, Table table) {
@@ -40,6 +42,9 @@ public final class Definitions {
   }
 
   public static String quoteName(String name) {
+    if (RESERVED_WORDS.contains(name)) {
+      return '"' + name + '"';
+    }
     return (String)
         requireNonNull(
             ConstantEvaluator.evaluateConstant(

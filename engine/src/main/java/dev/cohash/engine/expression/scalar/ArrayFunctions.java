@@ -60,6 +60,10 @@ final class ArrayFunctions {
     return elements;
   }
 
+  static List<?> removeElements(List<?> array, @Nullable Object value) {
+    return array.stream().filter(element -> compareValues(element, value) != 0).toList();
+  }
+
   static List<String> splitText(String text, String delimiter) {
     if (text.isEmpty()) {
       return List.of();
