@@ -82,8 +82,10 @@ public final class CatalogNames implements ObjectNames {
       getNames(referenceType).forEach((oid, text) -> oids.put(text, oid));
     }
     if (referenceType.equals(PseudoTypes.REGTYPE)) {
-      Arrays.stream(PgType.values())
-          .forEach(type -> oids.put(type.getTypeName(), (long) type.getOid()));
+      for (PgType type : PgType.values()) {
+ oids.put(type.getTypeName(), (long) type.getOid());
+ oids.put("_" + type.getTypeName(), (long) type.getArrayOid());
+}
     }
     return createLookup(
         name instanceof Literal(_, String text) && !text.contains("\"")
