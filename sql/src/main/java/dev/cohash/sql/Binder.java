@@ -4,6 +4,7 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.binder.CommandBinder;
 import dev.cohash.sql.type.Parameters;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,10 @@ public final class Binder {
       ParsedStatement statement, BindContext context, List<@Nullable DataType> declaredTypes) {
     Parameters parameters = Parameters.fromTypes(declaredTypes, statement.parameterCount());
     Statement bound = new CommandBinder(context, parameters).bindCommand(statement.command());
-List<DataType> types = parameters.getTypes();
-// A later use of a parameter may have decided the type of an earlier one in the select list.
-return types.equals(declaredTypes) ? new StatementDescription(types, bound) : describeStatement(statement, context, new ArrayList<>(types));
+    List<DataType> types = parameters.getTypes();
+    // A later use of a parameter may have decided the type of an earlier one in the select list.
+    return types.equals(declaredTypes)
+        ? new StatementDescription(types, bound)
+        : describeStatement(statement, context, new ArrayList<>(types));
   }
 }

@@ -48,22 +48,45 @@ final class BinderTest {
 
   @Test
   void describesResultWithInferredTypes() {
-    StatementDescription description = Binder.describeStatement(TestSchema.parseStatement("SELECT $1 FROM orders WHERE order_id = $1"), schema.createContext(), List.of());
-    assertThat(((Statement.Query) description.statement()).plan().root().getOutputs()).extracting(Variable::type).containsExactly(DataType.BIGINT);
+    StatementDescription description =
+        Binder.describeStatement(
+            TestSchema.parseStatement("SELECT $1 FROM orders WHERE order_id = $1"),
+            schema.createContext(),
+            List.of());
+    assertThat(((Statement.Query) description.statement()).plan().root().getOutputs())
+        .extracting(Variable::type)
+        .containsExactly(DataType.BIGINT);
   }
 
   @Test
   void namesColumnsAsPostgresDoes() {
-    QueryPlan plan = schema.bindQuery("""
+    QueryPlan plan =
+        schema.bindQuery(
+            """
         SELECT 1::bigint, total::text, -total, CASE WHEN true THEN 1 END,
           CASE WHEN true THEN 1 ELSE total END, (SELECT 1 AS one), EXISTS (SELECT 1), trim(' a'),
           extract(year FROM order_date), now() AT TIME ZONE 'UTC', 1 AS Order, 2 "Mixed ""Case"" Name"
         FROM orders
         """);
-    assertThat(plan.columns()).extracting(QueryPlan.OutputColumn::name).containsExactly("int8", "total", "?column?", "case", "total", "one", "exists", "btrim", "extract", "timezone", "order", "Mixed \"Case\" Name");
+    assertThat(plan.columns())
+        .extracting(QueryPlan.OutputColumn::name)
+        .containsExactly(
+            "int8",
+            "total",
+            "?column?",
+            "case",
+            "total",
+            "one",
+            "exists",
+            "btrim",
+            "extract",
+            "timezone",
+            "order",
+            "Mixed \"Case\" Name");
   }
 
-  @Test void keepsDeclaredParameterTypes() {
+  @Test
+  void keepsDeclaredParameterTypes() {
     StatementDescription description =
         Binder.describeStatement(
             TestSchema.parseStatement("SELECT $1 + $2"),

@@ -187,8 +187,8 @@ public enum ScalarFunction {
   CARDINALITY,
   /** (array, array) -> array; ignores a NULL argument. */
   ARRAY_CONCAT,
-/** (array, element) -> the array without the elements that are not distinct from it. */
-ARRAY_REMOVE,
+  /** (array, element) -> the array without the elements that are not distinct from it. */
+  ARRAY_REMOVE,
   /** (array, text delimiter[, text nullText]) -> text; omits NULL elements without nullText. */
   ARRAY_TO_STRING,
   /** (text, text delimiter) -> text[]. */

@@ -2,7 +2,6 @@ package dev.cohash.sql.binder;
 
 import static dev.cohash.common.expression.Call.createCall;
 import static dev.cohash.sql.type.Constants.createInteger;
-import static dev.cohash.sql.type.Constants.createText;
 
 import com.google.common.base.Suppliers;
 import dev.cohash.common.error.SqlState;
@@ -14,6 +13,7 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.function.SetFunction;
+import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.type.Constants;
 import java.util.ArrayList;
@@ -82,7 +82,8 @@ final class SetFunctionRows {
         Expressions.createCase(
             Expressions.createComparison(
                 ScalarFunction.GREATER, rowCount, createInteger(limit.getMaximum())),
-            Errors.createRaisingCall(rowCount.type(), SqlState.PROGRAM_LIMIT_EXCEEDED, limit.getMessage()),
+            Errors.createRaisingCall(
+                rowCount.type(), SqlState.PROGRAM_LIMIT_EXCEEDED, limit.getMessage()),
             rowCount);
     return new PlanNode.Filter(
         FromBinder.createCrossJoin(input, createPositions(limit.getMaximum())),

@@ -20,6 +20,7 @@ import dev.cohash.sql.system.CatalogNames;
 import dev.cohash.sql.system.SystemCatalog;
 import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Parameters;
+import dev.cohash.sql.type.PseudoTypeEraser;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -136,7 +137,10 @@ final class StatementContext {
   /** Returns the plan of a whole query, whose outputs are {@code outputs}. */
   QueryPlan createQueryPlan(PlanNode input, List<Field> outputs) {
     return new QueryPlan(
-        PseudoTypeEraser.erasePlan(projectFields( input, outputs.stream().map(field -> new Field(field.name(), field.value())).toList())),
+        PseudoTypeEraser.erasePlan(
+            projectFields(
+                input,
+                outputs.stream().map(field -> new Field(field.name(), field.value())).toList())),
         outputs.stream()
             .map(
                 field ->

@@ -20,6 +20,7 @@ import dev.cohash.sql.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.system.Definitions;
+import dev.cohash.sql.type.PseudoTypes;
 import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

@@ -84,8 +84,13 @@ public final class ArrayFunctions {
                       ScalarFunction.ARRAY_POSITION,
                       array,
                       convertElement(array, last, coercer)));
-          case "array_remove/2" -> createCall(array.type(), ScalarFunction.ARRAY_REMOVE, array, convertElement(array, last, coercer));
-case "array_cat/2" -> new Operators(context).applyOperator("||", arguments);
+          case "array_remove/2" ->
+              createCall(
+                  array.type(),
+                  ScalarFunction.ARRAY_REMOVE,
+                  array,
+                  convertElement(array, last, coercer));
+          case "array_cat/2" -> new Operators(context).applyOperator("||", arguments);
           case "array_append/2" ->
               new Operators(context)
                   .applyOperator("||", List.of(array, convertElement(array, last, coercer)));
@@ -97,7 +102,11 @@ case "array_cat/2" -> new Operators(context).applyOperator("||", arguments);
   private static Expression convertElement(Expression array, Expression element, Coercer coercer) {
     DataType type = Types.removeModifiers(Types.getElementType(array.type()));
     if (!Types.canCast(element.type(), type, Types.CastContext.IMPLICIT)) {
-      throw createError(SqlState.UNDEFINED_FUNCTION, "an array of type %s cannot hold a value of type %s", Types.describeType(array.type()), Types.describeType(element.type()));
+      throw createError(
+          SqlState.UNDEFINED_FUNCTION,
+          "an array of type %s cannot hold a value of type %s",
+          Types.describeType(array.type()),
+          Types.describeType(element.type()));
     }
     return coercer.convertValue(element, type);
   }

@@ -1,5 +1,6 @@
 package dev.cohash.sql.function;
 
+import static dev.cohash.common.expression.Call.createCall;
 import static dev.cohash.common.type.DataType.BIGINT;
 import static dev.cohash.common.type.DataType.BOOLEAN;
 import static dev.cohash.common.type.DataType.INTEGER;
@@ -27,7 +28,6 @@ import dev.cohash.sql.system.Constraint;
 import dev.cohash.sql.system.Definitions;
 import dev.cohash.sql.system.Relation;
 import dev.cohash.sql.system.SystemCatalog;
-import dev.cohash.sql.type.Constants;
 import dev.cohash.sql.type.PseudoTypes;
 import dev.cohash.sql.type.Types;
 import java.util.Arrays;
@@ -185,7 +185,10 @@ final class CatalogFunctions {
 
   private static Expression getSetting(List<Expression> arguments, FunctionContext context) {
     if (!(arguments.getFirst() instanceof Literal(_, String name))) {
-      return createLookup(createCall(TEXT, ScalarFunction.LOWER, arguments.getFirst()), TEXT, context.session().settings());
+      return createLookup(
+          createCall(TEXT, ScalarFunction.LOWER, arguments.getFirst()),
+          TEXT,
+          context.session().settings());
     }
     String value = context.session().settings().get(name.toLowerCase(Locale.ROOT));
     if (value == null && (arguments.size() == 1 || arguments.getLast().equals(Literal.FALSE))) {

@@ -11,7 +11,9 @@ import static dev.cohash.common.type.DataType.REAL;
 import static dev.cohash.common.type.DataType.TEXT;
 import static dev.cohash.common.type.DataType.TIMESTAMP;
 import static dev.cohash.common.type.DataType.TIMESTAMPTZ;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import com.google.common.collect.Sets;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -20,19 +22,20 @@ import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.format.DateField;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.sql.type.Constants;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 
 /** The date, time and formatting functions. */
 final class DateFunctions {
-  private static final Set<DateField> TIME_FIELDS = Sets.immutableEnumSet(EnumSet.range(DateField.HOUR, DateField.MICROSECOND));
+  private static final Set<DateField> TIME_FIELDS =
+      Sets.immutableEnumSet(EnumSet.range(DateField.HOUR, DateField.MICROSECOND));
 
-private DateFunctions() {}
+  private DateFunctions() {}
 
   static void addOverloads(Overloads table) {
     addCurrentTime(table);
@@ -123,7 +126,8 @@ private DateFunctions() {}
     DateField field = DateField.parseField(name);
     TypeKind sourceKind = arguments.getLast().type().kind();
     if (sourceKind == TypeKind.DATE && TIME_FIELDS.contains(field)) {
-      throw createUnsupportedError("unit \"" + name + "\" for type date", "A date has no time of day.");
+      throw createUnsupportedError(
+          "unit \"" + name + "\" for type date", "A date has no time of day.");
     }
     return extractField(field.getResultType(sourceKind), arguments, context);
   }

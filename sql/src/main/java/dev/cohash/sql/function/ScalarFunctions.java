@@ -78,7 +78,9 @@ public final class ScalarFunctions {
       }
       case "json_build_object" -> {
         // SQLAlchemy's reflection applies it to the rows of system tables that are always empty.
-        return Optional.of(Errors.createRaisingCall(DataType.TEXT, SqlState.FEATURE_NOT_SUPPORTED, "JSON is not supported"));
+        return Optional.of(
+            Errors.createRaisingCall(
+                DataType.TEXT, SqlState.FEATURE_NOT_SUPPORTED, "JSON is not supported"));
       }
       case "pg_typeof" -> {
         return Optional.of(Constants.createText(Types.describeType(arguments.getFirst().type())));

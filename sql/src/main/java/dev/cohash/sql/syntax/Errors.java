@@ -1,8 +1,14 @@
 package dev.cohash.sql.syntax;
 
+import static dev.cohash.common.expression.Call.createCall;
+
 import com.google.errorprone.annotations.FormatMethod;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.type.DataType;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the errors of the parser and the binder. */
@@ -17,7 +23,11 @@ public final class Errors {
 
   /** Returns an expression that fails for any row that evaluates it. */
   public static Expression createRaisingCall(DataType type, SqlState sqlState, String message) {
-    return createCall(type, ScalarFunction.RAISE_ERROR, new Literal(DataType.TEXT, sqlState.getCode()), new Literal(DataType.TEXT, message));
+    return createCall(
+        type,
+        ScalarFunction.RAISE_ERROR,
+        new Literal(DataType.TEXT, sqlState.getCode()),
+        new Literal(DataType.TEXT, message));
   }
 
   /** Returns SQLSTATE 0A000 for {@code construct}, which is valid in PostgreSQL. */

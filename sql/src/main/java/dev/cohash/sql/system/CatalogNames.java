@@ -13,7 +13,6 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.sql.type.ObjectNames;
 import dev.cohash.sql.type.PseudoTypes;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -83,9 +82,9 @@ public final class CatalogNames implements ObjectNames {
     }
     if (referenceType.equals(PseudoTypes.REGTYPE)) {
       for (PgType type : PgType.values()) {
- oids.put(type.getTypeName(), (long) type.getOid());
- oids.put("_" + type.getTypeName(), (long) type.getArrayOid());
-}
+        oids.put(type.getTypeName(), (long) type.getOid());
+        oids.put("_" + type.getTypeName(), (long) type.getArrayOid());
+      }
     }
     return createLookup(
         name instanceof Literal(_, String text) && !text.contains("\"")

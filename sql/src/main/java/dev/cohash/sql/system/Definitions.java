@@ -12,13 +12,15 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.engine.expression.ConstantEvaluator;
+import dev.cohash.sql.parser.Tokens;
 import java.util.List;
+import java.util.Set;
 
 /** Writes parts of table definitions as SQL. */
 public final class Definitions {
   private static final Set<String> RESERVED_WORDS = Set.copyOf(Tokens.getReservedWords());
 
-private Definitions() {}
+  private Definitions() {}
 
   /** Returns the clause of CREATE TABLE that gives {@code table} its distribution. */
   public static String describeDistribution(Catalog catalog, Table table) {

@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 final class PgCatalogRows {
   private static final long HEAP_OID = 2;
   private static final long BTREE_OID = 403;
-  
 
   private final SystemCatalog catalog;
   private final BindContext session;
@@ -53,7 +52,7 @@ final class PgCatalogRows {
           Stream.of(
               createNamedRow(HEAP_OID, "amname", "columnar").setValue("amtype", "t"),
               createNamedRow(BTREE_OID, "amname", "btree").setValue("amtype", "i"));
-      
+
       case "pg_database" -> Stream.of(new Row().setValue("datname", BindContext.DATABASE_NAME));
       case "pg_tablespace" -> Stream.of(new Row());
       case "pg_roles", "pg_user" ->
@@ -95,8 +94,7 @@ final class PgCatalogRows {
                   .setValue("atttypid", PgType.getTypeOid(type))
                   .setValue("atttypmod", PgType.getTypeModifier(type))
                   .setValue("attlen", array ? -1 : PgType.fromDataType(type).getByteLength())
-                  .setValue("attnotnull", !column.nullable())
-                  ;
+                  .setValue("attnotnull", !column.nullable());
             });
   }
 
@@ -113,8 +111,7 @@ final class PgCatalogRows {
             .setValue("typlen", type.getByteLength())
             .setValue("typcategory", category)
             .setValue("typarray", type.getArrayOid())
-            .setValue("typinput", type.getTypeName() + "in")
-            ,
+            .setValue("typinput", type.getTypeName() + "in"),
         createNamedRow(type.getArrayOid(), "typname", "_" + type.getTypeName())
             .setValue("typcategory", "A")
             .setValue("typelem", type.getOid())

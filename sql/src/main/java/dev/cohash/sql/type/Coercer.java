@@ -2,6 +2,7 @@ package dev.cohash.sql.type;
 
 import static dev.cohash.common.expression.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static dev.cohash.sql.type.Constants.createText;
 import static dev.cohash.sql.type.Types.describeType;
 
@@ -18,6 +19,7 @@ import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.type.Types.CastContext;
 import java.time.ZoneId;
 import java.util.List;
@@ -203,7 +205,8 @@ public final class Coercer {
         ScalarFunction.CASE,
         Expressions.createComparison(
             ScalarFunction.GREATER, length, Constants.createInteger(type.precision())),
-        Errors.createRaisingCall(type, SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type),
+        Errors.createRaisingCall(
+            type, SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type),
         Expressions.createCast(text, type));
   }
 
@@ -234,7 +237,9 @@ public final class Coercer {
       return findCommonType(Types.getElementType(left), Types.getElementType(right))
           .map(DataType::createArray);
     }
-    return left.kind().isText() && (left.kind() == right.kind() || (left.kind() == TypeKind.VARCHAR && right.kind().isText()))
+    return left.kind().isText()
+            && (left.kind() == right.kind()
+                || (left.kind() == TypeKind.VARCHAR && right.kind().isText()))
         ? Optional.of(Types.removeModifiers(left))
         : CommonTypes.findCommonType(left, right);
   }

@@ -32,7 +32,6 @@ public final class PseudoTypes {
     return type.precision() < DataType.UNSPECIFIED;
   }
 
-
   public static boolean isObjectReference(DataType type) {
     return type.equals(REGCLASS) || type.equals(REGTYPE) || type.equals(REGNAMESPACE);
   }

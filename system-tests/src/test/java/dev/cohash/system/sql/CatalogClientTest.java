@@ -12,9 +12,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -81,7 +79,8 @@ final class CatalogClientTest {
   @Test
   void jdbcDescribesKeys() throws SQLException {
     DatabaseMetaData metadata = connection.getMetaData();
-    assertThat(readRows(metadata.getPrimaryKeys(null, "public", "line_items"), "KEY_SEQ COLUMN_NAME"))
+    assertThat(
+            readRows(metadata.getPrimaryKeys(null, "public", "line_items"), "KEY_SEQ COLUMN_NAME"))
         .containsExactly("1 order_id", "2 line_number");
     assertThat(
             readRows(
@@ -93,14 +92,17 @@ final class CatalogClientTest {
                 metadata.getIndexInfo(null, "public", "line_items", false, false),
                 "INDEX_NAME COLUMN_NAME ASC_OR_DESC"))
         .containsExactly("line_items_pkey order_id A", "line_items_pkey line_number A");
-    assertThat(readRows(metadata.getBestRowIdentifier(null, "public", "orders", 0, true), "COLUMN_NAME"))
+    assertThat(
+            readRows(
+                metadata.getBestRowIdentifier(null, "public", "orders", 0, true), "COLUMN_NAME"))
         .containsExactly("order_id");
   }
 
   @Test
   void psqlDescribesObjects() throws IOException, InterruptedException {
     assumeTrue(canRun("psql --version"));
-    assertThat(runPsql("\\dt+")).contains("line_items|table|admin", "COLOCATE WITH orders (order_id)");
+    assertThat(runPsql("\\dt+"))
+        .contains("line_items|table|admin", "COLOCATE WITH orders (order_id)");
     assertThat(runPsql("\\d+ line_items"))
         .contains(
             "amount|numeric(12,2)",

@@ -81,8 +81,11 @@ public final class ScalarFunctions {
           arguments.getNullable(0) instanceof List<?> array
               ? ArrayFunctions.findPosition(array, arguments.getNullable(1))
               : null;
-      case ARRAY_REMOVE -> arguments.getNullable(0) instanceof List<?> array ? ArrayFunctions.removeElements(array, arguments.getNullable(1)) : null;
-default -> arguments.hasNull() ? null : applyToNonNullArguments(arguments);
+      case ARRAY_REMOVE ->
+          arguments.getNullable(0) instanceof List<?> array
+              ? ArrayFunctions.removeElements(array, arguments.getNullable(1))
+              : null;
+      default -> arguments.hasNull() ? null : applyToNonNullArguments(arguments);
     };
   }
 
