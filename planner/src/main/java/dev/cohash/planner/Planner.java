@@ -32,6 +32,7 @@ public final class Planner {
   private static final List<Rule> RULES =
       List.of(
           SubqueryRewriter::rewriteSubqueries,
+          ColumnPruner::pruneColumns,
           PredicatePushdown::pushPredicates,
           NullSimplifier::removeNullTests,
           ColumnPruner::pruneColumns,

@@ -130,6 +130,81 @@ public final class Plans {
         : new WindowCall.Bound(bound.kind(), rewrite.apply(bound.offset()));
   }
 
+  /**
+   * Renames the variables that {@code node} itself defines or uses as keys, not its expressions.
+   */
+  public static PlanNode mapVariables(PlanNode node, UnaryOperator<Variable> rename) {
+    UnaryOperator<List<Variable>> renameAll = variables -> variables.stream().map(rename).toList();
+    return switch (node) {
+      case PlanNode.Scan scan ->
+          new PlanNode.Scan(scan.tableId(), scan.columnIndexes(), renameAll.apply(scan.outputs()));
+      case PlanNode.Values values ->
+          new PlanNode.Values(renameAll.apply(values.outputs()), values.rows());
+      case PlanNode.Project project ->
+          new PlanNode.Project(
+              project.input(),
+              project.assignments().stream()
+                  .map(item -> new Assignment(rename.apply(item.output()), item.expression()))
+                  .toList());
+      case PlanNode.Join join ->
+          new PlanNode.Join(
+              join.type(),
+              join.left(),
+              join.right(),
+              join.keys().stream()
+                  .map(
+                      key ->
+                          new JoinKey(
+                              rename.apply(key.left()),
+                              rename.apply(key.right()),
+                              key.nullsEqual()))
+                  .toList(),
+              join.condition());
+      case PlanNode.Aggregate aggregate ->
+          new PlanNode.Aggregate(
+              aggregate.input(),
+              renameAll.apply(aggregate.keys()),
+              aggregate.calls().stream().map(call -> mapVariables(call, rename)).toList());
+      case PlanNode.Expand expand ->
+          new PlanNode.Expand(
+              expand.input(), renameAll.apply(expand.outputs()), expand.projections());
+      case PlanNode.Window window ->
+          new PlanNode.Window(
+              window.input(),
+              renameAll.apply(window.partitionBy()),
+              mapSortKeys(window.orderBy(), rename),
+              window.calls().stream()
+                  .map(
+                      call ->
+                          new WindowCall(
+                              rename.apply(call.output()),
+                              call.function(),
+                              call.arguments(),
+                              call.frame()))
+                  .toList());
+      case PlanNode.Sort sort -> new PlanNode.Sort(sort.input(), mapSortKeys(sort.keys(), rename));
+      case PlanNode.UnionAll union ->
+          new PlanNode.UnionAll(union.inputs(), renameAll.apply(union.outputs()));
+      default -> node;
+    };
+  }
+
+  private static AggregateCall mapVariables(AggregateCall call, UnaryOperator<Variable> rename) {
+    return new AggregateCall(
+        rename.apply(call.output()),
+        call.function(),
+        call.arguments(),
+        call.distinct(),
+        call.filter(),
+        mapSortKeys(call.orderBy(), rename));
+  }
+
+  private static List<SortKey> mapSortKeys(List<SortKey> keys, UnaryOperator<Variable> rename) {
+    return keys.stream()
+        .map(key -> new SortKey(rename.apply(key.variable()), key.descending(), key.nullsFirst()))
+        .toList();
+  }
+
   /** Returns the expressions that {@link #mapExpressions} visits. */
   public static List<Expression> getExpressions(PlanNode node) {
     List<Expression> expressions = new ArrayList<>();

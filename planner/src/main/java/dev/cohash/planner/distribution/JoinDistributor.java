@@ -199,12 +199,13 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context) {
         .toList();
   }
 
-  private static SplitPlan appendNulls(SplitPlan rows, List<Variable> variables) {
+  private SplitPlan appendNulls(SplitPlan rows, List<Variable> variables) {
     List<Variable> outputs = new ArrayList<>(rows.outputs());
     outputs.addAll(variables);
     Set<Variable> nullInGlobal = new HashSet<>(rows.nullInGlobal());
     nullInGlobal.addAll(variables);
-    SplitPlan extended = rows.mapParts(outputs, part -> Joins.appendNulls(part, variables));
+    SplitPlan extended =
+        rows.mapParts(outputs, part -> Joins.appendNulls(part, rows.outputs(), variables, context));
     return new SplitPlan(outputs, extended.local(), extended.global(), nullInGlobal);
   }
 

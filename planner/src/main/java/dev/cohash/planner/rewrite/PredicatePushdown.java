@@ -126,7 +126,9 @@ public final class PredicatePushdown {
     }
     if (join.type() == JoinType.LEFT && selectsUnmatchedRows(join, conjuncts)) {
       PlanNode unmatched = replaceJoin(join, JoinType.ANTI, join.left(), join.right());
-      return pushConjuncts(Joins.appendNulls(unmatched, join.right().getOutputs()), conjuncts);
+      return pushConjuncts(
+          Joins.appendNulls(unmatched, unmatched.getOutputs(), join.right().getOutputs(), context),
+          conjuncts);
     }
     List<Expression> above = new ArrayList<>(conjuncts);
     List<Expression> condition = Joins.getConjuncts(join);

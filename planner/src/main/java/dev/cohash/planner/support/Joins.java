@@ -3,7 +3,6 @@ package dev.cohash.planner.support;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
@@ -114,13 +113,16 @@ public final class Joins {
     return keys.stream().map(JoinKey::right).toList();
   }
 
-  /** Returns {@code plan} with a NULL appended for each of {@code variables}. */
-  public static PlanNode appendNulls(PlanNode plan, List<Variable> variables) {
-    return Plans.appendAssignments(
-        plan,
-        variables.stream()
-            .map(variable -> new Assignment(variable, new Literal(variable.type(), null)))
-            .toList());
+  /** Returns the {@code outputs} of {@code plan}, and a NULL for each of {@code nullVariables}. */
+  public static PlanNode appendNulls(
+      PlanNode plan, List<Variable> outputs, List<Variable> nullVariables, PlannerContext context) {
+    // The right input of an anti join in the plan may define the same variables.
+    PlanCopy copy = new PlanCopy(plan, context);
+    List<Assignment> assignments = new ArrayList<>(copy.restoreOutputs(outputs));
+    nullVariables.forEach(
+        variable ->
+            assignments.add(new Assignment(variable, Expressions.createNull(variable.type()))));
+    return new PlanNode.Project(copy.getPlan(), assignments);
   }
 
   /** Returns whether rows that match on {@code keys} are always in the same partition. */
