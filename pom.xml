@@ -19,6 +19,7 @@
     <module>metadata</module>
     <module>load</module>
     <module>pgwire</module>
+    <module>console</module>
     <module>coordinator</module>
     <module>launcher</module>
     <module>bench</module>
@@ -48,6 +49,13 @@
         <groupId>tools.jackson</groupId>
         <artifactId>jackson-bom</artifactId>
         <version>3.3.0</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.prometheus</groupId>
+        <artifactId>prometheus-metrics-bom</artifactId>
+        <version>1.10.0</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

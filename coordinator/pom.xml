@@ -32,8 +32,16 @@
     </dependency>
     <dependency>
       <groupId>dev.cohash</groupId>
-      <artifactId>cohash-pgwire</artifactId>
+      <artifactId>cohash-console</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.cohash</groupId>

@@ -1,0 +1,119 @@
+package dev.cohash.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.pgwire.ScramVerifier;
+import dev.cohash.pgwire.SessionFactory;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Checks a role's password (Basic), or a token that this process issued for it (Bearer). */
+final class Authenticator {
+  private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
+  private static final int MAX_TOKEN_COUNT = 10_000;
+  private static final int TOKEN_BYTES = 32;
+
+  /** A token is valid while its user still has the verifier with this {@code storedKey}. */
+  private record Login(String user, byte[] storedKey) {}
+
+  private final SessionFactory sessions;
+  private final SecureRandom random = new SecureRandom();
+  private final Cache<String, Login> loginsByToken =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_TOKEN_COUNT)
+          .expireAfterWrite(TOKEN_LIFETIME)
+          .build();
+
+  /** Checked for an unknown user, so that the response time does not reveal which users exist. */
+  private final ScramVerifier unknownUserVerifier = ScramVerifier.fromPassword(generateToken());
+
+  Authenticator(SessionFactory sessions) {
+    this.sessions = sessions;
+  }
+
+  /** Returns the name of the user who sent {@code request}. */
+  String authenticateUser(Request request) {
+    Optional<String> token = findCredentials(request, "Bearer");
+    if (token.isEmpty()) {
+      return checkPassword(request).user();
+    }
+    Login login = loginsByToken.getIfPresent(token.get());
+    if (login == null
+        || sessions
+            .findVerifier(login.user())
+            .filter(verifier -> Arrays.equals(verifier.storedKey(), login.storedKey()))
+            .isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "the token is unknown or has expired",
+          "Log in again.");
+    }
+    return login.user();
+  }
+
+  Response issueToken(Request request) {
+    Login login = checkPassword(request);
+    String token = generateToken();
+    loginsByToken.put(token, login);
+    return Response.createJson(
+        200, Map.of("token", token, "expires_in_seconds", TOKEN_LIFETIME.toSeconds()));
+  }
+
+  Response revokeToken(Request request) {
+    findCredentials(request, "Bearer").ifPresent(loginsByToken::invalidate);
+    return Response.createJson(200, Map.of());
+  }
+
+  private Login checkPassword(Request request) {
+    List<String> parts =
+        findCredentials(request, "Basic").map(Authenticator::decodeCredentials).orElse(List.of());
+    if (parts.size() != 2) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "the request has no valid Authorization header",
+          "Send a role's name and password by HTTP Basic authentication.");
+    }
+    String user = parts.get(0);
+    ScramVerifier verifier = sessions.findVerifier(user).orElse(unknownUserVerifier);
+    if (!verifier.matchesPassword(parts.get(1))) {
+      throw new SqlException(
+          SqlState.INVALID_PASSWORD,
+          "password authentication failed for user \"%s\"".formatted(user));
+    }
+    return new Login(user, verifier.storedKey());
+  }
+
+  private static List<String> decodeCredentials(String encoded) {
+    try {
+      return Splitter.on(':')
+          .limit(2)
+          .splitToList(new String(Base64.getDecoder().decode(encoded), UTF_8));
+    } catch (IllegalArgumentException _) {
+      return List.of();
+    }
+  }
+
+  private static Optional<String> findCredentials(Request request, String scheme) {
+    String header = request.getHeader("Authorization");
+    return header.regionMatches(true, 0, scheme + " ", 0, scheme.length() + 1)
+        ? Optional.of(header.substring(scheme.length()).strip())
+        : Optional.empty();
+  }
+
+  private String generateToken() {
+    byte[] bytes = new byte[TOKEN_BYTES];
+    random.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.cohash.console;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.DataType;
+import dev.cohash.pgwire.ClientSession;
+import dev.cohash.pgwire.ClientStatement;
+import dev.cohash.pgwire.Notice;
+import dev.cohash.pgwire.SessionFactory;
+import dev.cohash.pgwire.StatementFailures;
+import dev.cohash.pgwire.StatementResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the statements of one request in a session of their own. As in PostgreSQL's simple query
+ * protocol, they share one implicit transaction, and the first failure ends them.
+ */
+final class ScriptRunner implements AutoCloseable {
+  /**
+   * @param results those of the statements before the failure, if there is one
+   * @param notices those that belong to no result, such as a notice of the final commit
+   */
+  private record ScriptResult(
+      List<ResultEncoder.Result> results,
+      List<String> notices,
+      Response.@Nullable ErrorDetail error,
+      long elapsedMs) {}
+
+  private final long startNanos = System.nanoTime();
+  private final List<Notice> notices = new ArrayList<>();
+  private final List<ResultEncoder.Result> results = new ArrayList<>();
+  private final ClientSession session;
+  private final ResultEncoder encoder;
+  private volatile boolean cancelled;
+
+  ScriptRunner(
+      SessionFactory sessions, Map<String, String> startupParameters, ResultEncoder encoder) {
+    this.session = sessions.openSession(startupParameters, notices::add);
+    this.encoder = encoder;
+  }
+
+  Response runScript(String sql, List<@Nullable String> parameters) {
+    try {
+      runStatements(sql, parameters);
+      return createResponse(200, null);
+    } catch (RuntimeException | StackOverflowError e) {
+      session.abortTransaction();
+      SqlException error = StatementFailures.toSqlException(e);
+      return createResponse(Response.getStatus(error), Response.ErrorDetail.fromException(error));
+    }
+  }
+
+  /** May be called from any thread. */
+  void cancelScript() {
+    cancelled = true;
+    session.cancelStatement();
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+
+  private void runStatements(String sql, List<@Nullable String> parameters) {
+    long receiptNanos = startNanos;
+    for (ClientStatement statement : session.parseStatements(sql, List.of())) {
+      List<@Nullable Object> values =
+          parseParameters(statement.getParameterTypes(receiptNanos), parameters);
+      if (cancelled) {
+        throw new SqlException(SqlState.QUERY_CANCELED, "the request was cancelled");
+      }
+      StatementResult result = statement.execute(values, receiptNanos);
+      results.add(encoder.encodeResult(result, takeNotices(), session.getTimeZone()));
+      receiptNanos = System.nanoTime();
+    }
+    if (session.getTransactionStatus() != ClientSession.TransactionStatus.IDLE) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "the request ended inside a transaction, which was rolled back",
+          "Each request has its own session. Send BEGIN and COMMIT in the same request.");
+    }
+    session.commitImplicitTransaction();
+  }
+
+  private List<@Nullable Object> parseParameters(
+      List<DataType> types, List<@Nullable String> texts) {
+    if (texts.size() < types.size()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_PARAMETER,
+          "the statement has %d parameters, but the request supplies %d"
+              .formatted(types.size(), texts.size()));
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int index = 0; index < types.size(); index++) {
+      String text = texts.get(index);
+      values.add(
+          text == null
+              ? null
+              : TextFormat.parseValue(types.get(index), text, session.getTimeZone()));
+    }
+    return values;
+  }
+
+  private List<String> takeNotices() {
+    List<String> messages = notices.stream().map(Notice::message).toList();
+    notices.clear();
+    return messages;
+  }
+
+  private Response createResponse(int status, Response.@Nullable ErrorDetail error) {
+    long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
+    return Response.createJson(
+        status, new ScriptResult(results, takeNotices(), error, elapsedMillis));
+  }
+}

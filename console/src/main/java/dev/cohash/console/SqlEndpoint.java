@@ -1,0 +1,110 @@
+package dev.cohash.console;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.pgwire.SessionFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Admits and cancels the requests of {@code /api/v1/sql}. */
+final class SqlEndpoint {
+  private static final int MAX_RUNNING_REQUEST_COUNT = 256;
+  private static final int DEFAULT_ROW_LIMIT = 10_000;
+  private static final int MAX_ROW_LIMIT = 100_000;
+
+  private record SqlBody(
+      @Nullable String sql,
+      @Nullable List<@Nullable String> parameters,
+      @Nullable Map<String, @Nullable String> settings,
+      @Nullable Integer rowLimit,
+      @Nullable Boolean compact,
+      @Nullable String requestId) {}
+
+  private record CancelBody(@Nullable String requestId) {}
+
+  /** Includes the user, so that nobody can cancel another user's request. */
+  private record RequestKey(String user, @Nullable String requestId) {}
+
+  private final SessionFactory sessions;
+  private final Semaphore permits = new Semaphore(MAX_RUNNING_REQUEST_COUNT);
+  private final Map<RequestKey, ScriptRunner> runningRequests = new ConcurrentHashMap<>();
+
+  SqlEndpoint(SessionFactory sessions) {
+    this.sessions = sessions;
+  }
+
+  Response runSql(String user, Request request) throws IOException {
+    if (!permits.tryAcquire()) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "this coordinator is already running %d HTTP requests"
+              .formatted(MAX_RUNNING_REQUEST_COUNT));
+    }
+    try {
+      return runScript(user, request.readJson(SqlBody.class));
+    } finally {
+      permits.release();
+    }
+  }
+
+  Response cancelRequest(String user, Request request) throws IOException {
+    ScriptRunner runner =
+        runningRequests.get(new RequestKey(user, request.readJson(CancelBody.class).requestId()));
+    if (runner != null) {
+      runner.cancelScript();
+    }
+    return Response.createJson(200, Map.of("cancelled", runner != null));
+  }
+
+  private Response runScript(String user, SqlBody body) {
+    int rowLimit = Objects.requireNonNullElse(body.rowLimit(), DEFAULT_ROW_LIMIT);
+    if (body.sql() == null) {
+      throw new HttpException(400, "the field \"sql\" is required");
+    }
+    if (rowLimit < 1 || rowLimit > MAX_ROW_LIMIT) {
+      throw new HttpException(
+          400, "row_limit is %d, not 1 to %d".formatted(rowLimit, MAX_ROW_LIMIT));
+    }
+    RequestKey key =
+        new RequestKey(
+            user, Objects.requireNonNullElse(body.requestId(), UUID.randomUUID().toString()));
+    ResultEncoder encoder = new ResultEncoder(rowLimit, Boolean.TRUE.equals(body.compact()));
+    try (ScriptRunner runner = new ScriptRunner(sessions, createParameters(user, body), encoder)) {
+      if (runningRequests.putIfAbsent(key, runner) != null) {
+        throw new HttpException(409, "request_id \"%s\" is in use".formatted(key.requestId()));
+      }
+      try {
+        return runner.runScript(
+            body.sql(), body.parameters() == null ? List.of() : body.parameters());
+      } finally {
+        runningRequests.remove(key);
+      }
+    }
+  }
+
+  /** Accepts only settings with the {@code cohash.} prefix and the time zone: never "user". */
+  private static Map<String, String> createParameters(String user, SqlBody body) {
+    Map<String, String> parameters = new java.util.HashMap<>(Map.of("user", user));
+    if (body.settings() != null) {
+      body.settings()
+          .forEach(
+              (name, value) -> {
+                if (value == null
+                    || !(name.startsWith("cohash.") || name.equalsIgnoreCase("TimeZone"))) {
+                  throw new HttpException(
+                      400,
+                      "settings has \"%s\" = %s; it takes TimeZone and cohash.* with values that are not null"
+                          .formatted(name, value));
+                }
+                parameters.put(name, value);
+              });
+    }
+    return parameters;
+  }
+}

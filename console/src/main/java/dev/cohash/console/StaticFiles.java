@@ -1,0 +1,54 @@
+package dev.cohash.console;
+
+import com.google.common.io.Files;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** The files of the web console. No request path is ever resolved against the class path. */
+final class StaticFiles {
+  private static final String INDEX_FILE = "index.html";
+  private static final List<String> FILE_NAMES =
+      List.of(
+          INDEX_FILE,
+          "console.css",
+          "icon.svg",
+          "api.js",
+          "chart.js",
+          "cluster.js",
+          "csv.js",
+          "dom.js",
+          "editor.js",
+          "main.js",
+          "query.js",
+          "result.js",
+          "schema.js");
+  private static final Map<String, String> CONTENT_TYPES =
+      Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+
+  private StaticFiles() {}
+
+  /** Returns the response for each path. */
+  static Map<String, Response> listFiles() {
+    return FILE_NAMES.stream()
+        .collect(
+            Collectors.toMap(
+                name -> name.equals(INDEX_FILE) ? "/" : "/" + name, StaticFiles::readFile));
+  }
+
+  private static Response readFile(String name) {
+    try {
+      return new Response(
+          200,
+          Objects.requireNonNull(CONTENT_TYPES.get(Files.getFileExtension(name)))
+              + "; charset=utf-8",
+          Resources.toByteArray(Resources.getResource(StaticFiles.class, "web/" + name)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.cohash.console.render;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The label of an answer, read from its NOTICE. Unlike the label columns, the notice is present in
+ * every answer mode and for a result without rows.
+ *
+ * @param answer {@code exact} or {@code approximate}
+ * @param reasons why the answer is not exact, such as "3 down, 1 late"
+ */
+public record Label(
+    String answer,
+    int partitionsIncluded,
+    int partitionsTotal,
+    long loadVersion,
+    @Nullable String reasons,
+    boolean groupsPossiblyMissing) {
+  private static final Pattern NOTICE =
+      Pattern.compile(
+          "(?<answer>exact|approximate) answer: (?<included>\\d+) of (?<total>\\d+) partitions"
+              + " at load version (?<version>\\d+)(?: \\((?<reasons>[^)]*)\\))?(?<rest>.*)");
+
+  /** Returns the label among the notices of one statement, or null if it has none. */
+  public static @Nullable Label findLabel(List<String> notices) {
+    return notices.stream()
+        .map(NOTICE::matcher)
+        .filter(Matcher::matches)
+        .map(
+            match ->
+                new Label(
+                    match.group("answer"),
+                    Integer.parseInt(match.group("included")),
+                    Integer.parseInt(match.group("total")),
+                    Long.parseLong(match.group("version")),
+                    match.group("reasons"),
+                    match.group("rest").contains("possibly missing")))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public boolean isExact() {
+    return answer.equals("exact");
+  }
+}
