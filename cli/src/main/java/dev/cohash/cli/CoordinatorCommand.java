@@ -18,6 +18,9 @@ final class CoordinatorCommand implements Callable<Integer> {
   @Option(names = "--sql-port", description = "The port for PostgreSQL clients.")
   private int sqlPort = 5433;
 
+  @Option(names = "--http-port", description = "The port for the web console, the API and metrics.")
+  private int httpPort = 8433;
+
   @Option(names = "--admin-password-file", required = true, paramLabel = "FILE")
   private Path adminPasswordFile;
 
@@ -55,6 +58,9 @@ final class CoordinatorCommand implements Callable<Integer> {
         () ->
             Coordinator.start(
                 new CoordinatorConfig(
-                    metadata, new InetSocketAddress(host, sqlPort), adminPassword)));
+                    metadata,
+                    new InetSocketAddress(host, sqlPort),
+                    new InetSocketAddress(host, httpPort),
+                    adminPassword)));
   }
 }

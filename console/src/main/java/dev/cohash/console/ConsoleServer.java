@@ -1,12 +1,12 @@
 package dev.cohash.console;
 
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import com.google.common.net.HostAndPort;
-import com.google.common.net.InetAddresses;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.pgwire.SessionFactory;
@@ -172,7 +172,8 @@ public final class ConsoleServer implements AutoCloseable {
     String method = exchange.getRequestMethod();
     if (!route.method().equals(method.equals("HEAD") ? "GET" : method)) {
       exchange.getResponseHeaders().set("Allow", route.method());
-      throw new HttpException(405, "%s requires %s, not %s".formatted(path, route.method(), method));
+      throw new HttpException(
+          405, "%s requires %s, not %s".formatted(path, route.method(), method));
     }
     return route.handler();
   }

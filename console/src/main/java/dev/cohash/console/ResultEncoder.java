@@ -73,7 +73,8 @@ final class ResultEncoder {
     TextResult head =
         new TextResult(
             result.columns().stream()
-                .map(column -> new TextResult.Column(column.name(), column.type().kind().isNumber()))
+                .map(
+                    column -> new TextResult.Column(column.name(), column.type().kind().isNumber()))
                 .toList(),
             rows.subList(0, Math.min(rows.size(), MAX_COMPACT_ROW_COUNT)),
             label);

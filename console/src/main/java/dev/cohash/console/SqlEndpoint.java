@@ -4,6 +4,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.pgwire.SessionFactory;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,7 +91,7 @@ final class SqlEndpoint {
 
   /** Accepts only settings with the {@code cohash.} prefix and the time zone: never "user". */
   private static Map<String, String> createParameters(String user, SqlBody body) {
-    Map<String, String> parameters = new java.util.HashMap<>(Map.of("user", user));
+    Map<String, String> parameters = new HashMap<>(Map.of("user", user));
     if (body.settings() != null) {
       body.settings()
           .forEach(

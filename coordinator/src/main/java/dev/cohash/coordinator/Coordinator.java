@@ -1,10 +1,10 @@
 package dev.cohash.coordinator;
 
 import com.google.common.io.Closer;
+import dev.cohash.console.ConsoleServer;
 import dev.cohash.coordinator.dispatch.HealthMonitor;
 import dev.cohash.coordinator.dispatch.QueryDispatcher;
-import dev.cohash.coordinator.session.ClusterViews;
-import dev.cohash.coordinator.session.QueryTotals;
+import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.session.Session;
 import dev.cohash.coordinator.session.SessionServices;
 import dev.cohash.load.LoadService;
@@ -28,10 +28,12 @@ public final class Coordinator implements AutoCloseable {
 
   private final Closer closer;
   private final PgServer server;
+  private final ConsoleServer console;
 
-  private Coordinator(Closer closer, PgServer server) {
+  private Coordinator(Closer closer, PgServer server, ConsoleServer console) {
     this.closer = closer;
     this.server = server;
+    this.console = console;
   }
 
   /** Returns once clients can connect. Queries fail with 57P03 until the nodes have registered. */
@@ -40,14 +42,19 @@ public final class Coordinator implements AutoCloseable {
     try {
       SessionServices services = startServices(config.metadata(), closer);
       QueryWarmUp.runQueries(config.metadata().dataDirectory().resolve("warm-up"));
-      PgServer server =
-          PgServer.start(
-              config.sqlAddress(),
-              new Sessions(services, ScramVerifier.fromPassword(config.adminPassword())),
-              null,
-              MAX_SESSION_COUNT);
+      SessionFactory sessions =
+          new Sessions(services, ScramVerifier.fromPassword(config.adminPassword()));
+      PgServer server = PgServer.start(config.sqlAddress(), sessions, null, MAX_SESSION_COUNT);
       closer.register(server::close);
-      return new Coordinator(closer, server);
+      ConsoleServer console =
+          ConsoleServer.start(
+              config.httpAddress(),
+              null,
+              sessions,
+              services.monitoring().getRegistry(),
+              () -> !services.metadata().getLastKnownState().placement().partitions().isEmpty());
+      closer.register(console::close);
+      return new Coordinator(closer, server, console);
     } catch (IOException | RuntimeException e) {
       closer.close();
       throw e;
@@ -56,6 +63,10 @@ public final class Coordinator implements AutoCloseable {
 
   public int getSqlPort() {
     return server.getPort();
+  }
+
+  public int getHttpPort() {
+    return console.getPort();
   }
 
   @Override
@@ -75,13 +86,10 @@ public final class Coordinator implements AutoCloseable {
     LoadService loader =
         new LoadService(metadata, transport, health::isUp, config.dataDirectory().resolve("spool"));
     closer.register(loader::close);
-    QueryTotals totals = new QueryTotals();
+    Monitoring monitoring = new Monitoring(metadata, config.dataDirectory().resolve("query-log"));
+    closer.register(monitoring::close);
     return new SessionServices(
-        metadata,
-        new QueryDispatcher(transport, health),
-        loader,
-        totals,
-        ClusterViews.createViews(metadata, totals));
+        metadata, new QueryDispatcher(transport, health), loader, monitoring);
   }
 
   private record Sessions(SessionServices services, ScramVerifier adminVerifier)

@@ -64,6 +64,7 @@ final class ProcessLauncher {
       case COORDINATOR ->
           List.of(
               "--sql-port=" + SqlUrl.getPort(requireNonNull(process.sqlUrl())),
+              "--http-port=" + SqlUrl.getPort(requireNonNull(process.httpUrl())),
               "--admin-password-file=" + getPasswordFile(directory),
               "--nodes=" + spec.nodeCount(),
               "--partitions=" + spec.partitionCount(),

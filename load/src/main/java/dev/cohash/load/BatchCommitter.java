@@ -97,6 +97,10 @@ final class BatchCommitter {
     }
   }
 
+  void checkKeys() {
+    var _ = routeRows(readState(), (_, _) -> {});
+  }
+
   private ClusterState readState() {
     StateRead read = context.metadata().readState(READ_TIMEOUT);
     if (!read.linearizable()) {

@@ -105,6 +105,18 @@ public final class LoadBatch implements AutoCloseable {
     return new BatchCommitter(context, spool, chunks, identity).commitBatch();
   }
 
+  /** Fails as {@link #commitBatch} would on a key violation, and stores nothing. */
+  public void checkKeys() {
+    flushInserts();
+    new BatchCommitter(context, spool, chunks, null).checkKeys();
+  }
+
+  /** Returns the number of rows added so far. */
+  public long getRowCount() {
+    return chunks.stream().mapToLong(RowChunk.Spooled::rowCount).sum()
+        + (pendingInserts == null ? 0 : pendingInserts.rows().getRowCount());
+  }
+
   public boolean isEmpty() {
     return chunks.isEmpty() && pendingInserts == null;
   }

@@ -20,6 +20,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -123,6 +124,11 @@ public final class MetadataService implements AutoCloseable {
   public Optional<CommittedBatch> findBatch(String batchId) {
     checkWritable();
     return store.findBatch(batchId);
+  }
+
+  /** Returns the last known batch ids, the newest first. */
+  public Map<String, CommittedBatch> listRecentBatches(int maxCount) {
+    return store.listRecentBatches(maxCount);
   }
 
   /** Returns a new staging id. Nodes keep what is staged under it until the batch ends. */

@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Serves an authenticated connection until it ends.
@@ -26,7 +24,6 @@ import org.slf4j.LoggerFactory;
  * transaction commits before the last CommandComplete of a Query, or at Sync.
  */
 final class QueryProtocol {
-  private static final Logger LOG = LoggerFactory.getLogger(QueryProtocol.class);
   private static final int MAX_STATEMENT_COUNT = 1024;
   private static final int MAX_PORTAL_COUNT = 32;
 
@@ -70,7 +67,7 @@ final class QueryProtocol {
         throw e.getCause();
       } catch (RuntimeException | StackOverflowError e) {
         session.abortTransaction();
-        writer.writeError("ERROR", toSqlException(e));
+        writer.writeError("ERROR", StatementFailures.toSqlException(e));
         writer.flush();
         discardingUntilSync = true;
       }
@@ -236,20 +233,5 @@ final class QueryProtocol {
     }
     writer.writeReadyForQuery(session.getTransactionStatus());
     writer.flush();
-  }
-
-  private static SqlException toSqlException(Throwable failure) {
-    if (failure instanceof SqlException error) {
-      return error;
-    }
-    if (failure instanceof StackOverflowError) {
-      return new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "the statement is nested too deeply");
-    }
-    LOG.error("Statement failed", failure);
-    return new SqlException(
-        SqlState.INTERNAL_ERROR,
-        "internal error: " + failure,
-        "The coordinator's log has the stack trace.");
   }
 }

@@ -28,7 +28,7 @@ import java.util.Properties;
  * kill or pause processes use {@link ProcessCluster}.
  */
 public final class TestCluster implements AutoCloseable {
-  private static final String PASSWORD = "test";
+  public static final String PASSWORD = "test";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   private final Path directory;
@@ -49,6 +49,7 @@ public final class TestCluster implements AutoCloseable {
                     partitionCount,
                     nodeCount),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 PASSWORD));
   }
 
@@ -65,6 +66,10 @@ public final class TestCluster implements AutoCloseable {
   public String getSqlUrl() {
     return "postgresql://admin:%s@127.0.0.1:%d/cohash"
         .formatted(PASSWORD, coordinator.getSqlPort());
+  }
+
+  public String getHttpUrl() {
+    return "http://127.0.0.1:" + coordinator.getHttpPort();
   }
 
   /** Opens a connection whose deadline is long enough for any busy test machine. */

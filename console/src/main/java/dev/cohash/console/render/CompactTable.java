@@ -4,6 +4,7 @@ import dev.cohash.common.plan.ColumnRole;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -55,7 +56,9 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
             .map(
                 values ->
                     formatRow(
-                        columns, values, labeled ? String.valueOf(values.get(statusIndex)) : PRESENT))
+                        columns,
+                        values,
+                        labeled ? String.valueOf(values.get(statusIndex)) : PRESENT))
             .toList();
     return new CompactTable(columns, rows, labeled);
   }
@@ -125,7 +128,7 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
               String low = row.get(lowIndex);
               String high = row.get(lowIndex + 1);
               return exact
-                  ? java.util.Objects.equals(value, low) && java.util.Objects.equals(value, high)
+                  ? Objects.equals(value, low) && Objects.equals(value, high)
                   : isOrdered(low, value) && isOrdered(value, high);
             });
   }
@@ -144,7 +147,8 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
       String cell =
           lowIndex == null
               ? value
-              : IntervalFormat.formatInterval(value, values.get(lowIndex), values.get(lowIndex + 1));
+              : IntervalFormat.formatInterval(
+                  value, values.get(lowIndex), values.get(lowIndex + 1));
       // In a possibly missing row, a NULL estimate means unknown.
       boolean unknown = cell == null && lowIndex != null && status.equals("possibly_missing");
       cells.add(unknown ? "?" : cell);

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ final class IntervalFormat {
     }
     // One wide side must not erase the digits of a small value.
     BigDecimal smallest =
-        java.util.stream.Stream.of(value, low, high)
+        Stream.of(value, low, high)
             .filter(number -> number != null && number.signum() != 0)
             .map(BigDecimal::abs)
             .reduce(width, BigDecimal::min);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Plans and runs the queries of one session, under its settings. */
@@ -33,6 +34,8 @@ final class QueryRunner {
   private final SessionServices services;
   private final SessionSettings settings;
   private final String user;
+  private String statementSql = "";
+  private long statementReceiptNanos;
   private volatile boolean cancelled;
   private volatile @Nullable DispatchedQuery runningQuery;
 
@@ -109,7 +112,9 @@ final class QueryRunner {
   }
 
   /** A cancellation that arrives between statements has no effect. */
-  void resetCancellation() {
+  void beginStatement(String sql, long receiptNanos) {
+    statementSql = sql;
+    statementReceiptNanos = receiptNanos;
     cancelled = false;
   }
 
@@ -139,6 +144,17 @@ final class QueryRunner {
 
   private Answer executePlan(
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
+    Supplier<Answer> execution = () -> dispatchPlan(plan, read, mode, samplePercent, deadlineNanos);
+    return plan.readsUserTable()
+        ? services
+            .monitoring()
+            .getQueryLog()
+            .recordQuery(user, statementSql, statementReceiptNanos, execution)
+        : execution.get();
+  }
+
+  private Answer dispatchPlan(
+      QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
     ClusterState state = read.state();
     ExecutionContext context =
         ExecutionContext.createSerial(
@@ -150,20 +166,17 @@ final class QueryRunner {
       if (cancelled) {
         query.cancelQuery();
       }
-      Answer answer =
-          QueryExecutor.executeQuery(
-              plan,
-              new QueryEnvironment(
-                  state.catalog(),
-                  state.manifest(),
-                  query,
-                  deadlineNanos,
-                  mode,
-                  settings.getMaxMissingGroups(),
-                  read.linearizable(),
-                  context));
-      services.queryTotals().recordAnswer(answer);
-      return answer;
+      return QueryExecutor.executeQuery(
+          plan,
+          new QueryEnvironment(
+              state.catalog(),
+              state.manifest(),
+              query,
+              deadlineNanos,
+              mode,
+              settings.getMaxMissingGroups(),
+              read.linearizable(),
+              context));
     } catch (SqlException e) {
       if (e.getSqlState() == SqlState.QUERY_CANCELED && !cancelled) {
         throw new SqlException(

@@ -6,6 +6,8 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
+import dev.cohash.coordinator.CoordinatorConfig;
+import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.metadata.StateRead;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.ClientStatement;
@@ -63,6 +65,8 @@ public final class Session implements ClientSession {
         new Transaction(
             settings,
             () -> services.loader().openBatch(queryRunner::isCancelled),
+            (batch, batchId) ->
+                services.monitoring().getBatchLog().commitBatch(user, batch, batchId),
             filteredListener);
     executor =
         new StatementExecutor(
@@ -143,7 +147,9 @@ public final class Session implements ClientSession {
         transaction.getStartTime(),
         user,
         settings.getAllValues(),
-        services.systemTables());
+        services
+            .monitoring()
+            .listViews(new Viewer(user, user.equals(CoordinatorConfig.ADMIN_USER))));
   }
 
   private final class SessionStatement implements ClientStatement {
@@ -194,7 +200,7 @@ public final class Session implements ClientSession {
 
     @Override
     public StatementResult execute(List<@Nullable Object> parameters, long receiptNanos) {
-      queryRunner.resetCancellation();
+      queryRunner.beginStatement(parsed.sql(), receiptNanos);
       Statement statement = bindStatement(parameters, receiptNanos);
       StateRead read = readState(parsed, receiptNanos);
       currentRead = null;

@@ -70,6 +70,11 @@ final class SessionSettings {
         });
   }
 
+  /** Returns whether a commit only checks the keys of its batch. */
+  boolean isCheckOnly() {
+    return getValue(Setting.CHECK_ONLY).equals("on");
+  }
+
   String getValue(Setting setting) {
     for (Map<Setting, String> layer : List.of(localValues, uncommittedValues, committedValues)) {
       String value = layer.get(setting);

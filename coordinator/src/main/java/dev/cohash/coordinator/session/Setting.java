@@ -19,6 +19,7 @@ enum Setting {
   MAX_MISSING_GROUPS("cohash.max_missing_groups", "20", SettingValues.requireInteger(0, 100_000)),
   LOAD_VERSION("cohash.load_version", SettingValues.LATEST, SettingValues::normalizeLoadVersion),
   BATCH_ID("cohash.batch_id", "", SettingValues::normalizeBatchId),
+  CHECK_ONLY("cohash.check_only", "off", SettingValues::normalizeBoolean),
   TIME_ZONE("TimeZone", "UTC", SettingValues::normalizeTimeZone),
   DATE_STYLE("DateStyle", "ISO, YMD", SettingValues::normalizeDateStyle),
   CLIENT_MIN_MESSAGES(

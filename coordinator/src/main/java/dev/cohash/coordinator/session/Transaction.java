@@ -8,6 +8,7 @@ import dev.cohash.pgwire.ClientSession.TransactionStatus;
 import dev.cohash.pgwire.Notice;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Transaction {
   private final SessionSettings settings;
   private final Supplier<LoadBatch> batchFactory;
+  private final BiFunction<LoadBatch, @Nullable String, LoadResult> committer;
   private final Consumer<Notice> noticeListener;
   private TransactionStatus status = TransactionStatus.IDLE;
   private @Nullable Instant startTime;
@@ -26,9 +28,13 @@ final class Transaction {
   private boolean changedCatalog;
 
   Transaction(
-      SessionSettings settings, Supplier<LoadBatch> batchFactory, Consumer<Notice> noticeListener) {
+      SessionSettings settings,
+      Supplier<LoadBatch> batchFactory,
+      BiFunction<LoadBatch, @Nullable String, LoadResult> committer,
+      Consumer<Notice> noticeListener) {
     this.settings = settings;
     this.batchFactory = batchFactory;
+    this.committer = committer;
     this.noticeListener = noticeListener;
   }
 
@@ -97,8 +103,13 @@ final class Transaction {
       return;
     }
     String batchId = settings.getBatchId();
-    if (batch != null && (batchId != null || !batch.isEmpty())) {
-      LoadResult result = batch.commitBatch(batchId);
+    if (batch != null && settings.isCheckOnly()) {
+      batch.checkKeys();
+      sendWarning(
+          SqlState.WARNING,
+          "the batch is valid, and was discarded because cohash.check_only is on");
+    } else if (batch != null && (batchId != null || !batch.isEmpty())) {
+      LoadResult result = committer.apply(batch, batchId);
       if (result.repeated()) {
         noticeListener.accept(
             Notice.createNotice(

@@ -1,5 +1,6 @@
 package dev.cohash.metadata.state;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Bytes;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.metadata.BatchCommit;
@@ -58,6 +59,12 @@ final class CommitHistory {
 
   Optional<CommittedBatch> findBatch(String batchId) {
     return Optional.ofNullable(batches.get(batchId));
+  }
+
+  Map<String, CommittedBatch> listRecentBatches(int maxCount) {
+    return batches.reversed().entrySet().stream()
+        .limit(maxCount)
+        .collect(ImmutableMap.toImmutableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   Optional<CommitResult> findOutcome(long stagingId) {

@@ -15,6 +15,7 @@ import dev.cohash.rpc.cluster.Placement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,10 @@ public final class MetadataStore {
 
   public synchronized Optional<CommittedBatch> findBatch(String batchId) {
     return history.findBatch(batchId);
+  }
+
+  public synchronized Map<String, CommittedBatch> listRecentBatches(int maxCount) {
+    return history.listRecentBatches(maxCount);
   }
 
   /** Applies {@code command}. An invalid one is rejected, and leaves the state as it was. */

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.monitoring;
 
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.estimation.Answer;
@@ -6,7 +6,7 @@ import dev.cohash.estimation.RoundStatistics;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Counts the work of a coordinator's answered queries since it started. Thread-safe. */
-public final class QueryTotals {
+final class QueryTotals {
   final LongAdder exactCount = new LongAdder();
   final LongAdder approximateCount = new LongAdder();
   final LongAdder requestedPartitionCount = new LongAdder();

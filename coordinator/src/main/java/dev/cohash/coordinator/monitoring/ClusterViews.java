@@ -1,4 +1,6 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.monitoring;
+
+import static dev.cohash.coordinator.monitoring.ViewRows.createView;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.manifest.PartitionEntry;
@@ -12,13 +14,12 @@ import dev.cohash.sql.SystemTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The views in schema {@code cohash} that describe the cluster. */
-public final class ClusterViews {
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+final class ClusterViews {
+  static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   private final MetadataService metadata;
 
@@ -26,7 +27,7 @@ public final class ClusterViews {
     this.metadata = metadata;
   }
 
-  public static List<SystemTable> createViews(MetadataService metadata, QueryTotals totals) {
+  static List<SystemTable> createViews(MetadataService metadata, QueryTotals totals) {
     ClusterViews views = new ClusterViews(metadata);
     return List.of(
         createView(
@@ -118,11 +119,6 @@ public final class ClusterViews {
                       .sum());
             })
         .toList();
-  }
-
-  private static SystemTable createView(
-      String name, Supplier<List<List<?>>> rows, Column... columns) {
-    return new SystemTable("cohash", name, List.of(columns), rows);
   }
 
   private static Column createCount(String name) {

@@ -1,0 +1,52 @@
+package dev.cohash.coordinator.monitoring;
+
+import com.google.common.collect.ImmutableList;
+import dev.cohash.metadata.MetadataService;
+import dev.cohash.sql.SystemTable;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The logs, views and metrics of one coordinator. Thread-safe. */
+public final class Monitoring implements AutoCloseable {
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final LogFile logFile;
+  private final QueryLog queryLog;
+  private final BatchLog batchLog;
+  private final List<SystemTable> clusterViews;
+
+  public Monitoring(MetadataService metadata, Path logDirectory) throws IOException {
+    QueryTotals totals = new QueryTotals();
+    Metrics metrics = new Metrics(registry, metadata, totals);
+    logFile = new LogFile(logDirectory);
+    queryLog = new QueryLog(totals, metrics, logFile);
+    batchLog = new BatchLog(metadata, metrics);
+    clusterViews = ClusterViews.createViews(metadata, totals);
+  }
+
+  public PrometheusRegistry getRegistry() {
+    return registry;
+  }
+
+  public QueryLog getQueryLog() {
+    return queryLog;
+  }
+
+  public BatchLog getBatchLog() {
+    return batchLog;
+  }
+
+  /** Returns the views of schema {@code cohash} as {@code viewer} sees them. */
+  public List<SystemTable> listViews(Viewer viewer) {
+    return ImmutableList.<SystemTable>builder()
+        .addAll(clusterViews)
+        .add(queryLog.createView(viewer), batchLog.createView(viewer))
+        .build();
+  }
+
+  @Override
+  public void close() {
+    logFile.close();
+  }
+}

@@ -1,0 +1,133 @@
+package dev.cohash.coordinator.monitoring;
+
+import static dev.cohash.coordinator.monitoring.ViewRows.createColumn;
+
+import com.google.common.collect.EvictingQueue;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.Answer;
+import dev.cohash.sql.SystemTable;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The running and the most recent queries of one coordinator. Thread-safe. */
+public final class QueryLog {
+  private static final int MAX_RECORD_COUNT = 2000;
+  private static final int MAX_TEXT_CHARS = 4000;
+
+  record RunningQuery(
+      long queryId, Instant startedAt, long receiptNanos, String user, String sql) {}
+
+  private final QueryTotals totals;
+  private final Metrics metrics;
+  private final LogFile logFile;
+  private final Set<RunningQuery> runningQueries = new LinkedHashSet<>();
+  private final Queue<QueryRecord> records = EvictingQueue.create(MAX_RECORD_COUNT);
+  private long lastQueryId;
+
+  QueryLog(QueryTotals totals, Metrics metrics, LogFile logFile) {
+    this.totals = totals;
+    this.metrics = metrics;
+    this.logFile = logFile;
+  }
+
+  /** Runs {@code execution}, and records its outcome unless its answer has no label. */
+  public Answer recordQuery(
+      String user, String sql, long receiptNanos, Supplier<Answer> execution) {
+    RunningQuery query = startQuery(user, truncateText(sql), receiptNanos);
+    QueryRecord record = null;
+    try {
+      Answer answer = execution.get();
+      totals.recordAnswer(answer);
+      if (answer.label() != null) {
+        record = QueryRecord.fromAnswer(query, answer, answer.label());
+      }
+      return answer;
+    } catch (RuntimeException e) {
+      record =
+          QueryRecord.fromFailure(
+              query,
+              e instanceof SqlException error
+                  ? error
+                  : new SqlException(SqlState.INTERNAL_ERROR, e.toString()));
+      throw e;
+    } finally {
+      finishQuery(query, record);
+    }
+  }
+
+  SystemTable createView(Viewer viewer) {
+    return ViewRows.createView(
+        "queries",
+        () -> listRecords().stream().<List<?>>map(record -> createRow(record, viewer)).toList(),
+        createColumn("query_id", DataType.BIGINT),
+        createColumn("started_at", DataType.TIMESTAMPTZ),
+        createColumn("user_name", DataType.TEXT),
+        createColumn("state", DataType.TEXT),
+        createColumn("elapsed_ms", DataType.DOUBLE),
+        createColumn("partitions_included", DataType.BIGINT),
+        createColumn("partitions_total", DataType.BIGINT),
+        createColumn("load_version", DataType.BIGINT),
+        createColumn("row_count", DataType.BIGINT),
+        createColumn("sqlstate", DataType.TEXT),
+        createColumn("detail", DataType.TEXT),
+        createColumn("query", DataType.TEXT));
+  }
+
+  static String truncateText(String text) {
+    int length = MAX_TEXT_CHARS;
+    if (text.length() <= length) {
+      return text;
+    }
+    return text.substring(0, Character.isLowSurrogate(text.charAt(length)) ? length - 1 : length)
+        + "...";
+  }
+
+  private static List<?> createRow(QueryRecord record, Viewer viewer) {
+    return Arrays.<@Nullable Object>asList(
+        record.queryId(),
+        record.startedAt(),
+        record.userName(),
+        record.state(),
+        record.elapsedMs(),
+        record.partitionsIncluded(),
+        record.partitionsTotal(),
+        record.loadVersion(),
+        record.rowCount(),
+        record.sqlstate(),
+        viewer.filterText(record.userName(), record.detail()),
+        viewer.filterText(record.userName(), record.query()));
+  }
+
+  private synchronized RunningQuery startQuery(String user, String sql, long receiptNanos) {
+    RunningQuery query =
+        new RunningQuery(++lastQueryId, ViewRows.getInstant(receiptNanos), receiptNanos, user, sql);
+    runningQueries.add(query);
+    metrics.setRunningQueryCount(runningQueries.size());
+    return query;
+  }
+
+  private synchronized void finishQuery(RunningQuery query, @Nullable QueryRecord record) {
+    runningQueries.remove(query);
+    metrics.setRunningQueryCount(runningQueries.size());
+    if (record != null) {
+      records.add(record);
+      metrics.recordQuery(record);
+      logFile.appendRecord(record);
+    }
+  }
+
+  private synchronized List<QueryRecord> listRecords() {
+    List<QueryRecord> all = new ArrayList<>(records);
+    runningQueries.stream().map(QueryRecord::fromRunning).forEach(all::add);
+    return all;
+  }
+}
