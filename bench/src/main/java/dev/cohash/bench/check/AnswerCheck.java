@@ -28,6 +28,10 @@ public final class AnswerCheck {
   private final List<Double> halfWidths = new ArrayList<>();
   private int intervalCount;
   private int coveringIntervalCount;
+  private int openIntervalCount;
+  private int absentRowCount;
+  private int presentRowCount;
+  private int rightPresentRowCount;
 
   public AnswerCheck(LabeledAnswer answer, ResultTable truth) {
     this.answer = answer;
@@ -57,6 +61,31 @@ public final class AnswerCheck {
 
   public int getCoveringIntervalCount() {
     return coveringIntervalCount;
+  }
+
+  /** Returns how many of the intervals have an open end. */
+  public int getOpenIntervalCount() {
+    return openIntervalCount;
+  }
+
+  /** Returns the number of true rows for which the answer has no estimate. */
+  public int getAbsentRowCount() {
+    return absentRowCount;
+  }
+
+  public int getPresentRowCount() {
+    return presentRowCount;
+  }
+
+  /** Returns the number of {@code present} rows that are not in the true result. */
+  public int getWrongPresentRowCount() {
+    return presentRowCount - rightPresentRowCount;
+  }
+
+  public boolean flagsMissingGroups() {
+    return !answer.exact()
+        && !table.rows().isEmpty()
+        && "t".equals(table.getValue(0, "_groups_possibly_missing"));
   }
 
   /**
@@ -110,18 +139,22 @@ public final class AnswerCheck {
           "P1: an exact answer has %d rows, expected %d"
               .formatted(table.rows().size(), truth.rows().size()));
     }
-    boolean flagsMissingGroups =
-        !answer.exact()
-            && !table.rows().isEmpty()
-            && "t".equals(table.getValue(0, "_groups_possibly_missing"));
+    boolean flagsMissingGroups = flagsMissingGroups();
+    presentRowCount = (int) estimatedRows.values().stream().filter(this::isPresent).count();
     for (int trueIndex = 0; trueIndex < truth.rows().size(); trueIndex++) {
       List<@Nullable String> key = getValues(truth, trueIndex, keyColumns);
       Integer rowIndex = estimatedRows.get(key);
       if (rowIndex == null && !flagsMissingGroups) {
         violations.add("P5: group %s is absent without a flag".formatted(key));
       }
+      absentRowCount += rowIndex == null ? 1 : 0;
+      rightPresentRowCount += rowIndex != null && isPresent(rowIndex) ? 1 : 0;
       halfWidths.add(rowIndex == null ? Double.POSITIVE_INFINITY : compareRow(rowIndex, trueIndex));
     }
+  }
+
+  private boolean isPresent(int rowIndex) {
+    return "present".equals(table.getValue(rowIndex, "_status"));
   }
 
   /** Returns the row's widest relative half-width. */
@@ -150,6 +183,7 @@ public final class AnswerCheck {
         }
       } else if (expected != null) {
         intervalCount++;
+        openIntervalCount += low == null || high == null ? 1 : 0;
         coveringIntervalCount +=
             (low == null || compareValues(low, expected) <= 0)
                     && (high == null || compareValues(high, expected) >= 0)

@@ -14,7 +14,12 @@ public record PricingQuery(String name, String template) {
 
   /** Returns the mix, in which every query has the same weight. */
   public static List<PricingQuery> listQueries() {
-    return RetailTable.readStatements("queries.sql").stream()
+    return listQueries("queries.sql");
+  }
+
+  /** Returns the queries of a resource in the same format. */
+  public static List<PricingQuery> listQueries(String resourceName) {
+    return RetailTable.readStatements(resourceName).stream()
         .map(
             text ->
                 new PricingQuery(

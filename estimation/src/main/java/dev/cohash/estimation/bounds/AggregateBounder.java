@@ -1,6 +1,7 @@
 package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createBigint;
 import static dev.cohash.common.expression.Expressions.createCoalesce;
 import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.common.expression.Expressions.createIsNull;
@@ -14,6 +15,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
@@ -34,12 +36,12 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +91,8 @@ public final class AggregateBounder {
     }
     hasCertainKeys = inputColumns.bindExpression(createAnd(certainties));
     rowState = inputColumns.bindState(input.state().restrictRows(Literal.TRUE, hasCertainKeys));
-    Reduction reduction = new Reduction(this::reduceTerm, rowState, input.unseenRows());
+    Reduction reduction =
+        new Reduction(this::reduceTerm, rowState, input.unseenRows(), findExclusions());
     groupState =
         aggregate.keys().isEmpty() || rowState.isCertain()
             ? RowState.CERTAIN
@@ -152,6 +155,30 @@ public final class AggregateBounder {
       }
     }
     return new BoundedPlan(columns.buildPlan(node), boundValues, state, unseenRows, List.of());
+  }
+
+  /**
+   * A branch of a UnionAll that is grouped by the same keys has one row per group, so a group that
+   * has a seen row from that branch has no unseen one.
+   */
+  private Map<UnseenRows, Expression> findExclusions() {
+    IdentityHashMap<UnseenRows, Expression> exclusions = new IdentityHashMap<>();
+    for (UnseenRows rows : input.unseenRows()) {
+      UnseenRows.Branch branch = rows.branch();
+      if (branch != null
+          && aggregate.input() instanceof PlanNode.UnionAll union
+          && !rows.frequency().isSample()) {
+        PlanNode branchPlan = union.inputs().get(branch.index());
+        List<Variable> branchKeys =
+            aggregate.keys().stream()
+                .map(key -> branchPlan.getOutputs().get(union.outputs().indexOf(key)))
+                .toList();
+        if (context.isUnique(branchPlan, branchKeys)) {
+          exclusions.put(rows, isEqual(branch.column(), createBigint(branch.index())));
+        }
+      }
+    }
+    return exclusions;
   }
 
   private BoundedValue boundCall(AggregateCall call, Reduction reduction) {
@@ -256,73 +283,70 @@ public final class AggregateBounder {
       Expression argument,
       BoundedValue value,
       Reduction reduction) {
-    OptionalDouble fraction = QuantileBounder.findFraction(call);
     if (ValueEncoding.isOpaque(estimate.type())
-        || fraction.isEmpty()
+        || QuantileBounder.findFraction(call).isEmpty()
         || !hasCertainKeys.equals(Literal.TRUE)) {
       return reduction.boundMember(estimate, argument, value);
     }
-    // A row that may not belong moves the percentile at most as far as an extreme value does.
-    Expression isCertain =
-        createOr(
-            isAbsent(value.low()),
-            createAnd(rowState.certain(), negatePredicate(value.mayBeNull())));
-    Literal lowest = createDouble(-SENTINEL);
-    Literal highest = createDouble(SENTINEL);
-    Expression lowTerm =
-        selectCase(
-            createAnd(isCertain, createNot(isTrue(isLess(value.low(), lowest)))),
-            value.low(),
-            lowest);
-    Expression highTerm =
-        selectCase(
-            createAnd(isCertain, createNot(isTrue(isLess(highest, value.high())))),
-            value.high(),
-            highest);
-    Expression low = reducePercentile(call, lowTerm, Reduction.Side.LOW);
-    Expression high = reducePercentile(call, highTerm, Reduction.Side.HIGH);
-    if (!input.unseenRows().isEmpty()) {
-      QuantileBounder bounder =
-          QuantileBounder.createForUnseenRows(call, argument, input.unseenRows(), context);
-      Variable lowValue = inputColumns.bindVariable(lowTerm);
-      Variable highValue = inputColumns.bindVariable(highTerm);
-      QuantileBounder.Ranks lowRanks = bounder.createRanks(plainKeys, lowValue, ONE, null);
-      QuantileBounder.Ranks highRanks = bounder.createRanks(plainKeys, highValue, ONE, null);
-      inputWindows.addAll(List.of(lowRanks::appendTo, highRanks::appendTo));
-      low =
-          createLeast(
-              low,
-              reduceTerm(
-                  AggregateFunction.MIN,
-                  bounder.getLowTerm(lowRanks),
-                  DataType.DOUBLE,
-                  Reduction.Side.LOW));
-      high =
-          createGreatest(
-              high,
-              reduceTerm(
-                  AggregateFunction.MIN,
-                  bounder.getHighTerm(highRanks),
-                  DataType.DOUBLE,
-                  Reduction.Side.HIGH));
-    }
     BoundedValue member =
         new Reduction(this::reduceTerm, rowState, List.of()).boundMember(estimate, argument, value);
-    Literal threshold = createDouble(Math.sqrt(SENTINEL));
     return BoundedValue.createBounded(
         estimate,
-        selectCase(isFiniteSentinel(low, threshold), member.low(), low),
-        selectCase(isFiniteSentinel(high, threshold), member.high(), high));
+        boundPercentileEnd(call, argument, value, member.low(), Reduction.Side.LOW),
+        boundPercentileEnd(call, argument, value, member.high(), Reduction.Side.HIGH));
   }
 
-  private static Expression isFiniteSentinel(Expression end, Literal threshold) {
-    Expression magnitude = applyFunction(ScalarFunction.ABS, end);
-    return createAnd(isLess(threshold, magnitude), isLess(magnitude, PLUS_INFINITY));
-  }
-
-  private Expression reducePercentile(AggregateCall call, Expression term, Reduction.Side side) {
-    return addCall(
-        createPlainCall(call.function(), DataType.DOUBLE, term, call.arguments().get(1)), side);
+  /** A row that may not belong moves the percentile at most as far as an extreme value does. */
+  private Expression boundPercentileEnd(
+      AggregateCall call,
+      Expression argument,
+      BoundedValue value,
+      Expression extreme,
+      Reduction.Side side) {
+    boolean isLow = side == Reduction.Side.LOW;
+    Expression end = isLow ? value.low() : value.high();
+    Expression isKnown =
+        createAnd(
+            rowState.certain(),
+            negatePredicate(value.mayBeNull()),
+            isLess(applyFunction(ScalarFunction.ABS, end), createDouble(SENTINEL)));
+    Variable term =
+        inputColumns.bindVariable(
+            selectCase(
+                createOr(isAbsent(end), isTrue(isKnown)),
+                end,
+                createDouble(isLow ? -SENTINEL : SENTINEL)));
+    List<Expression> arguments = new ArrayList<>(List.of(term, call.arguments().get(1)));
+    BoundedValue weight = BoundedValue.createCertain(createBigint(1));
+    if (call.arguments().size() > 2) {
+      weight =
+          new ExpressionBounder(input.values(), inputColumns::bindExpression)
+              .boundExpression(call.arguments().get(2));
+      arguments.add(createCoalesce(weight.estimate(), createBigint(1)));
+    }
+    Expression bound =
+        addCall(
+            createPlainCall(call.function(), DataType.DOUBLE, arguments.toArray(Expression[]::new)),
+            side);
+    if (!input.unseenRows().isEmpty() || !weight.low().equals(weight.high())) {
+      QuantileBounder bounder =
+          QuantileBounder.createForUnseenRows(call, argument, input.unseenRows(), context);
+      QuantileBounder.Ranks ranks = bounder.createRanks(plainKeys, term, weight, null);
+      inputWindows.add(ranks::appendTo);
+      Expression shifted =
+          reduceTerm(
+              AggregateFunction.MIN,
+              isLow ? bounder.getLowTerm(ranks) : bounder.getHighTerm(ranks),
+              DataType.DOUBLE,
+              side);
+      bound = isLow ? createLeast(bound, shifted) : createGreatest(bound, shifted);
+    }
+    Expression magnitude = applyFunction(ScalarFunction.ABS, bound);
+    return selectCase(
+        createAnd(
+            isLess(createDouble(Math.sqrt(SENTINEL)), magnitude), isLess(magnitude, PLUS_INFINITY)),
+        extreme,
+        bound);
   }
 
   private Expression reduceTerm(

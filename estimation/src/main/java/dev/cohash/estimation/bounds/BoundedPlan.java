@@ -96,6 +96,12 @@ public record BoundedPlan(
         .forEach(
             value -> value.getParts().forEach(part -> Expressions.collectVariables(part, columns)));
     state.getParts().forEach(part -> Expressions.collectVariables(part, columns));
+    List<Variable> available = node.getOutputs();
+    for (UnseenRows rows : unseenRows) {
+      if (rows.branch() != null && available.contains(rows.branch().column())) {
+        columns.add(rows.branch().column());
+      }
+    }
     return new BoundedPlan(
         Plans.selectOutputs(node, List.copyOf(columns)), retainedValues, state, unseenRows, order);
   }

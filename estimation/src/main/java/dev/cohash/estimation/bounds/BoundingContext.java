@@ -26,6 +26,9 @@ public final class BoundingContext {
   /** The standard normal quantile of a two-sided interval at {@link #ERROR_RATE}. */
   public static final double NORMAL_QUANTILE = 1.96;
 
+  /** The part of the error rate that may be spent on assuming that a rare event did not happen. */
+  public static final double RARE_EVENT_SHARE = 0.8;
+
   private final VariableAllocator variables;
   private final PropertyDeriver properties;
   private final @Nullable ExecutionContext execution;

@@ -3,14 +3,18 @@ package dev.cohash.estimation.bounds;
 import static dev.cohash.common.expression.Expressions.createCast;
 
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.DataType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds UnionAll and Expand, whose branches must agree on the columns of uncertainty. */
 final class BranchBounder {
@@ -50,6 +54,10 @@ final class BranchBounder {
               new ProjectionBuilder(context)));
     }
     BranchBounder bounder = new BranchBounder(union.outputs(), branches, context);
+    Variable branchColumn = context.createVariable("branch", DataType.BIGINT);
+    bounder.addColumn(
+        branchColumn,
+        IntStream.range(0, inputs.size()).<Expression>mapToObj(Expressions::createBigint).toList());
     List<PlanNode> nodes = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       List<Assignment> assignments =
@@ -60,7 +68,7 @@ final class BranchBounder {
           new PlanNode.Project(
               branches.get(index).columns().buildPlan(inputs.get(index).node()), assignments));
     }
-    return bounder.createPlan(new PlanNode.UnionAll(nodes, bounder.physicalOutputs));
+    return bounder.createPlan(new PlanNode.UnionAll(nodes, bounder.physicalOutputs), branchColumn);
   }
 
   static BoundedPlan boundExpand(
@@ -73,7 +81,8 @@ final class BranchBounder {
             context);
     return bounder.createPlan(
         new PlanNode.Expand(
-            columns.buildPlan(input.node()), bounder.physicalOutputs, bounder.physicalRows));
+            columns.buildPlan(input.node()), bounder.physicalOutputs, bounder.physicalRows),
+        null);
   }
 
   private void addOutput(int index) {
@@ -118,17 +127,23 @@ final class BranchBounder {
     }
   }
 
-  private BoundedPlan createPlan(PlanNode node) {
+  private BoundedPlan createPlan(PlanNode node, @Nullable Variable branchColumn) {
     List<UnseenRows> unseenRows = new ArrayList<>();
-    for (Branch branch : branches) {
+    for (int branchIndex = 0; branchIndex < branches.size(); branchIndex++) {
+      Branch branch = branches.get(branchIndex);
       List<Assignment> assignments = new ArrayList<>();
       for (int index = 0; index < outputs.size(); index++) {
         assignments.add(new Assignment(outputs.get(index), branch.row().get(index)));
       }
-      branch
-          .input()
-          .unseenRows()
-          .forEach(rows -> unseenRows.add(rows.applyAssignments(assignments)));
+      for (UnseenRows rows : branch.input().unseenRows()) {
+        UnseenRows renamed = rows.applyAssignments(assignments);
+        unseenRows.add(
+            new UnseenRows(
+                renamed.ranges(),
+                renamed.frequency(),
+                renamed.names(),
+                branchColumn == null ? null : new UnseenRows.Branch(branchColumn, branchIndex)));
+      }
     }
     return new BoundedPlan(node, values, state, unseenRows, List.of());
   }

@@ -3,7 +3,9 @@ package dev.cohash.estimation.bounds;
 import static dev.cohash.common.expression.Expressions.createAnd;
 import static dev.cohash.common.expression.Expressions.createBigint;
 import static dev.cohash.common.expression.Expressions.createComparison;
+import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
@@ -121,7 +123,7 @@ final class JoinBounder {
   }
 
   private RowState combineStates(Expression estimated, Expression certain) {
-    RowState state = left.state().restrictRows(estimated, certain);
+    RowState state = left.state().restrictRows(estimated, certain).limitDeviations(PLUS_INFINITY);
     Expression rightRatio = right.state().expansionRatio();
     boolean keepsRightRows = join.type() != JoinType.SEMI && join.type() != JoinType.ANTI;
     return rightRatio.equals(ZERO) || !keepsRightRows
@@ -191,6 +193,14 @@ final class JoinBounder {
               combineStates(
                   createOr(isFirst, match.estimated()), createOr(isFirst, match.certain()));
         };
+    if (!unseenRows.isEmpty()
+        && left.hasCertainRows()
+        && context.isUnique(join.left(), certainKeys.stream().map(JoinKey::left).toList())) {
+      double maxCount = unseenRows.stream().mapToDouble(rows -> rows.frequency().maxCount()).sum();
+      state =
+          state.limitDeviations(
+              selectCase(isTrue(isJoined), PLUS_INFINITY, createDouble(maxCount)));
+    }
     state = columns.bindState(state);
     return new BoundedPlan(
         Plans.createFilter(columns.buildPlan(node), isKept), values, state, List.of(), List.of());

@@ -1,9 +1,12 @@
 package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createCoalesce;
 import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.common.expression.Expressions.createIsNotNull;
+import static dev.cohash.common.expression.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
@@ -71,6 +74,7 @@ public final class QuantileBounder {
     this.context = context;
   }
 
+  /** A weighted percentile reads groups of values, whose weights are estimated counts. */
   static QuantileBounder createForUnseenRows(
       AggregateCall call,
       Expression argument,
@@ -82,10 +86,15 @@ public final class QuantileBounder {
     Range range = Range.EMPTY;
     for (UnseenRows rows : unseenRows) {
       UnseenRows.Frequency frequency = rows.frequency();
-      ratio = Math.max(ratio, frequency.isSample() ? frequency.ratio() : 0);
-      clusterSize = Math.max(clusterSize, frequency.clusterSize());
-      extraRowCount +=
-          frequency.isSample() ? frequency.outlierCount() * clusterSize : frequency.maxCount();
+      boolean isScaled = call.arguments().size() > 2 && !frequency.isSample();
+      if (Double.isFinite(frequency.ratio()) && (frequency.isSample() || isScaled)) {
+        ratio = Math.max(ratio, frequency.ratio());
+        clusterSize =
+            Math.max(clusterSize, frequency.clusterSize() * (isScaled ? 1 + frequency.ratio() : 1));
+        extraRowCount += frequency.outlierCount() * (isScaled ? frequency.clusterSize() : 1);
+      } else {
+        extraRowCount += frequency.maxCount();
+      }
       range = range.spanRange(rows.getRange(argument));
     }
     return new QuantileBounder(
@@ -95,9 +104,9 @@ public final class QuantileBounder {
         context);
   }
 
-  /** Returns the fraction of an unweighted percentile call, unless it is NULL. */
+  /** Returns the fraction of a percentile call, unless it is NULL or another function. */
   public static OptionalDouble findFraction(AggregateCall call) {
-    return call.arguments().size() == 2
+    return call.arguments().size() >= 2
             && ConstantEvaluator.evaluateConstant(call.arguments().get(1)) instanceof Number number
         ? OptionalDouble.of(number.doubleValue())
         : OptionalDouble.empty();
@@ -109,8 +118,18 @@ public final class QuantileBounder {
    * @param clusterSquares if not null, sums within a group to the sum of its squared cluster sizes
    */
   public Ranks createRanks(
-      List<Variable> keys, Variable value, Expression weight, @Nullable Expression clusterSquares) {
-    Expression counted = keepWhere(createIsNotNull(value), weight);
+      List<Variable> keys,
+      Variable value,
+      BoundedValue weight,
+      @Nullable Expression clusterSquares) {
+    Expression hasValue = createIsNotNull(value);
+    Expression counted =
+        keepWhere(hasValue, createCoalesce(ValueEncoding.encodeExpression(weight.estimate()), ONE));
+    // The margin for rows that are missing at random covers the error of the weights too.
+    Expression weightError =
+        missing.ratio() > 0
+            ? ZERO
+            : keepWhere(hasValue, createDifference(weight.high(), weight.low()));
     return new Ranks(
         keys,
         value,
@@ -121,7 +140,8 @@ public final class QuantileBounder {
                 clusterSquares == null
                     ? createProduct(counted, createDouble(missing.clusterSize()))
                     : clusterSquares,
-                WindowFrames.WHOLE_PARTITION)));
+                WindowFrames.WHOLE_PARTITION),
+            createSumCall(weightError, WindowFrames.WHOLE_PARTITION)));
   }
 
   /** Returns a term whose MIN is the lower bound, or NULL if no row is likely to be missing. */
@@ -168,6 +188,10 @@ public final class QuantileBounder {
     return createGreatest(ranks.calls().get(2).output(), ONE);
   }
 
+  private static Expression getWeightError(Ranks ranks) {
+    return createCoalesce(ranks.calls().get(3).output(), ZERO);
+  }
+
   private Expression mayMissRows(Ranks ranks) {
     if (missing.extraRowCount() > 0 || missing.extraRatio() > 0) {
       return createIsNotNull(ranks.value());
@@ -177,7 +201,11 @@ public final class QuantileBounder {
         createProduct(createSum(getRowCount(ranks), ONE), createDouble(missing.ratio()));
     return createAnd(
         createIsNotNull(ranks.value()),
-        isLess(createDouble(0.8 * context.getErrorRate()), probability));
+        createOr(
+            isLess(
+                createDouble(BoundingContext.RARE_EVENT_SHARE * context.getErrorRate()),
+                probability),
+            isLess(ZERO, getWeightError(ranks))));
   }
 
   private Expression getCenter(Ranks ranks) {
@@ -204,6 +232,6 @@ public final class QuantileBounder {
         createSum(
             createProduct(getRowCount(ranks), createDouble(shift * missing.extraRatio())),
             createDouble(shift == 0 ? 0 : shift * missing.extraRowCount()));
-    return createSum(createSum(deviation, jump), extra);
+    return createSum(createSum(deviation, jump), createSum(extra, getWeightError(ranks)));
   }
 }

@@ -16,6 +16,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
@@ -28,6 +29,7 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +57,19 @@ public final class Reduction {
   private final RowState state;
   private final List<UnseenRows> unseenRows;
 
+  /** For unseen rows of which a group has at most one, the seen rows that rule it out. */
+  private final Map<UnseenRows, Expression> exclusions;
+
   Reduction(Reducer reducer, RowState state, List<UnseenRows> unseenRows) {
+    this(reducer, state, unseenRows, Map.of());
+  }
+
+  Reduction(
+      Reducer reducer,
+      RowState state,
+      List<UnseenRows> unseenRows,
+      Map<UnseenRows, Expression> exclusions) {
+    this.exclusions = exclusions;
     this.reducer = reducer;
     this.state = state;
     this.unseenRows = unseenRows;
@@ -114,12 +128,21 @@ public final class Reduction {
     if (ValueEncoding.isOpaque(estimate.type())) {
       return boundOpaque(estimate, value);
     }
-    BoundedValue unseen = BoundedValue.createInRange(estimate, getUnseenRange(argument));
-    return BoundedValue.createBounded(
-        estimate,
-        createLeast(reduceDouble(AggregateFunction.MIN, value.low(), Side.LOW), unseen.low()),
-        createGreatest(
-            reduceDouble(AggregateFunction.MAX, value.high(), Side.HIGH), unseen.high()));
+    Expression low = reduceDouble(AggregateFunction.MIN, value.low(), Side.LOW);
+    Expression high = reduceDouble(AggregateFunction.MAX, value.high(), Side.HIGH);
+    for (UnseenRows rows : unseenRows) {
+      BoundedValue unseen = BoundedValue.createInRange(estimate, rows.getRange(argument));
+      // An extreme is rarely in a sparse unseen row, unless no value was seen.
+      boolean isUnlikely =
+          rows.frequency().maxCount() == 0
+              || (rows.frequency().isSparse() && rows.frequency().outlierCount() == 0);
+      Expression applies =
+          createAnd(
+              negatePredicate(isExcluded(rows)), isUnlikely ? isAbsent(estimate) : Literal.TRUE);
+      low = createLeast(low, keepWhere(applies, unseen.low()));
+      high = createGreatest(high, keepWhere(applies, unseen.high()));
+    }
+    return BoundedValue.createBounded(estimate, low, high);
   }
 
   /** Bounds a result that is known only if every row and value is. */
@@ -148,15 +171,6 @@ public final class Reduction {
     }
     Expression high = reduceDouble(function, keepWhere(isCertain, value.high()), Side.HIGH);
     return member.replaceBounds(member.low(), createCoalesce(high, member.high()));
-  }
-
-  /** Returns the range of {@code argument} in the unseen rows that are not too unlikely. */
-  Range getUnseenRange(Expression argument) {
-    return unseenRows.stream()
-        .filter(rows -> rows.frequency().maxCount() > 0)
-        .filter(rows -> !rows.frequency().isSparse() || rows.frequency().outlierCount() > 0)
-        .map(rows -> rows.getRange(argument))
-        .reduce(Range.EMPTY, Range::spanRange);
   }
 
   private BoundedValue boundCount(Expression estimate, Expression argument, BoundedValue value) {
@@ -189,39 +203,77 @@ public final class Reduction {
             selectCase(
                 isCertain, value.high(), keepWhere(hasBounds, createGreatest(value.high(), ZERO))));
     BoundedValue sum =
-        BoundedValue.createBounded(
-            estimate,
-            reduceDouble(AggregateFunction.SUM, terms.low(), Side.LOW),
-            reduceDouble(AggregateFunction.SUM, terms.high(), Side.HIGH));
-    Range sampleRange = Range.EMPTY;
-    Range addition = Range.EMPTY;
-    for (UnseenRows rows : unseenRows) {
-      Range range = ranges.apply(rows);
-      UnseenRows.Frequency frequency = rows.frequency();
-      if (!range.isEmpty()) {
-        // The range of an unseen group also bounds the total of a few such groups.
-        double count =
-            isCount
-                ? frequency.maxCount()
-                : Math.min(frequency.maxCount(), 1 + frequency.expectedCount());
-        addition =
-            addition
-                .spanRange(Range.ZERO)
-                .addRange(
-                    range
-                        .spanRange(Range.ZERO)
-                        .scaleRange(frequency.isSample() ? frequency.outlierCount() : count));
-        sampleRange = frequency.isSample() ? sampleRange.spanRange(range) : sampleRange;
-      }
-    }
+        BoundedValue.createBounded(estimate, sumTerms(terms, Side.LOW), sumTerms(terms, Side.HIGH));
+    Range sampleRange =
+        unseenRows.stream()
+            .filter(rows -> rows.frequency().isSample())
+            .map(ranges)
+            .reduce(Range.EMPTY, Range::spanRange);
     if (!sampleRange.isEmpty()) {
       sum = expandSample(sum, terms, sampleRange);
     }
-    return addition.isEmpty()
-        ? sum
-        : sum.replaceBounds(
-            createSum(createCoalesce(sum.low(), ZERO), createDouble(addition.low())),
-            createSum(createCoalesce(sum.high(), ZERO), createDouble(addition.high())));
+    for (UnseenRows rows : unseenRows) {
+      Range range = ranges.apply(rows);
+      if (!range.isEmpty()) {
+        Range addition = range.spanRange(Range.ZERO).scaleRange(countAddedRows(rows, isCount));
+        Expression isExcluded = isExcluded(rows);
+        sum =
+            sum.replaceBounds(
+                createSum(
+                    createCoalesce(sum.low(), ZERO),
+                    selectCase(isExcluded, ZERO, createDouble(addition.low()))),
+                createSum(
+                    createCoalesce(sum.high(), ZERO),
+                    selectCase(isExcluded, ZERO, createDouble(addition.high()))));
+      }
+    }
+    return sum;
+  }
+
+  private Expression isExcluded(UnseenRows rows) {
+    Expression exclusion = exclusions.get(rows);
+    return exclusion == null ? Literal.FALSE : holdsForAnyRow(exclusion, Side.ESTIMATE);
+  }
+
+  private double countAddedRows(UnseenRows rows, boolean isCount) {
+    UnseenRows.Frequency frequency = rows.frequency();
+    if (frequency.isSample()) {
+      return frequency.outlierCount();
+    }
+    if (exclusions.containsKey(rows)) {
+      return 1;
+    }
+    // The range of an unseen group also bounds the total of a few such groups.
+    return isCount
+        ? frequency.maxCount()
+        : Math.min(frequency.maxCount(), 1 + frequency.expectedCount());
+  }
+
+  /**
+   * Sums one end of {@code terms}. Of the rows with a deviation limit, only so many reach that end.
+   */
+  private Expression sumTerms(BoundedValue terms, Side side) {
+    Expression end = side == Side.LOW ? terms.low() : terms.high();
+    if (state.deviationLimit().equals(PLUS_INFINITY)) {
+      return reduceDouble(AggregateFunction.SUM, end, side);
+    }
+    Expression isLimited =
+        createAnd(isLess(state.deviationLimit(), PLUS_INFINITY), negatePredicate(isAbsent(end)));
+    Expression center = createCoalesce(terms.estimate(), ZERO);
+    Expression deviation =
+        keepWhere(isLimited, applyFunction(ScalarFunction.ABS, createDifference(end, center)));
+    Expression limit =
+        reduceDouble(
+            AggregateFunction.MAX, keepWhere(isLimited, state.deviationLimit()), Side.HIGH);
+    Expression largest = reduceDouble(AggregateFunction.MAX, deviation, Side.HIGH);
+    Expression total =
+        createLeast(
+            reduceDouble(AggregateFunction.SUM, deviation, Side.HIGH),
+            selectCase(isEqual(limit, ZERO), ZERO, createProduct(limit, largest)));
+    return applyFunction(
+        side == Side.LOW ? ScalarFunction.SUBTRACT : ScalarFunction.ADD,
+        reduceDouble(AggregateFunction.SUM, selectCase(isLimited, center, end), side),
+        createCoalesce(total, ZERO));
   }
 
   /**
@@ -232,7 +284,8 @@ public final class Reduction {
     double clusterSize = 0;
     double maxRatio = 0;
     for (UnseenRows rows : unseenRows) {
-      clusterSize = Math.max(clusterSize, rows.frequency().clusterSize());
+      clusterSize =
+          Math.max(clusterSize, rows.frequency().isSample() ? rows.frequency().clusterSize() : 0);
       maxRatio = Math.max(maxRatio, rows.frequency().isSample() ? rows.frequency().ratio() : 0);
     }
     Expression isSampled = isLess(ZERO, state.expansionRatio());

@@ -1,6 +1,7 @@
 package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 
 import dev.cohash.common.expression.Expression;
@@ -15,9 +16,19 @@ import java.util.List;
  * @param certain whether the row belongs for all values within the bounds
  * @param expansionRatio for a row that comes from one partition, the number of similar rows that
  *     the missing partitions are expected to hold; 0 for any other row
+ * @param deviationLimit if finite, the row differs from its estimates only if it matches an unseen
+ *     row, which at most this many rows do
  */
-public record RowState(Expression estimated, Expression certain, Expression expansionRatio) {
+public record RowState(
+    Expression estimated,
+    Expression certain,
+    Expression expansionRatio,
+    Expression deviationLimit) {
   public static final RowState CERTAIN = new RowState(Literal.TRUE, Literal.TRUE, ZERO);
+
+  RowState(Expression estimated, Expression certain, Expression expansionRatio) {
+    this(estimated, certain, expansionRatio, PLUS_INFINITY);
+  }
 
   boolean isCertain() {
     return certain.equals(Literal.TRUE);
@@ -25,15 +36,22 @@ public record RowState(Expression estimated, Expression certain, Expression expa
 
   RowState restrictRows(Expression alsoEstimated, Expression alsoCertain) {
     return new RowState(
-        createAnd(estimated, alsoEstimated), createAnd(certain, alsoCertain), expansionRatio);
+        createAnd(estimated, alsoEstimated),
+        createAnd(certain, alsoCertain),
+        expansionRatio,
+        deviationLimit);
+  }
+
+  RowState limitDeviations(Expression limit) {
+    return new RowState(estimated, certain, expansionRatio, limit);
   }
 
   List<Expression> getParts() {
-    return List.of(estimated, certain, expansionRatio);
+    return List.of(estimated, certain, expansionRatio, deviationLimit);
   }
 
   /** The inverse of {@link #getParts}. */
   static RowState fromParts(List<? extends Expression> parts) {
-    return new RowState(parts.get(0), parts.get(1), parts.get(2));
+    return new RowState(parts.get(0), parts.get(1), parts.get(2), parts.get(3));
   }
 }

@@ -63,18 +63,8 @@ record UnseenRowJoin(
   }
 
   private void addJoinedRows(List<UnseenRows> joined, UnseenRows rows, boolean matchesOneRow) {
-    UnseenRows.Frequency frequency = rows.frequency();
-    if (!matchesOneRow && frequency.maxCount() > 0) {
-      double infinity = Double.POSITIVE_INFINITY;
-      frequency =
-          new UnseenRows.Frequency(
-              infinity,
-              frequency.expectedCount() > 0 ? infinity : 0,
-              frequency.ratio(),
-              frequency.outlierCount(),
-              frequency.clusterSize());
-    }
-    UnseenRows multiplied = rows.replaceFrequency(frequency);
+    UnseenRows multiplied =
+        matchesOneRow ? rows : rows.replaceFrequency(rows.frequency().repeatRows());
     if (join.type() != JoinType.INNER && join.type() != JoinType.SEMI) {
       joined.add(multiplied);
       return;

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +22,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ranges bounds of their values; an expression without an entry is unbounded
  * @param names if not null, one row for each candidate, with those of its variables that are known
+ * @param branch known only directly above a UnionAll
  */
 public record UnseenRows(
-    Map<Expression, Range> ranges, Frequency frequency, @Nullable PlanNode names) {
+    Map<Expression, Range> ranges,
+    Frequency frequency,
+    @Nullable PlanNode names,
+    UnseenRows.@Nullable Branch branch) {
   /** Any number of rows with any values. */
   public static final UnseenRows UNKNOWN = new UnseenRows(Map.of(), Frequency.UNKNOWN, null);
 
@@ -31,22 +36,25 @@ public record UnseenRows(
    * How many unseen rows there are.
    *
    * @param maxCount an upper confidence limit, which may be 0 although the rows are possible
-   * @param ratio the expected number of unseen rows per seen row
-   * @param outlierCount how many of them may be unlike every seen row
-   * @param clusterSize if the seen rows are a sample of the unseen ones, as {@link
-   *     RowState#expansionRatio} marks them, how many rows may be sampled together; otherwise 0
+   * @param ratio the missing share of the data per included share
+   * @param outlierCount how many of the rows may be unlike every seen row
+   * @param clusterSize how many rows of the gathered plan may be missing together
+   * @param isSample whether the seen rows, as {@link RowState#expansionRatio} marks them, are a
+   *     sample of the unseen ones
    */
   public record Frequency(
       double maxCount,
       double expectedCount,
       double ratio,
       double outlierCount,
-      double clusterSize) {
+      double clusterSize,
+      boolean isSample) {
     static final Frequency UNKNOWN = createLimited(Double.POSITIVE_INFINITY);
 
     /** Returns the frequency of at most {@code maxCount} rows about which nothing else is known. */
     public static Frequency createLimited(double maxCount) {
-      return new Frequency(maxCount, maxCount, maxCount, maxCount, 0);
+      return new Frequency(
+          maxCount, maxCount, maxCount == 0 ? 0 : Double.POSITIVE_INFINITY, maxCount, 1, false);
     }
 
     /**
@@ -56,23 +64,42 @@ public record UnseenRows(
       return Math.min(ratio, expectedCount) < BoundingContext.ERROR_RATE / 2;
     }
 
-    boolean isSample() {
-      return clusterSize > 0;
-    }
-
     public Frequency limitCount(double limit) {
       return new Frequency(
           Math.min(maxCount, limit),
           Math.min(expectedCount, limit),
           ratio,
           Math.min(outlierCount, limit),
-          clusterSize);
+          clusterSize,
+          isSample);
     }
 
     /** Returns the frequency after an operator whose output rows are no longer a sample. */
     Frequency dropSample() {
-      return new Frequency(maxCount, expectedCount, ratio, outlierCount, 0);
+      return new Frequency(maxCount, expectedCount, ratio, outlierCount, clusterSize, false);
     }
+
+    /** Returns the frequency after a join that may repeat each row any number of times. */
+    Frequency repeatRows() {
+      DoubleUnaryOperator repeat = count -> count > 0 ? Double.POSITIVE_INFINITY : 0;
+      return new Frequency(
+          repeat.applyAsDouble(maxCount),
+          repeat.applyAsDouble(expectedCount),
+          ratio,
+          outlierCount,
+          clusterSize,
+          isSample);
+    }
+  }
+
+  /**
+   * The rows are those of input {@code index} of a UnionAll, whose seen rows hold it in {@code
+   * column}.
+   */
+  record Branch(Variable column, int index) {}
+
+  public UnseenRows(Map<Expression, Range> ranges, Frequency frequency, @Nullable PlanNode names) {
+    this(ranges, frequency, names, null);
   }
 
   public Range getRange(Expression expression) {

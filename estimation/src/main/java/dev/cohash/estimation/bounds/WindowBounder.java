@@ -5,6 +5,7 @@ import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.common.expression.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
@@ -35,6 +36,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 
 /** Bounds the window functions of one Window. */
@@ -56,7 +58,7 @@ final class WindowBounder {
 
   WindowBounder(PlanNode.Window window, BoundedPlan input, BoundingContext context) {
     this.window = window;
-    this.input = input;
+    this.input = context.canExecute() ? context.materializePlan(input) : input;
     this.context = context;
     before = new ProjectionBuilder(context);
     after = new ProjectionBuilder(context);
@@ -101,14 +103,20 @@ final class WindowBounder {
     }
     BoundedPlan result =
         new BoundedPlan(
-            after.buildPlan(node), values, input.state(), input.unseenRows(), List.of());
-    return input.unseenRows().isEmpty() || !context.canExecute()
-        ? result
-        : boundUnseenRanks(result);
+            after.buildPlan(node),
+            values,
+            input.state().limitDeviations(PLUS_INFINITY),
+            input.unseenRows(),
+            List.of());
+    return input.unseenRows().isEmpty() || !context.canExecute() ? result : boundUnseenRows(result);
   }
 
-  /** Gives unseen rows their least rank, so that a filter on the rank can exclude them. */
-  private BoundedPlan boundUnseenRanks(BoundedPlan result) {
+  /**
+   * Bounds the functions in the unseen rows, so that for example a filter on a rank excludes them.
+   */
+  private BoundedPlan boundUnseenRows(BoundedPlan result) {
+    Map<Expression, Range> inputRanges =
+        RangeEvaluator.measureRanges(input, window.input().getOutputs(), context);
     List<UnseenRows> unseenRows = new ArrayList<>();
     for (UnseenRows rows : input.unseenRows()) {
       double precedingCount = 0;
@@ -125,14 +133,26 @@ final class WindowBounder {
       }
       Map<Variable, Range> ranges = new HashMap<>();
       for (WindowCall call : window.calls()) {
-        if (call.function() == WindowCall.Function.RANK
-            || call.function() == WindowCall.Function.ROW_NUMBER) {
-          ranges.put(call.output(), new Range(precedingCount + 1, Double.POSITIVE_INFINITY));
-        }
+        ranges.put(call.output(), getUnseenRange(call, precedingCount, inputRanges));
       }
       unseenRows.add(rows.addRanges(ranges));
     }
     return result.replaceUnseenRows(unseenRows);
+  }
+
+  private static Range getUnseenRange(
+      WindowCall call, double precedingCount, Map<Expression, Range> inputRanges) {
+    IntFunction<Range> argument =
+        index -> RangeEvaluator.evaluateRange(call.arguments().get(index), inputRanges);
+    return switch (call.function()) {
+      case RANK, ROW_NUMBER -> new Range(precedingCount + 1, Double.POSITIVE_INFINITY);
+      case DENSE_RANK, COUNT -> new Range(0, Double.POSITIVE_INFINITY);
+      case PERCENT_RANK, CUME_DIST -> new Range(0, 1);
+      case NTILE -> new Range(1, argument.apply(0).high());
+      case LAG, LEAD -> argument.apply(0).spanRange(argument.apply(2));
+      case FIRST_VALUE, LAST_VALUE, NTH_VALUE, MIN, MAX -> argument.apply(0);
+      case SUM -> argument.apply(0).spanRange(Range.ZERO).scaleRange(Double.POSITIVE_INFINITY);
+    };
   }
 
   private BoundedValue boundCall(WindowCall call) {

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 /** The distribution of a manifest's statistics over the partitions, computed once per manifest. */
 public final class ManifestProfile {
   /** A partition is an outlier if a family or a value in it is this many times the typical one. */
-  private static final double OUTLIER_FACTOR = 20;
+  public static final double OUTLIER_FACTOR = 20;
 
   // Weak keys compare by identity. A value must not refer to its key, so the partitions are copied.
   private static final LoadingCache<Manifest, ManifestProfile> CACHE =

@@ -4,6 +4,8 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
@@ -17,9 +19,11 @@ import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.ColumnReference;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
@@ -167,6 +171,52 @@ public final class RowSource {
     BitSet outliers = new BitSet();
     covariates.forEach(covariate -> outliers.or(profile.getDistribution(covariate).outliers()));
     return outliers;
+  }
+
+  /**
+   * Returns whether the plan, or {@code expressions} over it, read anything that is the same for a
+   * whole family. If not, the rows of a heavy key spread over the groups as other rows do.
+   */
+  public boolean readsRootColumns(Collection<? extends Expression> expressions) {
+    Set<Variable> variables = new HashSet<>();
+    expressions.forEach(expression -> Expressions.collectVariables(expression, variables));
+    collectDecidingVariables(plan, variables);
+    return variables.stream()
+        .flatMap(variable -> Expressions.getVariables(facts.inlineProjections(variable)).stream())
+        .anyMatch(this::isRootColumn);
+  }
+
+  /** Collects the variables that decide which rows {@code node} has, or what their values are. */
+  private void collectDecidingVariables(PlanNode node, Set<Variable> variables) {
+    if (node instanceof PlanNode.Broadcast) {
+      return;
+    }
+    node.getInputs().forEach(input -> collectDecidingVariables(input, variables));
+    boolean followsHierarchy =
+        node instanceof PlanNode.Join join
+            && (join.type() == JoinType.INNER || join.type() == JoinType.LEFT)
+            && rowCounts.properties().getProperties(join.right()).isPartitioned();
+    if (followsHierarchy) {
+      Plans.getExpressions(node)
+          .forEach(expression -> Expressions.collectVariables(expression, variables));
+    } else if (!(node instanceof PlanNode.Project)) {
+      variables.addAll(Plans.getReferencedVariables(node));
+    }
+  }
+
+  private boolean isRootColumn(Variable variable) {
+    PlanNode node = facts.getDefiningNode(variable);
+    if (!(node instanceof PlanNode.Scan scan)) {
+      return node instanceof PlanNode.UnionAll;
+    }
+    return switch (catalog.getTable(scan.tableId()).distribution()) {
+      case Distribution.Replicated _ -> false;
+      case Distribution.Hashed _ -> true;
+      case Distribution.Colocated(ForeignKey parent) ->
+          parent.columnIndexes().contains(getColumnIndex(scan, variable))
+              && catalog.getTable(parent.referencedTableId()).distribution()
+                  instanceof Distribution.Hashed;
+    };
   }
 
   /** Returns the range of the non-NULL values of {@code expression}. */

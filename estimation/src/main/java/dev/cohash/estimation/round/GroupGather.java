@@ -11,6 +11,7 @@ import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.AggregateBounder;
@@ -90,7 +91,7 @@ final class GroupGather implements GatherTask {
         result.includedPartitions().cardinality() < scope.catalog().partitionCount();
     PartitionSample sample =
         design != null && isMissingPartitions
-            ? new PartitionSample(source, result, design.outliers())
+            ? new PartitionSample(source, result, design.outliers(), groupsFamilies())
             : null;
     if (design == null || sample == null || sample.isComplete()) {
       return _ ->
@@ -111,7 +112,7 @@ final class GroupGather implements GatherTask {
       }
       UnseenRows unseen =
           new UnseenRowEstimator(sample, context)
-              .describeGroups(aggregate, smoothExpressions, estimator.countSingletons());
+              .describeGroups(aggregate, smoothExpressions, estimator);
       if (candidates == null) {
         return groups.addUnseenRows(unseen);
       }
@@ -150,6 +151,10 @@ final class GroupGather implements GatherTask {
       case PERCENTILE_CONT, PERCENTILE_DISC -> "seen values at a lower and a higher rank";
       default -> "determined by the group keys";
     };
+  }
+
+  private boolean groupsFamilies() {
+    return source.readsRootColumns(Plans.getReferencedVariables(aggregate));
   }
 
   private BoundedPlan finishGroups(BoundedPlan plain) {

@@ -61,7 +61,8 @@ final class RowGather implements GatherTask {
     }
     RowSource source = plan.createSource(site, scope);
     List<Variable> outputs = site.gather().getOutputs();
-    PartitionSample sample = new PartitionSample(source, result, source.findOutliers(outputs));
+    PartitionSample sample =
+        new PartitionSample(source, result, source.findOutliers(outputs), true);
     boolean foundOnlyPartition =
         mergedRows.rowCount() > 0
             && source.getProperties().getLocality(List.of()) instanceof Locality.Confined;

@@ -100,7 +100,8 @@ public final class AggregateDecomposition {
     support = variables.createVariable("partitions", DataType.BIGINT);
     aggregate.calls().forEach(call -> addCall(call, isLocal));
     // Without keys, a partition returns a row whether or not it has any input.
-    rowCount = design != null && aggregate.keys().isEmpty() ? findRowCount() : null;
+    rowCount =
+        design != null && aggregate.keys().isEmpty() && valueSets.isEmpty() ? findRowCount() : null;
     fragmentPlan = createFragmentPlan();
   }
 

@@ -80,8 +80,12 @@ public final class GroupEstimator {
   }
 
   /** Returns the number of groups that were seen in exactly one partition. */
-  public int countSingletons() {
+  int countSingletons() {
     return (int) Arrays.stream(supports).filter(support -> support == 1).count();
+  }
+
+  Optional<TotalEstimator> findTotal(Variable output) {
+    return Optional.ofNullable(totals.get(output));
   }
 
   public BoundedPlan estimateGroups(Set<Expression> smoothExpressions) {

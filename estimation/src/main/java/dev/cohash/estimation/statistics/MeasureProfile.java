@@ -7,6 +7,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.manifest.Extent;
+import dev.cohash.estimation.manifest.ManifestProfile;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.List;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param rowRange the contribution of one row in a typical partition
  * @param typicalFamily the contribution of the largest family in a typical partition
  * @param largestFamily the same in any missing partition that is not an outlier
- * @param outlierRange the contribution of the heavy keys and enormous rows that are missing
+ * @param outlierRange the contribution of the missing enormous rows, and heavy keys that may be in
+ *     one group
+ * @param heavyKeyRange the contribution of the missing heavy keys that spread over the groups
  * @param hardRange the contribution of all missing partitions
  * @param cutOffRange the contribution of the partitions that were cut off
  */
@@ -28,6 +31,7 @@ record MeasureProfile(
     Range typicalFamily,
     Range largestFamily,
     Range outlierRange,
+    Range heavyKeyRange,
     Range hardRange,
     Range cutOffRange) {
 
@@ -62,11 +66,20 @@ record MeasureProfile(
                 && !call.arguments().isEmpty()
                 && source.getProperties().isNullable(call.arguments().getFirst()));
     Range rowRange = source.getRange(argument, typical);
+    Range heavyKeyRange = Range.ZERO;
+    for (PartitionSummary outlier : sample.getMissingHeavyKeys()) {
+      heavyKeyRange = heavyKeyRange.addRange(rangeOfRows.apply(outlier, Extent.TOTAL));
+      Range values = source.getRange(argument, outlier);
+      if (values.getMagnitude() > ManifestProfile.OUTLIER_FACTOR * rowRange.getMagnitude()) {
+        outlierRange = outlierRange.addRange(values.spanRange(Range.ZERO));
+      }
+    }
     return new MeasureProfile(
         skipsRows || rowRange.isEmpty() ? rowRange.spanRange(Range.ZERO) : rowRange,
         rangeOfRows.apply(typical, Extent.FAMILY),
         rangeOfRows.apply(sample.getOrdinaryMissingSummary(), Extent.FAMILY),
         outlierRange,
+        heavyKeyRange,
         sample.getHardRange(rangeOfRows),
         sample.hasCutOffPartitions()
             ? rangeOfRows.apply(sample.getCutOffSummary(), Extent.TOTAL)
@@ -75,12 +88,19 @@ record MeasureProfile(
 
   /** Returns the total of a group of which no row was seen, given that it has rows. */
   Range getUnseenRange(PartitionSample sample, @Nullable ScoreInterval interval) {
+    return getUnseenRange(sample, interval, typicalFamily, largestFamily);
+  }
+
+  /** Like the other overload, with the given sizes of the contribution of one partition. */
+  Range getUnseenRange(
+      PartitionSample sample, @Nullable ScoreInterval interval, Range typical, Range largest) {
     if (interval == null || !sample.isRepresentative() || !sample.hasFewCutOffPartitions()) {
       return hardRange;
     }
-    double familyCount = Math.pow(interval.getLargeSampleQuantile(), 2) * sample.getRowRatio();
-    return largestFamily
-        .addRange(typicalFamily.scaleRange(familyCount))
+    double contributionCount =
+        Math.pow(interval.getLargeSampleQuantile(), 2) * sample.getRowRatio();
+    return largest
+        .addRange(typical.scaleRange(contributionCount))
         .addRange(outlierRange)
         .intersectRange(hardRange);
   }

@@ -11,6 +11,7 @@ import dev.cohash.estimation.manifest.NamedPartitions;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,15 @@ public final class PartitionSample {
   /** With a larger share of cut-off partitions, the included ones say nothing about them. */
   private static final double MAX_CUT_OFF_SHARE = 0.02;
 
+  /** A family this many times the typical largest one is heavy by its rows, not by their values. */
+  private static final double HEAVY_KEY_FACTOR = 5;
+
+  /** One heavy key may have this many times its proportional share of a group. */
+  private static final double MAX_CONCENTRATION = 10;
+
+  /** The same for all further heavy keys together. */
+  private static final double JOINT_CONCENTRATION = 2;
+
   /**
    * The sums of one covariate.
    *
@@ -29,15 +39,29 @@ public final class PartitionSample {
    * @param ratio the covariate of the partitions that are missing at random, relative to {@code
    *     sum}
    * @param cutOffRatio the same for the partitions that were cut off
+   * @param heavyKeyRatio the part of {@code ratio} that is due to heavy keys that spread over
+   *     groups
+   * @param maxHeavyKeyRatio what those keys may add to a group that they favor, relative to its
+   *     total
    */
   record Weights(
-      int partitionCount, double sum, double squares, double ratio, double cutOffRatio) {}
+      int partitionCount,
+      double sum,
+      double squares,
+      double ratio,
+      double cutOffRatio,
+      double heavyKeyRatio,
+      double maxHeavyKeyRatio) {}
 
   private final RowSource source;
   private final BitSet outliers;
   private final BitSet regular;
   private final BitSet missing = new BitSet();
   private final BitSet cutOff;
+
+  /** The missing outliers whose heavy keys spread over the groups. */
+  private final BitSet heavyKeys = new BitSet();
+
   private final int @Nullable [] namedKeyCounts;
   private final PartitionSummary missingSummary;
   private final PartitionSummary includedSummary;
@@ -47,8 +71,10 @@ public final class PartitionSample {
 
   /**
    * @param outliers the partitions whose rows are counted but not scaled
+   * @param groupsFamilies whether a whole family may fall into one group, or out of the result
    */
-  public PartitionSample(RowSource source, FragmentResult result, BitSet outliers) {
+  public PartitionSample(
+      RowSource source, FragmentResult result, BitSet outliers, boolean groupsFamilies) {
     this.source = source;
     this.outliers = outliers;
     Manifest manifest = source.getManifest();
@@ -62,6 +88,17 @@ public final class PartitionSample {
         (BitSet)
             result.missingPartitions().getOrDefault(MissingReason.CUT_OFF, new BitSet()).clone();
     cutOff.and(missing);
+    if (!groupsFamilies) {
+      double typicalFamily =
+          source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY);
+      outliers.stream()
+          .filter(missing::get)
+          .filter(
+              partition ->
+                  source.getMaxRowCount(getSummary(partition), Extent.FAMILY)
+                      > HEAVY_KEY_FACTOR * typicalFamily)
+          .forEach(heavyKeys::set);
+    }
     missingSummary = PartitionSummary.summarizePartitions(manifest, missing);
     includedSummary = PartitionSummary.summarizePartitions(manifest, result.includedPartitions());
     cutOffSummary = PartitionSummary.summarizePartitions(manifest, cutOff);
@@ -121,9 +158,17 @@ public final class PartitionSample {
     return rows.ratio() + rows.cutOffRatio();
   }
 
-  /** Returns the statistics of each missing outlier partition. */
+  /** Returns the statistics of each missing outlier partition that may add to any one group. */
   List<PartitionSummary> getMissingOutliers() {
-    return outliers.stream().filter(missing::get).mapToObj(this::getSummary).toList();
+    return subtractSets(outliers, heavyKeys).stream()
+        .filter(missing::get)
+        .mapToObj(this::getSummary)
+        .toList();
+  }
+
+  /** Returns the statistics of the other missing outliers, whose rows spread over the groups. */
+  List<PartitionSummary> getMissingHeavyKeys() {
+    return heavyKeys.stream().mapToObj(this::getSummary).toList();
   }
 
   /**
@@ -162,13 +207,24 @@ public final class PartitionSample {
         randomSum += value;
       }
     }
-    boolean scales = sum > 0 && namedKeyCounts == null;
+    if (sum <= 0 || namedKeyCounts != null) {
+      return new Weights(regular.cardinality(), sum, squares, 0, 0, 0, 0);
+    }
+    DoubleSummaryStatistics excess =
+        heavyKeys.stream()
+            .mapToDouble(partition -> Math.max(0, values[partition] - distribution.typicalValue()))
+            .summaryStatistics();
+    double maxExcess =
+        JOINT_CONCENTRATION * excess.getSum()
+            + (MAX_CONCENTRATION - JOINT_CONCENTRATION) * Math.max(0, excess.getMax());
     return new Weights(
         regular.cardinality(),
         sum,
         squares,
-        scales ? randomSum / sum : 0,
-        scales ? cutOffSum / sum : 0);
+        (randomSum + excess.getSum()) / sum,
+        cutOffSum / sum,
+        excess.getSum() / sum,
+        maxExcess / sum);
   }
 
   private PartitionSummary getSummary(int partition) {

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * share per included share, and w the size of one unseen contribution on that side.
  */
 final class ScoreInterval {
-  /** The part of the error rate that may be spent on assuming that a rare event did not happen. */
-  private static final double RARE_EVENT_SHARE = 0.8;
-
   /** Student's distribution hardly changes beyond this many degrees of freedom. */
   private static final int MAX_DEGREES = 200;
 
@@ -43,7 +40,7 @@ final class ScoreInterval {
 
   /** Returns whether an event is too rare for the interval to have to allow for it. */
   boolean isRare(double probability) {
-    return probability < RARE_EVENT_SHARE * errorRate;
+    return probability < BoundingContext.RARE_EVENT_SHARE * errorRate;
   }
 
   double getQuantile(double degrees) {
@@ -63,7 +60,9 @@ final class ScoreInterval {
     double hitProbability = (evidence.contributorCount() + 1) * ratio;
     // If no missing partition is likely to contribute, any interval around the seen total covers.
     double scale =
-        isRare(hitProbability) ? Math.pow(hitProbability / (RARE_EVENT_SHARE * errorRate), 2) : 1;
+        isRare(hitProbability)
+            ? Math.pow(hitProbability / (BoundingContext.RARE_EVENT_SHARE * errorRate), 2)
+            : 1;
     return new Range(
             -computeMargin(ratio, evidence, -evidence.jumps().low()),
             computeMargin(ratio, evidence, evidence.jumps().high()))

@@ -2,6 +2,7 @@ package dev.cohash.estimation.statistics;
 
 import dev.cohash.estimation.bounds.Range;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates one SUM or COUNT for every seen group. */
@@ -14,6 +15,12 @@ final class TotalEstimator {
 
   /** Below this share of unexplained squares, the covariate nearly determines the total. */
   private static final double NEGLIGIBLE_RESIDUAL_SHARE = 0.01;
+
+  /** A group in at most this many partitions is rare. */
+  private static final int MAX_RARE_SUPPORT = 3;
+
+  /** The largest of this many contributions exceeds a further one 97.5% of the time. */
+  private static final int MIN_POOLED_GROUPS = 40;
 
   /** The standard deviations by which a cut-off partition may exceed the mean. */
   private static final double CUT_OFF_DEVIATIONS = 4;
@@ -28,6 +35,11 @@ final class TotalEstimator {
   private final double[] covariateProducts;
   private final double[] maxMagnitudes;
   private final double grandTotal;
+
+  /** The size of an unseen contribution to a rare group, and the largest that is plausible. */
+  private final Range typicalContribution;
+
+  private final Range largestContribution;
 
   /**
    * @param supports for each group, the number of partitions in which it was seen
@@ -48,6 +60,30 @@ final class TotalEstimator {
     covariateProducts = groups.readSums(measure.covariateProducts());
     maxMagnitudes = groups.readSums(measure.maxMagnitude());
     grandTotal = Arrays.stream(totals).map(Math::abs).sum();
+    int[] rareGroups =
+        IntStream.range(0, totals.length)
+            .filter(group -> supports[group] <= MAX_RARE_SUPPORT && squares[group] > 0)
+            .toArray();
+    double typical = Double.POSITIVE_INFINITY;
+    double largest = Double.POSITIVE_INFINITY;
+    if (rareGroups.length >= MIN_POOLED_GROUPS) {
+      // Unseen contributions to rare groups resemble the seen ones. Larger ones weigh more.
+      typical =
+          Arrays.stream(rareGroups).mapToDouble(group -> squares[group]).sum()
+              / Arrays.stream(rareGroups)
+                  .mapToDouble(
+                      group -> Math.max(maxMagnitudes[group], Math.abs(getScaledTotal(group))))
+                  .sum();
+      largest =
+          Arrays.stream(rareGroups).mapToDouble(group -> maxMagnitudes[group]).max().orElseThrow();
+    }
+    typicalContribution = profile.typicalFamily().intersectRange(new Range(-typical, typical));
+    largestContribution = profile.largestFamily().intersectRange(new Range(-largest, largest));
+  }
+
+  /** Returns the total of a group of which no row was seen, given that it has rows. */
+  Range getUnseenRange(@Nullable ScoreInterval interval) {
+    return profile.getUnseenRange(sample, interval, typicalContribution, largestContribution);
   }
 
   MeasureProfile getProfile() {
@@ -106,7 +142,7 @@ final class TotalEstimator {
       return hard;
     }
     if (supports[group] == 0) {
-      return profile.getUnseenRange(sample, interval);
+      return getUnseenRange(interval);
     }
     double estimate = getEstimate(group);
     Range margins =
@@ -122,8 +158,31 @@ final class TotalEstimator {
 
   /** Returns what the rows that are not missing at random may add to the estimate. */
   Range getAllowance(int group) {
+    return profile
+        .outlierRange()
+        .addRange(getHeavyKeyAllowance(group))
+        .addRange(getCutOffAllowance(group));
+  }
+
+  /**
+   * The estimate gives a group its proportional share of the heavy keys; it may have none or more.
+   */
+  private Range getHeavyKeyAllowance(int group) {
+    Range hard = profile.heavyKeyRange();
+    double absoluteTotal =
+        hard.low() < 0 && hard.high() > 0
+            ? Math.sqrt(supports[group] * squares[group])
+            : Math.abs(getScaledTotal(group));
+    return new Range(-absoluteTotal, absoluteTotal)
+        .scaleRange(weights.maxHeavyKeyRatio())
+        .intersectRange(hard)
+        .addOffset(-weights.heavyKeyRatio() * getScaledTotal(group))
+        .spanRange(Range.ZERO);
+  }
+
+  private Range getCutOffAllowance(int group) {
     if (!sample.hasCutOffPartitions()) {
-      return profile.outlierRange();
+      return Range.ZERO;
     }
     Range cutOff = profile.cutOffRange();
     if (sample.hasFewCutOffPartitions()) {
@@ -137,10 +196,7 @@ final class TotalEstimator {
       cutOff =
           cutOff.intersectRange(new Range(-largest, largest).scaleRange(sample.getCutOffCount()));
     }
-    return profile
-        .outlierRange()
-        .addRange(
-            cutOff.addOffset(-weights.cutOffRatio() * getScaledTotal(group)).spanRange(Range.ZERO));
+    return cutOff.addOffset(-weights.cutOffRatio() * getScaledTotal(group)).spanRange(Range.ZERO);
   }
 
   private double getResidualSquares(int group) {
@@ -189,9 +245,9 @@ final class TotalEstimator {
         residualSquares, partitionCount - 1, getContributorCount(group), jumps, step);
   }
 
-  /** Returns the size of one unseen contribution, according to the manifest. */
+  /** Returns the size of one unseen contribution, according to other groups or the manifest. */
   private Range getPrior(int group) {
-    Range family = profile.typicalFamily();
+    Range family = typicalContribution;
     double fallback = 10 * maxMagnitudes[group];
     return Double.isFinite(family.getMagnitude()) || fallback == 0
         ? family

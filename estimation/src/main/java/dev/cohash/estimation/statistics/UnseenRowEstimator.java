@@ -37,10 +37,8 @@ public final class UnseenRowEstimator {
 
   /** Describes the missing rows of a Gather that returned {@code seenCount} rows. */
   public UnseenRows describeRows(List<Variable> outputs, int seenCount) {
-    double clusterSize =
-        Math.max(1, source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY));
     // Rows can be no more clustered than they are numerous.
-    clusterSize = Math.min(clusterSize, Math.max(1, seenCount / 4.0));
+    double clusterSize = Math.min(getFamilySize(), Math.max(1, seenCount / 4.0));
     double outlierCount =
         sample.getMissingOutliers().stream()
             .mapToDouble(outlier -> source.getMaxRowCount(outlier, Extent.FAMILY))
@@ -51,9 +49,17 @@ public final class UnseenRowEstimator {
         null);
   }
 
-  /** Describes the unseen groups of {@code aggregate}, given those seen in one partition only. */
+  private double getFamilySize() {
+    return Math.max(
+        1, source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY));
+  }
+
+  /**
+   * Describes the unseen groups of {@code aggregate}, which resemble the rarest of {@code seen}.
+   */
   public UnseenRows describeGroups(
-      PlanNode.Aggregate aggregate, Set<Expression> smoothExpressions, int singletonCount) {
+      PlanNode.Aggregate aggregate, Set<Expression> smoothExpressions, GroupEstimator seen) {
+    int singletonCount = seen.countSingletons();
     Map<Expression, Range> ranges = describeValues(aggregate.keys());
     for (AggregateCall call : aggregate.calls()) {
       boolean isCount = call.function() == AggregateFunction.COUNT;
@@ -66,7 +72,13 @@ public final class UnseenRowEstimator {
               : source.getRange(call.arguments().getFirst(), sample.getMissingSummary());
       Range range = values;
       if ((isCount || call.function() == AggregateFunction.SUM) && !values.isEmpty()) {
-        range = MeasureProfile.computeProfile(call, sample).getUnseenRange(sample, interval);
+        range =
+            seen.findTotal(call.output())
+                .map(total -> total.getUnseenRange(interval))
+                .orElseGet(
+                    () ->
+                        MeasureProfile.computeProfile(call, sample)
+                            .getUnseenRange(sample, interval));
         if (isCount && !skipsRows) {
           range = new Range(1, Math.max(1, range.high()));
         }
@@ -112,7 +124,12 @@ public final class UnseenRowEstimator {
     double unusualCount = outlierCount + sample.getCutOffCount();
     double maxCount = interval.computeCountLimit(singletonCount, ratio, clusterSize) + unusualCount;
     return new UnseenRows.Frequency(
-            maxCount, singletonCount * ratio, ratio, unusualCount, isSample ? clusterSize : 0)
+            maxCount,
+            singletonCount * ratio,
+            ratio,
+            unusualCount,
+            isSample ? clusterSize : getFamilySize(),
+            isSample)
         .limitCount(hardCount);
   }
 }

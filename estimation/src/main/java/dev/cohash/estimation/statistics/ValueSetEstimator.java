@@ -14,6 +14,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.BoundedValue;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.QuantileBounder;
 import dev.cohash.estimation.bounds.Range;
@@ -66,7 +67,7 @@ final class ValueSetEstimator {
       } else if (set != null && QuantileBounder.findFraction(call).isPresent()) {
         QuantileBounder bounder = new QuantileBounder(call, describeMissingRows(call), context);
         Variable value = context.createVariable("value", DataType.DOUBLE);
-        Expression weight = ValueEncoding.encodeExpression(decomposition.getValueWeight());
+        BoundedValue weight = BoundedValue.createCertain(decomposition.getValueWeight());
         QuantileBounder.Ranks ranks =
             bounder.createRanks(
                 decomposition.getAggregate().keys(),
@@ -158,7 +159,7 @@ final class ValueSetEstimator {
         interval.getQuantile(weights.partitionCount() - 1),
         1,
         rows.outlierRange().high(),
-        CUT_OFF_FACTOR * weights.cutOffRatio(),
+        CUT_OFF_FACTOR * weights.cutOffRatio() + weights.maxHeavyKeyRatio(),
         getMissingRange(call));
   }
 
@@ -204,7 +205,8 @@ final class ValueSetEstimator {
                   / (supports[group] * supports[group]);
           double clusterSize =
               1 + novelty * Math.max(0, Math.max(rowSquares[group] / rowCounts[group], prior) - 1);
-          double ratio = weights.ratio() + CUT_OFF_FACTOR * weights.cutOffRatio();
+          double ratio =
+              weights.ratio() + CUT_OFF_FACTOR * weights.cutOffRatio() + weights.maxHeavyKeyRatio();
           double high =
               interval.computeCountLimit(singletons[group], ratio, clusterSize)
                   + profile.outlierRange().high();

@@ -1,0 +1,169 @@
+package dev.cohash.bench.coverage;
+
+import com.google.common.math.Quantiles;
+import com.google.common.math.Stats;
+import dev.cohash.bench.retail.PricingQuery;
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.apache.commons.statistics.distribution.TDistribution;
+
+/**
+ * Three flat tables on which textbook intervals fail. Customers have a log-normal number of sales.
+ * {@code even_sales} has columns with heavy tails, five enormous rows and five enormous returns. In
+ * {@code heavy_sales}, five customers have 3% of the rows each and pay half price. In {@code
+ * large_key_sales}, one customer of a 0.2% segment is just too small to count as an outlier.
+ */
+public final class SkewedSales {
+  public static final List<String> TABLE_NAMES =
+      List.of("even_sales", "heavy_sales", "large_key_sales");
+
+  private static final int REGION_COUNT = 10;
+  private static final int OUTLIER_COUNT = 5;
+  private static final double HEAVY_KEY_SHARE = 0.03;
+  private static final double ENORMOUS_ROW_SHARE = 0.01;
+  private static final int LARGE_KEY_FACTOR = 18;
+  private static final double MEAN_AMOUNT = Math.exp(4);
+
+  private record Sale(long customerId, int region, double amount) {}
+
+  private final long seed;
+  private final int partitionCount;
+  private final int customerCount;
+  private final List<Sale> evenSales = new ArrayList<>();
+
+  public SkewedSales(long seed, int partitionCount, int customerCount) {
+    this.seed = seed;
+    this.partitionCount = partitionCount;
+    this.customerCount = customerCount;
+    SplittableRandom random = new SplittableRandom(seed);
+    for (long customerId = 0; customerId < customerCount; customerId++) {
+      int region = random.nextInt(REGION_COUNT);
+      // One sale, and then a Poisson process over a log-normal time.
+      for (double time = Math.exp(random.nextGaussian(0.9, 1));
+          time > 0;
+          time -= random.nextExponential()) {
+        evenSales.add(new Sale(customerId, region, drawAmount(random)));
+      }
+    }
+  }
+
+  public static List<PricingQuery> listQueries() {
+    return PricingQuery.listQueries("/dev/cohash/bench/coverage/skewed.sql");
+  }
+
+  public static List<String> getSchemaStatements() {
+    String columns = "customer_id bigint NOT NULL, region integer NOT NULL, amount numeric(14,2)";
+    String evenColumns =
+        ", store integer, product integer, flag integer, signed_amount numeric(14,2), pareto_amount numeric(14,2),"
+            + " spiked_amount numeric(14,2), returned_amount numeric(14,2)";
+    return TABLE_NAMES.stream()
+        .map(
+            name ->
+                "CREATE TABLE %s (%s%s) DISTRIBUTED BY (customer_id)"
+                    .formatted(name, columns, name.equals("even_sales") ? evenColumns : ""))
+        .toList();
+  }
+
+  /** Returns the rows of a table as lines of CSV, in random order. */
+  public List<String> createLines(String tableName) {
+    SplittableRandom random = new SplittableRandom(seed + tableName.hashCode());
+    List<Sale> sales = new ArrayList<>(evenSales);
+    if (tableName.equals("heavy_sales")) {
+      for (int key = 0; key < OUTLIER_COUNT; key++) {
+        for (int index = 0; index < HEAVY_KEY_SHARE * evenSales.size(); index++) {
+          sales.add(new Sale((long) customerCount + key, key, drawAmount(random) / 2));
+        }
+      }
+    } else if (tableName.equals("large_key_sales")) {
+      double targetTotal = LARGE_KEY_FACTOR * computeTypicalLargestFamily();
+      for (double total = 0; total < targetTotal; total += sales.getLast().amount()) {
+        sales.add(new Sale(500L * customerCount, 0, drawAmount(random)));
+      }
+    }
+    Collections.shuffle(sales, random);
+    List<String> lines = new ArrayList<>();
+    int enormousCount = 0;
+    for (Sale sale : sales) {
+      String line = sale.customerId() + "," + sale.region() + "," + formatAmount(sale.amount());
+      if (tableName.equals("even_sales")) {
+        boolean isEnormous = sale.region() == enormousCount && enormousCount < OUTLIER_COUNT;
+        enormousCount += isEnormous ? 1 : 0;
+        line += "," + formatEvenColumns(sale.amount(), isEnormous, random);
+      }
+      lines.add(line);
+    }
+    return lines;
+  }
+
+  /**
+   * Returns the median relative half-width of the textbook interval (expansion estimator, Student's
+   * t, finite population correction) for the sum of {@code amount}, overall or by region.
+   */
+  public double computeTextbookHalfWidth(boolean groupsByRegion, int includedCount) {
+    double[][] totals = new double[groupsByRegion ? REGION_COUNT : 1][partitionCount];
+    int[] partitions = computePartitions();
+    evenSales.forEach(
+        sale ->
+            totals[groupsByRegion ? sale.region() : 0][partitions[(int) sale.customerId()]] +=
+                sale.amount());
+    double quantile = TDistribution.of(includedCount - 1).inverseSurvivalProbability(0.025);
+    double factor = quantile * Math.sqrt(1.0 / includedCount - 1.0 / partitionCount);
+    return Quantiles.median()
+        .compute(
+            Arrays.stream(totals)
+                .map(Stats::of)
+                .mapToDouble(stats -> factor * stats.sampleStandardDeviation() / stats.mean())
+                .toArray());
+  }
+
+  private String formatEvenColumns(double amount, boolean isEnormous, SplittableRandom random) {
+    double enormous = ENORMOUS_ROW_SHARE * MEAN_AMOUNT * evenSales.size();
+    long product = (long) Math.min(1000, Math.pow(1 - random.nextDouble(), -1 / 0.6));
+    return String.join(
+        ",",
+        String.valueOf(random.nextInt(1000)),
+        String.valueOf(product),
+        random.nextDouble() < 0.02 ? "1" : "0",
+        formatAmount(random.nextBoolean() ? amount : -amount),
+        formatAmount(10 * Math.pow(1 - random.nextDouble(), -1 / 1.3)),
+        formatAmount(isEnormous ? enormous : amount),
+        formatAmount(isEnormous ? -enormous : amount));
+  }
+
+  private double computeTypicalLargestFamily() {
+    double[] families = new double[customerCount];
+    evenSales.forEach(sale -> families[(int) sale.customerId()] += sale.amount());
+    double[] largest = new double[partitionCount];
+    int[] partitions = computePartitions();
+    for (int customer = 0; customer < customerCount; customer++) {
+      largest[partitions[customer]] = Math.max(largest[partitions[customer]], families[customer]);
+    }
+    return Quantiles.median().compute(largest);
+  }
+
+  private int[] computePartitions() {
+    Batch keys =
+        new Batch(
+            List.of(DataType.BIGINT),
+            List.of(new LongVector(LongStream.range(0, customerCount).toArray(), null)),
+            customerCount);
+    return PartitionHash.computePartitions(keys, partitionCount);
+  }
+
+  private static double drawAmount(SplittableRandom random) {
+    return Math.exp(random.nextGaussian(3.5, 1));
+  }
+
+  private static String formatAmount(double amount) {
+    return BigDecimal.valueOf(Math.round(amount * 100), 2).toPlainString();
+  }
+}
