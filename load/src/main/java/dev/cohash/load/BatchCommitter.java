@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -14,8 +15,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,10 +33,14 @@ final class BatchCommitter {
   private static final int MAX_ATTEMPT_COUNT = 50;
 
   private record StagedBatch(
-      long stagingId, BatchRouter.Routing routing, List<PartitionDelta> deltas) {}
+      long stagingId,
+      BatchRouter.Routing routing,
+      List<PartitionDelta> deltas,
+      Set<Integer> removingPartitions) {}
 
   private final LoadContext context;
   private final SpoolFile rowSpool;
+  private final List<DeletedKeys.Chunk> deletions;
   private final List<RowChunk.Spooled> chunks;
   private final @Nullable BatchIdentity identity;
   private @Nullable Long openStagingId;
@@ -42,10 +48,12 @@ final class BatchCommitter {
   BatchCommitter(
       LoadContext context,
       SpoolFile rowSpool,
+      List<DeletedKeys.Chunk> deletions,
       List<RowChunk.Spooled> chunks,
       @Nullable BatchIdentity identity) {
     this.context = context;
     this.rowSpool = rowSpool;
+    this.deletions = deletions;
     this.chunks = chunks;
     this.identity = identity;
   }
@@ -63,10 +71,16 @@ final class BatchCommitter {
               committed.get().loadVersion(),
               committed.get().contentDigest().equals(identity.contentDigest()));
         }
+        BatchRouter.Routing routing = staged == null ? null : routeRows(state, (_, _, _, _) -> {});
         if (staged == null
-            || routeRows(state, (_, _) -> {}).routeDigest() != staged.routing().routeDigest()) {
+            || routing == null
+            || routing.routeDigest() != staged.routing().routeDigest()) {
           staged = stageRows(state);
+          routing = staged.routing();
         }
+        List<PartitionDelta> deltas =
+            new RemovalMeasurement(context, state, staged.stagingId())
+                .subtractRemovedRows(staged.deltas(), staged.removingPartitions());
         context.checkCancellation();
         switch (context
             .metadata()
@@ -75,8 +89,8 @@ final class BatchCommitter {
                     staged.stagingId(),
                     identity,
                     state.getLoadVersion(),
-                    staged.routing().tableWrites(),
-                    staged.deltas()))) {
+                    routing.tableWrites(),
+                    deltas))) {
           case CommitResult.Committed(long loadVersion) -> {
             openStagingId = null;
             return new LoadResult(loadVersion, false);
@@ -107,8 +121,9 @@ final class BatchCommitter {
       throw LoadContext.createRetryableError(
           "no quorum of coordinators responded within %d s".formatted(READ_TIMEOUT.toSeconds()));
     }
-    chunks.stream()
-        .map(RowChunk.Spooled::table)
+    Stream.concat(
+            deletions.stream().map(DeletedKeys.Chunk::table),
+            chunks.stream().map(RowChunk.Spooled::table))
         .distinct()
         .forEach(table -> checkTableUnchanged(table, read.state()));
     return read.state();
@@ -129,7 +144,7 @@ final class BatchCommitter {
       SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
       long routedNanos;
       try (DeltaBuilder builder = new DeltaBuilder(context, state.catalog(), rowSpool.getSize())) {
-        routing = routeRows(state, builder::addRows);
+        routing = routeRows(state, builder);
         routedNanos = System.nanoTime();
         deltas = builder.encodeDeltas(deltaSpool);
       }
@@ -148,13 +163,18 @@ final class BatchCommitter {
           (routedNanos - startNanos) / 1_000_000,
           (encodedNanos - routedNanos) / 1_000_000,
           (System.nanoTime() - encodedNanos) / 1_000_000);
-      return new StagedBatch(stagingId, routing, staged);
+      return new StagedBatch(
+          stagingId,
+          routing,
+          staged,
+          Set.copyOf(
+              Maps.filterValues(deltas, DeltaBuilder.PartitionDeltas::removesRows).keySet()));
     }
   }
 
-  private BatchRouter.Routing routeRows(ClusterState state, BiConsumer<RowChunk, int[]> sink) {
+  private BatchRouter.Routing routeRows(ClusterState state, BatchRouter.RowSink sink) {
     try (BatchRouter router = new BatchRouter(context, state, rowSpool)) {
-      return router.routeChunks(chunks, sink);
+      return router.routeChunks(deletions, chunks, sink);
     }
   }
 

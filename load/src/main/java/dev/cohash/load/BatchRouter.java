@@ -4,6 +4,7 @@ import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_IND
 import static dev.cohash.load.KeyIndex.ABSENT;
 
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.PartitionHash;
@@ -26,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -43,6 +43,11 @@ final class BatchRouter implements AutoCloseable {
    */
   record Routing(List<TableWrite> tableWrites, long routeDigest) {}
 
+  /** Receives checked rows, or keys to delete, and the partition of each; concurrently. */
+  interface RowSink {
+    void addRows(int tableId, RowRole role, Batch rows, int[] partitions);
+  }
+
   /** {@code partitions} is ABSENT for a row that ON CONFLICT DO NOTHING omits. */
   private record RoutedChunk(
       RowChunk chunk, int[] partitions, KeyFingerprints keys, KeyRanges keyRanges) {}
@@ -50,6 +55,7 @@ final class BatchRouter implements AutoCloseable {
   private final LoadContext context;
   private final ClusterState state;
   private final SpoolFile rowSpool;
+  private final DeletedKeys deletedKeys;
   private final KeyLocator locator;
   private final SpoolFile scratchSpool;
   private final Arena arena = Arena.ofShared();
@@ -67,20 +73,26 @@ final class BatchRouter implements AutoCloseable {
     this.context = context;
     this.state = state;
     this.rowSpool = rowSpool;
-    this.locator = new KeyLocator(context, state);
+    this.deletedKeys = new DeletedKeys(state.catalog());
+    this.locator = new KeyLocator(context, state, deletedKeys);
     this.scratchSpool = new SpoolFile(context.spoolDirectory());
   }
 
-  /** Passes each checked chunk and the partitions of its rows to {@code sink}, concurrently. */
-  Routing routeChunks(List<RowChunk.Spooled> chunks, BiConsumer<RowChunk, int[]> sink) {
+  /** Routes the deletions, which take effect first, and then the rows. */
+  Routing routeChunks(
+      List<DeletedKeys.Chunk> deletions, List<RowChunk.Spooled> chunks, RowSink sink) {
+    routeDeletions(deletions, sink);
     List<TableWrite> tableWrites = new ArrayList<>();
     for (Table table : state.catalog().tables()) {
       List<RowChunk.Spooled> tableChunks =
           chunks.stream().filter(chunk -> chunk.table().id() == table.id()).toList();
+      tableKeyRanges = KeyRanges.EMPTY;
       if (!tableChunks.isEmpty()) {
-        tableKeyRanges = KeyRanges.EMPTY;
         emitChunks(tableChunks, indexChunks(table, tableChunks), sink);
-        tableWrites.add(new TableWrite(table.id(), tableKeyRanges, false));
+      }
+      if (!tableChunks.isEmpty() || deletedKeys.affectsTable(table)) {
+        tableWrites.add(
+            new TableWrite(table.id(), tableKeyRanges, deletedKeys.affectsTable(table)));
       }
     }
     return new Routing(tableWrites, routeDigest);
@@ -92,13 +104,46 @@ final class BatchRouter implements AutoCloseable {
     scratchSpool.close();
   }
 
+  private void routeDeletions(List<DeletedKeys.Chunk> deletions, RowSink sink) {
+    Map<Table, KeyIndex> indexes = new HashMap<>();
+    for (DeletedKeys.Chunk chunk : deletions) {
+      Table table = chunk.table();
+      Batch keys = Batch.fromBytes(rowSpool.readBytes(chunk.keys()));
+      KeyIndex index =
+          indexes.computeIfAbsent(
+              table,
+              _ ->
+                  createIndex(
+                      deletions.stream()
+                          .filter(other -> other.table().equals(table))
+                          .mapToLong(DeletedKeys.Chunk::keyCount)
+                          .sum()));
+      KeyFingerprints fingerprints = KeyFingerprints.hashKeys(keys);
+      IntStream.range(0, keys.rowCount())
+          .forEach(rowIndex -> index.putIfAbsent(fingerprints, rowIndex, 0));
+      int[] partitions = locator.locateKeys(table, keys);
+      digestRoutes(partitions);
+      sink.addRows(table.id(), RowRole.DELETED_KEY, keys, partitions);
+    }
+    indexes.forEach(deletedKeys::addTable);
+    ReferenceCheck check = new ReferenceCheck(context, state, deletedKeys);
+    deletions.forEach(
+        chunk ->
+            check.checkReferences(
+                chunk.table(), Batch.fromBytes(rowSpool.readBytes(chunk.keys()))));
+  }
+
+  private KeyIndex createIndex(long keyCount) {
+    return new KeyIndex(keyCount, byteCount -> scratchSpool.mapZeroes(byteCount, arena));
+  }
+
   /** The first pass. Returns the spooled partitions of each chunk. */
   private List<SpoolFile.Extent> indexChunks(Table table, List<RowChunk.Spooled> chunks) {
     long keyCount =
         table.primaryKey().isEmpty()
             ? 0
             : chunks.stream().mapToLong(RowChunk.Spooled::rowCount).sum();
-    KeyIndex index = new KeyIndex(keyCount, byteCount -> scratchSpool.mapZeroes(byteCount, arena));
+    KeyIndex index = createIndex(keyCount);
     List<SpoolFile.Extent> routes = new ArrayList<>();
     try (TaskWindow<RoutedChunk> tasks =
         new TaskWindow<>(
@@ -109,7 +154,8 @@ final class BatchRouter implements AutoCloseable {
       tasks.finishTasks();
     }
     batchKeys.put(table.id(), index);
-    if (chunks.stream().anyMatch(chunk -> chunk.onConflict() == ConflictAction.REPLACE)) {
+    if (!table.primaryKey().isEmpty()
+        && chunks.stream().anyMatch(chunk -> chunk.onConflict() == ConflictAction.REPLACE)) {
       upsertedTableIds.add(table.id());
     }
     return routes;
@@ -117,9 +163,7 @@ final class BatchRouter implements AutoCloseable {
 
   /** The second pass. */
   private void emitChunks(
-      List<RowChunk.Spooled> chunks,
-      List<SpoolFile.Extent> routes,
-      BiConsumer<RowChunk, int[]> sink) {
+      List<RowChunk.Spooled> chunks, List<SpoolFile.Extent> routes, RowSink sink) {
     try (TaskWindow<Integer> tasks =
         new TaskWindow<>(
             Thread::startVirtualThread, context.parallelism(), _ -> context.checkCancellation())) {
@@ -141,7 +185,14 @@ final class BatchRouter implements AutoCloseable {
                             resolveReferences(chunk, foreignKey, new boolean[partitions.length]);
                           }
                         }
-                        sink.accept(chunk, partitions);
+                        int tableId = chunk.table().id();
+                        sink.addRows(
+                            tableId,
+                            upsertedTableIds.contains(tableId)
+                                ? RowRole.UPSERTED
+                                : RowRole.INSERTED,
+                            chunk.rows(),
+                            partitions);
                         return chunkIndex;
                       }));
       tasks.finishTasks();
@@ -166,9 +217,9 @@ final class BatchRouter implements AutoCloseable {
     if (table.primaryKey().isEmpty()) {
       return new RoutedChunk(chunk, partitions, fingerprints, KeyRanges.EMPTY);
     }
-    int[] storedPartitions = locateStoredRows(table, keys, partitions, hasNewParent);
+    int[] storedPartitions = locateStoredRows(chunk, keys, partitions, hasNewParent);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      if (storedPartitions[rowIndex] != ABSENT) {
+      if (storedPartitions[rowIndex] != ABSENT && chunk.onConflict() != ConflictAction.REPLACE) {
         resolveConflict(chunk, partitions, rowIndex, "it already exists");
       }
     }
@@ -192,6 +243,12 @@ final class BatchRouter implements AutoCloseable {
       }
     }
     tableKeyRanges = tableKeyRanges.computeUnion(routed.keyRanges());
+    return scratchSpool.appendBytes(digestRoutes(partitions));
+  }
+
+  /** Adds {@code partitions} to the route digest, and returns them as bytes. */
+  @CanIgnoreReturnValue
+  private byte[] digestRoutes(int[] partitions) {
     ByteBuffer bytes = ByteBuffer.allocate(partitions.length * Integer.BYTES);
     bytes.asIntBuffer().put(partitions);
     routeDigest =
@@ -201,12 +258,19 @@ final class BatchRouter implements AutoCloseable {
             .putBytes(bytes.array())
             .hash()
             .asLong();
-    return scratchSpool.appendBytes(bytes.array());
+    return bytes.array();
   }
 
   private static void resolveConflict(
       RowChunk chunk, int[] partitions, int rowIndex, String reason) {
-    if (chunk.onConflict() != ConflictAction.IGNORE) {
+    if (chunk.onConflict() == ConflictAction.REPLACE) {
+      throw chunk.createViolation(
+          SqlState.CARDINALITY_VIOLATION,
+          rowIndex,
+          chunk.table().primaryKey(),
+          "ON CONFLICT DO UPDATE cannot affect a row a second time: " + reason);
+    }
+    if (chunk.onConflict() == ConflictAction.ERROR) {
       throw chunk.createViolation(
           SqlState.UNIQUE_VIOLATION,
           rowIndex,
@@ -219,16 +283,18 @@ final class BatchRouter implements AutoCloseable {
 
   /** A key that contains its parent's can exist only beside that parent, and not if it is new. */
   private int[] locateStoredRows(
-      Table table, Batch keys, int[] partitions, boolean[] hasNewParent) {
+      RowChunk chunk, Batch keys, int[] partitions, boolean[] hasNewParent) {
+    Table table = chunk.table();
+    int[] candidates = null;
     if (table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
         && table.primaryKey().containsAll(parentKey.columnIndexes())) {
-      int[] candidates =
+      candidates =
           IntStream.range(0, partitions.length)
               .map(rowIndex -> hasNewParent[rowIndex] ? ABSENT : partitions[rowIndex])
               .toArray();
-      return locator.locateKeysInPartitions(table, keys, candidates);
     }
-    return locator.locateKeys(table, keys);
+    PlacementCheck check = new PlacementCheck(chunk);
+    return locator.locateKeys(table, keys, candidates, check.getColumnIndexes(), check);
   }
 
   private int[] followParents(RowChunk chunk, ForeignKey parentKey, boolean[] hasNewParent) {

@@ -13,8 +13,10 @@ import dev.cohash.storage.DeltaEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -24,25 +26,29 @@ import java.util.stream.IntStream;
  * bucket, a range of partitions; each bucket is then read back and encoded, so that a partition's
  * parents and children usually share one delta whatever the size of the batch.
  */
-final class DeltaBuilder implements AutoCloseable {
+final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
   /** The unencoded bytes that one task holds before it emits deltas. */
   private static final int MAX_PENDING_BYTES = 16 << 20;
 
   private static final int MAX_BUCKET_COUNT = 512;
 
   /** The spooled deltas of one partition, and the statistics of them all. */
-  record PartitionDeltas(List<SpoolFile.Extent> extents, PartitionStatistics statistics) {
+  record PartitionDeltas(
+      List<SpoolFile.Extent> extents, PartitionStatistics statistics, boolean removesRows) {
     PartitionDeltas merge(PartitionDeltas other) {
       List<SpoolFile.Extent> merged = new ArrayList<>(extents);
       merged.addAll(other.extents);
-      return new PartitionDeltas(merged, statistics.merge(other.statistics));
+      return new PartitionDeltas(
+          merged, statistics.merge(other.statistics), removesRows || other.removesRows);
     }
   }
 
   /**
    * Rows of one table and bucket. Their last column is the offset of their partition in the bucket.
    */
-  private record Slice(int tableId, SpoolFile.Extent extent) {}
+  private record Slice(Target target, SpoolFile.Extent extent) {}
+
+  private record Target(int tableId, RowRole role) {}
 
   private final LoadContext context;
   private final Catalog catalog;
@@ -64,7 +70,8 @@ final class DeltaBuilder implements AutoCloseable {
   }
 
   /** Adds the rows whose entry in {@code partitions} is not ABSENT. Thread-safe. */
-  void addRows(RowChunk chunk, int[] partitions) {
+  @Override
+  public void addRows(int tableId, RowRole role, Batch source, int[] partitions) {
     int[] bucketIndexes = new int[partitions.length];
     long[] offsets = new long[partitions.length];
     for (int rowIndex = 0; rowIndex < partitions.length; rowIndex++) {
@@ -72,8 +79,8 @@ final class DeltaBuilder implements AutoCloseable {
       bucketIndexes[rowIndex] = Math.floorDiv(position, partitionsPerBucket);
       offsets[rowIndex] = Math.floorMod(position, partitionsPerBucket);
     }
-    List<DataType> types = new ArrayList<>(chunk.rows().types());
-    List<Vector> columns = new ArrayList<>(chunk.rows().columns());
+    List<DataType> types = new ArrayList<>(source.types());
+    List<Vector> columns = new ArrayList<>(source.columns());
     types.add(DataType.INTEGER);
     columns.add(new LongVector(offsets, null));
     Batch rows = new Batch(types, columns, partitions.length);
@@ -82,7 +89,7 @@ final class DeltaBuilder implements AutoCloseable {
       if (!groups.isGroupEmpty(bucketIndex)) {
         Slice slice =
             new Slice(
-                chunk.table().id(),
+                new Target(tableId, role),
                 sliceSpool.appendBytes(rows.selectRows(groups.getGroup(bucketIndex)).toBytes()));
         synchronized (buckets) {
           buckets.get(bucketIndex).add(slice);
@@ -135,15 +142,15 @@ final class DeltaBuilder implements AutoCloseable {
 
   private Map<Integer, PartitionDeltas> encodeSlices(
       int firstPartition, List<Slice> slices, SpoolFile deltaSpool) {
-    Map<Integer, List<Batch>> batchesByTable = new HashMap<>();
+    Map<Target, List<Batch>> batchesByTable = new HashMap<>();
     slices.forEach(
         slice ->
             batchesByTable
-                .computeIfAbsent(slice.tableId(), _ -> new ArrayList<>())
+                .computeIfAbsent(slice.target(), _ -> new ArrayList<>())
                 .add(Batch.fromBytes(sliceSpool.readBytes(slice.extent()))));
-    Map<Integer, Map<Integer, Batch>> tablesByPartition = new HashMap<>();
+    Map<Integer, Map<Target, Batch>> tablesByPartition = new HashMap<>();
     batchesByTable.forEach(
-        (tableId, batches) -> {
+        (target, batches) -> {
           Batch slice = Batch.concatenateBatches(batches.getFirst().types(), batches);
           long[] offsets = ((LongVector) slice.columns().getLast()).values();
           RowGroups groups =
@@ -156,20 +163,34 @@ final class DeltaBuilder implements AutoCloseable {
             if (!groups.isGroupEmpty(offset)) {
               tablesByPartition
                   .computeIfAbsent(firstPartition + offset, _ -> new HashMap<>())
-                  .put(tableId, rows.selectRows(groups.getGroup(offset)));
+                  .put(target, rows.selectRows(groups.getGroup(offset)));
             }
           }
         });
     DeltaEncoder encoder = new DeltaEncoder(catalog);
     Map<Integer, PartitionDeltas> deltas = new HashMap<>();
     tablesByPartition.forEach(
-        (partitionIndex, rowsByTableId) -> {
-          Delta delta = encoder.encodeDelta(rowsByTableId);
-          deltas.put(
-              partitionIndex,
-              new PartitionDeltas(
-                  List.of(deltaSpool.appendBytes(delta.bytes())), delta.statistics()));
-        });
+        (partitionIndex, tables) ->
+            deltas.put(partitionIndex, encodePartition(encoder, tables, deltaSpool)));
     return deltas;
+  }
+
+  private static PartitionDeltas encodePartition(
+      DeltaEncoder encoder, Map<Target, Batch> tables, SpoolFile deltaSpool) {
+    Map<Integer, Batch> rows = new HashMap<>();
+    Map<Integer, Batch> deletedKeys = new HashMap<>();
+    Set<Integer> upsertedTableIds = new HashSet<>();
+    tables.forEach(
+        (target, batch) -> {
+          (target.role() == RowRole.DELETED_KEY ? deletedKeys : rows).put(target.tableId(), batch);
+          if (target.role() == RowRole.UPSERTED) {
+            upsertedTableIds.add(target.tableId());
+          }
+        });
+    Delta delta = encoder.encodeDelta(rows, upsertedTableIds, deletedKeys);
+    return new PartitionDeltas(
+        List.of(deltaSpool.appendBytes(delta.bytes())),
+        delta.statistics(),
+        !upsertedTableIds.isEmpty() || !deletedKeys.isEmpty());
   }
 }

@@ -11,52 +11,114 @@ import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.metadata.ClusterState;
+import dev.cohash.rpc.load.FindKeys;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the partitions of stored rows by primary key, at one load version. It asks only the
- * partitions whose key range in the manifest admits a key, so new ascending keys cost no request.
- * Each method returns a partition index per key, or {@link KeyIndex#ABSENT}. Thread-safe.
+ * Finds the partitions of stored rows by primary key, at one load version; a row that the batch
+ * deletes counts as absent. It asks only the partitions whose key range in the manifest admits a
+ * key, so new ascending keys cost no request. Thread-safe.
  */
 final class KeyLocator {
-  private final LoadContext context;
-  private final ClusterState state;
-
-  KeyLocator(LoadContext context, ClusterState state) {
-    this.context = context;
-    this.state = state;
+  /** Receives the stored values of some columns of the rows that one partition holds. */
+  interface RowInspector {
+    /** Row {@code rowIndex} of {@code storedValues} has the key at {@code keyIndex}. */
+    void inspectRow(int keyIndex, Batch storedValues, int rowIndex);
   }
 
-  /** Searches wherever a row with each of {@code keys} could be. */
+  private final LoadContext context;
+  private final ClusterState state;
+  private final DeletedKeys deletedKeys;
+
+  KeyLocator(LoadContext context, ClusterState state, DeletedKeys deletedKeys) {
+    this.context = context;
+    this.state = state;
+    this.deletedKeys = deletedKeys;
+  }
+
+  /** Returns a partition index per key, or {@link KeyIndex#ABSENT}. */
   int[] locateKeys(Table table, Batch keys) {
-    int partitionCount = state.catalog().partitionCount();
+    return locateKeys(table, keys, null, List.of(), (_, _, _) -> {});
+  }
+
+  /**
+   * Returns a partition index per key, or {@link KeyIndex#ABSENT}, and passes the {@code
+   * inspectedColumns} of each row found, if there are any, to {@code inspector}.
+   *
+   * @param candidates the only partition in which each key can be, or ABSENT for none; null to
+   *     search wherever a row with that key could be
+   */
+  int[] locateKeys(
+      Table table,
+      Batch keys,
+      int @Nullable [] candidates,
+      List<Integer> inspectedColumns,
+      RowInspector inspector) {
+    List<FindKeys.Output> outputs = new ArrayList<>();
+    outputs.add(DeletedKeys.createOutput(table, inspectedColumns));
+    if (deletedKeys.affectsTable(table)) {
+      outputs.addAll(deletedKeys.listKeyOutputs(table));
+    }
+    int[] locations = new int[keys.rowCount()];
+    Arrays.fill(locations, KeyIndex.ABSENT);
+    int[] remainingCount = {locations.length};
+    KeySearch search =
+        new KeySearch(
+            context,
+            state,
+            new KeySearch.Query(table, table.primaryKey(), keys, outputs),
+            result -> {
+              int[] keyIndexes = result.keyIndexes();
+              boolean[] isDeleted =
+                  outputs.size() == 1
+                      ? new boolean[keyIndexes.length]
+                      : deletedKeys.markDeletedRows(
+                          table, result.outputs().subList(1, outputs.size()));
+              for (int rowIndex = 0; rowIndex < keyIndexes.length; rowIndex++) {
+                if (!isDeleted[rowIndex]) {
+                  locations[keyIndexes[rowIndex]] = result.partitionIndex();
+                  inspector.inspectRow(keyIndexes[rowIndex], result.outputs().getFirst(), rowIndex);
+                }
+              }
+              // A partition without a live replica need not answer once every key is found.
+              remainingCount[0] -= keyIndexes.length;
+              return remainingCount[0] > 0;
+            });
+    addPartitions(search, table, keys, candidates == null ? hashKeys(table, keys) : candidates);
+    search.searchPartitions();
+    return locations;
+  }
+
+  /** Returns the partition of each key, if the key determines it. */
+  private int @Nullable [] hashKeys(Table table, Batch keys) {
     if (table.distribution() instanceof Distribution.Hashed(List<Integer> columnIndexes)
         && table.primaryKey().containsAll(columnIndexes)) {
       Batch hashKeys =
           keys.selectColumns(columnIndexes.stream().map(table.primaryKey()::indexOf).toList());
-      return locateKeysInPartitions(
-          table, keys, PartitionHash.computePartitions(hashKeys, partitionCount));
+      return PartitionHash.computePartitions(hashKeys, state.catalog().partitionCount());
     }
-    KeySearch search = new KeySearch(context, state, table, keys);
-    int[] keyIndexes = IntStream.range(0, keys.rowCount()).toArray();
-    double[] sortedValues = getSortedValues(keys, keyIndexes);
-    (table.isReplicated()
-            ? IntStream.of(REPLICATED_PARTITION_INDEX)
-            : IntStream.range(0, partitionCount))
-        .filter(partitionIndex -> mayContainKeys(table, partitionIndex, sortedValues))
-        .forEach(partitionIndex -> search.addPartition(partitionIndex, keyIndexes));
-    return search.findPartitions();
+    return null;
   }
 
-  /** Searches for each key only in its entry of {@code partitions}, and not if that is ABSENT. */
-  int[] locateKeysInPartitions(Table table, Batch keys, int[] partitions) {
-    KeySearch search = new KeySearch(context, state, table, keys);
-    RowGroups groups = RowGroups.groupRows(partitions, state.catalog().partitionCount());
-    for (int partitionIndex = 0;
-        partitionIndex < state.catalog().partitionCount();
-        partitionIndex++) {
+  private void addPartitions(
+      KeySearch search, Table table, Batch keys, int @Nullable [] candidates) {
+    int partitionCount = state.catalog().partitionCount();
+    if (candidates == null) {
+      int[] keyIndexes = IntStream.range(0, keys.rowCount()).toArray();
+      double[] sortedValues = getSortedValues(keys, keyIndexes);
+      IntStream.range(REPLICATED_PARTITION_INDEX, table.isReplicated() ? 0 : partitionCount)
+          .filter(
+              partitionIndex ->
+                  keyIndexes.length > 0 && mayContainKeys(table, partitionIndex, sortedValues))
+          .forEach(partitionIndex -> search.addPartition(partitionIndex, keyIndexes));
+      return;
+    }
+    RowGroups groups = RowGroups.groupRows(candidates, partitionCount);
+    for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
       if (!groups.isGroupEmpty(partitionIndex)) {
         int[] keyIndexes = groups.getGroup(partitionIndex);
         if (mayContainKeys(table, partitionIndex, getSortedValues(keys, keyIndexes))) {
@@ -64,7 +126,6 @@ final class KeyLocator {
         }
       }
     }
-    return search.findPartitions();
   }
 
   /** Returns the first key column in the manifest's units; empty if it has no comparable range. */

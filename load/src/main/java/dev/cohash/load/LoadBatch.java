@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class LoadBatch implements AutoCloseable {
   private final LoadContext context;
   private final SpoolFile spool;
   private final ContentDigest digest = new ContentDigest();
+  private final List<DeletedKeys.Chunk> deletions = new ArrayList<>();
   private final List<RowChunk.Spooled> chunks = new ArrayList<>();
 
   /** Rows of consecutive INSERT statements, which would otherwise each be a chunk. */
@@ -97,12 +99,33 @@ public final class LoadBatch implements AutoCloseable {
     }
   }
 
+  /**
+   * Deletes the stored rows with the primary keys {@code keys}, and their descendants. The keys are
+   * not part of the batch's digest, since a resent batch finds none of them.
+   */
+  public void deleteRows(Table table, Batch keys) {
+    if (!chunks.isEmpty() || pendingInserts != null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "DELETE after INSERT or COPY in one transaction is not supported, since it would not see their rows",
+          "Put the DELETE first, or in a transaction of its own.");
+    }
+    for (int start = 0; start < keys.rowCount(); start += INSERT_CHUNK_ROWS) {
+      Batch chunk =
+          keys.selectRows(
+              IntStream.range(start, Math.min(keys.rowCount(), start + INSERT_CHUNK_ROWS))
+                  .toArray());
+      deletions.add(
+          new DeletedKeys.Chunk(table, chunk.rowCount(), spool.appendBytes(chunk.toBytes())));
+    }
+  }
+
   /** Returns once the batch is committed and on two nodes. {@code batchId} may be null. */
   public LoadResult commitBatch(@Nullable String batchId) {
     flushInserts();
     BatchIdentity identity =
         batchId == null ? null : new BatchIdentity(batchId, digest.formatDigest());
-    return new BatchCommitter(context, spool, chunks, identity).commitBatch();
+    return new BatchCommitter(context, spool, deletions, chunks, identity).commitBatch();
   }
 
   /** Fails as {@link #commitBatch} would on a key violation, and stores nothing. */
@@ -118,7 +141,7 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   public boolean isEmpty() {
-    return chunks.isEmpty() && pendingInserts == null;
+    return deletions.isEmpty() && chunks.isEmpty() && pendingInserts == null;
   }
 
   @Override
@@ -140,10 +163,7 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   private RowChunk.Spooled spoolChunk(RowChunk chunk) {
-    if (chunk.onConflict() == ConflictAction.REPLACE) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, "ON CONFLICT DO UPDATE is not supported");
-    }
+
     chunk.checkNotNullConstraints();
     digest.addRows(chunk);
     return chunk.writeChunk(spool);

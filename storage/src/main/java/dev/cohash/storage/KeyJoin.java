@@ -57,9 +57,11 @@ final class KeyJoin {
     Arrays.fill(ordinals, KeySet.ABSENT);
     KeyScanner scanner = new KeyScanner(keys);
     for (Target target : targets) {
-      if (Arrays.stream(ordinals).anyMatch(ordinal -> ordinal == KeySet.ABSENT)) {
+      if (target.table.getOrdinalCount() > 0
+          && Arrays.stream(ordinals).anyMatch(ordinal -> ordinal == KeySet.ABSENT)) {
         scanner.scanTable(
             target.table,
+            target.table.readLayout().primaryKey(),
             (keyId, ordinal) -> ordinals[keyId] = target.translation.applyAsInt(ordinal));
       }
     }

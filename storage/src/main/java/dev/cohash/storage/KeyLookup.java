@@ -1,14 +1,18 @@
 package dev.cohash.storage;
 
+import com.google.common.primitives.ImmutableIntArray;
 import dev.cohash.common.vector.Batch;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.List;
 
 /**
- * Finds rows by primary key. Build one instance for a set of keys, and use it for any number of
- * partitions. Thread-safe.
+ * Finds rows by key. Build one instance for a set of keys, and use it for any number of partitions.
+ * Thread-safe.
  */
 public final class KeyLookup {
+  /** For each match, the row index of the key and the ordinal of the stored row. */
+  public record Matches(int[] keyRowIndexes, int[] ordinals, boolean truncated) {}
+
   private final KeyScanner scanner;
 
   /** By key id, the last row of the keys that has it. */
@@ -17,7 +21,7 @@ public final class KeyLookup {
   /** By row of the keys, the previous row that has an equal key, or -1. */
   private final int[] previousRows;
 
-  /** The columns of {@code keys} follow the primary key; a key with a NULL matches nothing. */
+  /** A key with a NULL matches nothing. */
   public KeyLookup(Batch keys) {
     KeySet keySet = new KeySet(keys.types());
     int[] ids = new int[keys.rowCount()];
@@ -35,26 +39,26 @@ public final class KeyLookup {
     }
   }
 
-  /** Returns the row indexes of {@code keys} that a live row of {@code table} has as its key. */
-  public static BitSet findKeys(TableSnapshot table, Batch keys) {
-    BitSet found = new BitSet();
-    new KeyLookup(keys).findRows(table, (keyRowIndex, _) -> found.set(keyRowIndex));
-    return found;
-  }
-
-  /** Receives a row index of the keys, and the ordinal of the live row that has that key. */
-  public interface RowConsumer {
-    void acceptRow(int keyRowIndex, int ordinal);
-  }
-
-  /** Reports each key that {@code table} holds, in no particular order. */
-  public void findRows(TableSnapshot table, RowConsumer consumer) {
+  /**
+   * Returns the live rows of {@code table} whose {@code keyColumns} equal a key, in no particular
+   * order, and at most {@code maxMatchCount} of them.
+   */
+  public Matches findRows(TableSnapshot table, List<Integer> keyColumns, int maxMatchCount) {
+    ImmutableIntArray.Builder keyRowIndexes = ImmutableIntArray.builder();
+    ImmutableIntArray.Builder ordinals = ImmutableIntArray.builder();
+    long[] matchCount = {0};
     scanner.scanTable(
         table,
+        keyColumns,
         (keyId, ordinal) -> {
           for (int rowIndex = lastRows[keyId]; rowIndex >= 0; rowIndex = previousRows[rowIndex]) {
-            consumer.acceptRow(rowIndex, ordinal);
+            if (++matchCount[0] <= maxMatchCount) {
+              keyRowIndexes.add(rowIndex);
+              ordinals.add(ordinal);
+            }
           }
         });
+    return new Matches(
+        keyRowIndexes.build().toArray(), ordinals.build().toArray(), matchCount[0] > maxMatchCount);
   }
 }

@@ -10,8 +10,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Finds the rows whose primary key is in a {@link KeySet}. A coarse bitmap over the first key
- * column rejects whole blocks by their bounds, and most other rows before their key is hashed.
+ * Finds the rows whose key is in a {@link KeySet}. A coarse bitmap over the first key column
+ * rejects whole blocks by their bounds, and most other rows before their key is hashed.
  */
 final class KeyScanner {
   interface MatchConsumer {
@@ -46,25 +46,26 @@ final class KeyScanner {
     }
   }
 
-  /** Reports each live row of {@code table} that has one of the keys. */
-  void scanTable(TableSnapshot table, MatchConsumer consumer) {
+  /** Reports each live row of {@code table} that has one of the keys in {@code keyColumns}. */
+  void scanTable(TableSnapshot table, List<Integer> keyColumns, MatchConsumer consumer) {
     if (table.getOrdinalCount() == 0 || keys.getKeyCount() == 0) {
       return;
     }
     TableLayout layout = table.readLayout();
     int[] ordinals = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
     List<ColumnSource> columns = new ArrayList<>();
-    for (int columnIndex : layout.primaryKey()) {
+    for (int columnIndex : keyColumns) {
       ColumnReader reader = new ColumnReader(columnIndex, layout.types().get(columnIndex));
       columns.add((_, count) -> reader.gatherRows(table, ordinals, count));
     }
-    int leadingColumn = layout.primaryKey().getFirst();
+    int leadingColumn = keyColumns.getFirst();
     ColumnReader leadingReader = new ColumnReader(leadingColumn, layout.types().get(leadingColumn));
     boolean hasLeadingValues = KeyBlock.isPlainLong(layout.types().get(leadingColumn));
-    KeyBlock block = new KeyBlock(layout.getTypes(layout.primaryKey()));
-    int matchCount = 0;
-    // Recent rows are referenced most, and the scan ends when every key is found.
-    for (int end = table.getOrdinalCount(); end > 0 && matchCount < keys.getKeyCount(); ) {
+    KeyBlock block = new KeyBlock(layout.getTypes(keyColumns));
+    long remainingCount =
+        keyColumns.equals(layout.primaryKey()) ? keys.getKeyCount() : Long.MAX_VALUE;
+    // Recent rows are referenced most, and the scan ends when every unique key is found.
+    for (int end = table.getOrdinalCount(); end > 0 && remainingCount > 0; ) {
       int start = table.getBlockStart(end - 1);
       int count =
           hasLeadingValues
@@ -77,7 +78,7 @@ final class KeyScanner {
         int keyId = keys.findKey(block, index);
         if (keyId >= 0) {
           consumer.acceptMatch(keyId, ordinals[index]);
-          matchCount++;
+          remainingCount--;
         }
       }
       end = start;

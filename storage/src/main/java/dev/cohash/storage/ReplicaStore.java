@@ -72,20 +72,27 @@ public final class ReplicaStore implements AutoCloseable {
 
   /**
    * Returns the negative counts and sums of the rows that a staged batch would delete or replace in
-   * one version of a partition, to be merged with the statistics of its deltas. Empty if the store
-   * lacks that version or those deltas.
+   * each partition of {@code contentIds}, to be merged with the statistics of its deltas. Omits the
+   * partitions for which the store lacks that version or the deltas.
    */
-  public Optional<PartitionStatistics> computeRemovedStatistics(
-      long stagingId, int partitionIndex, long contentId) {
-    try (StagingArea.BatchReader batch = stagingArea.openBatch(stagingId);
-        Scratch scratch = scratchFactory.get()) {
-      return findSnapshot(partitionIndex, contentId)
-          .flatMap(
-              base ->
-                  batch
-                      .readDeltas(partitionIndex, replicas.getContext())
-                      .map(deltas -> new RowRemoval(base, deltas, scratch).computeStatistics()));
+  public Map<Integer, PartitionStatistics> computeRemovedStatistics(
+      long stagingId, Map<Integer, Long> contentIds) {
+    Map<Integer, PartitionStatistics> statistics = new TreeMap<>();
+    try (StagingArea.BatchReader batch = stagingArea.openBatch(stagingId)) {
+      contentIds.forEach(
+          (partitionIndex, contentId) -> {
+            Optional<PartitionSnapshot> base = findSnapshot(partitionIndex, contentId);
+            Optional<DeltaSet> deltas = batch.readDeltas(partitionIndex, replicas.getContext());
+            if (base.isPresent() && deltas.isPresent()) {
+              try (Scratch scratch = scratchFactory.get()) {
+                statistics.put(
+                    partitionIndex,
+                    new RowRemoval(base.get(), deltas.get(), scratch).computeStatistics());
+              }
+            }
+          });
     }
+    return statistics;
   }
 
   /**

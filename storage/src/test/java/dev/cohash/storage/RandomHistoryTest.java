@@ -98,7 +98,7 @@ class RandomHistoryTest {
             .map(Delta::statistics)
             .reduce(PartitionStatistics.EMPTY, PartitionStatistics::merge);
     PartitionStatistics removed =
-        store.computeRemovedStatistics(commit.stagingId(), 0, previousContentId).orElseThrow();
+        store.computeRemovedStatistics(commit.stagingId(), Map.of(0, previousContentId)).get(0);
     manifestStatistics = manifestStatistics.merge(added.merge(removed));
     assertThat(commit.applyTo(store)).containsExactly(Map.entry(0, ApplyOutcome.APPLIED));
   }

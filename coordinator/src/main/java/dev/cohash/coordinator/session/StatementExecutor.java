@@ -1,7 +1,6 @@
 package dev.cohash.coordinator.session;
 
 import dev.cohash.common.catalog.CatalogChange;
-import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
@@ -84,8 +83,7 @@ final class StatementExecutor {
       case Statement.CopyTo copy -> copyToClient(copy, execution);
       case Statement.CopyFrom copy -> copyFromClient(copy);
       case Statement.Insert insert -> insertRows(insert, execution);
-      case Statement.Delete _ ->
-          throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "DELETE is not supported");
+      case Statement.Delete delete -> deleteRows(delete, execution);
       case Statement.ChangeCatalog change -> changeCatalog(change);
       case Statement.Set set -> setValue(set, execution);
       case Statement.SetTransaction set -> {
@@ -151,6 +149,13 @@ final class StatementExecutor {
     Batch rows = queryRunner.runExactQuery(insert.source(), execution.read()).rows();
     transaction.getBatch().insertRows(insert.table(), rows, insert.onConflict());
     return new Command("INSERT 0 " + rows.rowCount());
+  }
+
+  private StatementResult deleteRows(Statement.Delete delete, Execution execution) {
+    transaction.checkWritable("DELETE");
+    Batch keys = queryRunner.runExactQuery(delete.keys(), execution.read()).rows();
+    transaction.getBatch().deleteRows(delete.table(), keys);
+    return new Command("DELETE " + keys.rowCount());
   }
 
   private StatementResult changeCatalog(Statement.ChangeCatalog statement) {

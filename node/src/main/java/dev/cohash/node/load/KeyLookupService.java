@@ -1,15 +1,25 @@
 package dev.cohash.node.load;
 
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.FindKeys;
+import dev.cohash.rpc.load.MeasureRemovals;
+import dev.cohash.rpc.load.PartitionContent;
+import dev.cohash.storage.ColumnReader;
 import dev.cohash.storage.KeyLookup;
+import dev.cohash.storage.ParentReader;
+import dev.cohash.storage.PartitionSnapshot;
 import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.TableSnapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
-/** Answers a loader's key lookups from the replicas that are at the requested content id. */
+/** Answers a loader's questions about stored rows, from replicas at the requested content ids. */
 public final class KeyLookupService {
   private KeyLookupService() {}
 
@@ -22,22 +32,62 @@ public final class KeyLookupService {
           awaitVersion.apply(request.loadVersion()).join();
           return findKeys(store, request);
         });
+    transport.registerBlockingHandler(
+        MeasureRemovals.class,
+        request -> {
+          awaitVersion.apply(request.loadVersion()).join();
+          return measureRemovals(store, request);
+        });
   }
 
   private static FindKeys.Response findKeys(ReplicaStore store, FindKeys request) {
     List<FindKeys.PartitionResult> results = new ArrayList<>();
     for (FindKeys.Probe probe : request.probes()) {
-      for (FindKeys.PartitionVersion partition : probe.partitions()) {
+      KeyLookup lookup = new KeyLookup(probe.keys());
+      for (PartitionContent partition : probe.partitions()) {
         store
             .findSnapshot(partition.partitionIndex(), partition.contentId())
-            .map(snapshot -> KeyLookup.findKeys(snapshot.getTable(request.tableId()), probe.keys()))
             .ifPresent(
-                found ->
-                    results.add(
-                        new FindKeys.PartitionResult(
-                            partition.partitionIndex(), found.stream().toArray())));
+                snapshot ->
+                    results.add(searchPartition(snapshot, lookup, probe.maxMatchCount(), request)));
       }
     }
     return new FindKeys.Response(results);
+  }
+
+  private static FindKeys.PartitionResult searchPartition(
+      PartitionSnapshot snapshot, KeyLookup lookup, int maxMatchCount, FindKeys request) {
+    KeyLookup.Matches matches =
+        lookup.findRows(snapshot.getTable(request.tableId()), request.keyColumns(), maxMatchCount);
+    int count = matches.ordinals().length;
+    int[] ordinals = matches.ordinals();
+    List<Batch> outputs = new ArrayList<>();
+    int tableId = request.tableId();
+    for (FindKeys.Output output : request.outputs()) {
+      if (output.tableId() != tableId) {
+        ordinals = new ParentReader().gatherRows(snapshot.getTable(tableId), ordinals, count);
+        tableId = output.tableId();
+      }
+      TableSnapshot table = snapshot.getTable(tableId);
+      List<Vector> columns = new ArrayList<>();
+      for (int index = 0; index < output.types().size(); index++) {
+        columns.add(
+            new ColumnReader(output.columnIndexes().get(index), output.types().get(index))
+                .gatherRows(table, ordinals, count));
+      }
+      outputs.add(new Batch(output.types(), columns, count));
+    }
+    return new FindKeys.PartitionResult(
+        snapshot.getPartitionIndex(), matches.keyRowIndexes(), outputs, matches.truncated());
+  }
+
+  private static MeasureRemovals.Response measureRemovals(
+      ReplicaStore store, MeasureRemovals request) {
+    Map<Integer, Long> contentIds = new HashMap<>();
+    request
+        .partitions()
+        .forEach(partition -> contentIds.put(partition.partitionIndex(), partition.contentId()));
+    return new MeasureRemovals.Response(
+        store.computeRemovedStatistics(request.stagingId(), contentIds));
   }
 }

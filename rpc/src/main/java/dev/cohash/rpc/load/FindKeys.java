@@ -1,21 +1,38 @@
 package dev.cohash.rpc.load;
 
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.Bulk;
 import dev.cohash.rpc.Request;
 import java.util.List;
 
-/** Asks which primary keys of a table exist in some partitions, at one load version. */
-public record FindKeys(int tableId, long loadVersion, List<Probe> probes)
+/**
+ * Asks which rows of a table have certain keys in some partitions, at one load version.
+ *
+ * @param keyColumns the primary key, or else a foreign key, whose matches are limited in number
+ * @param outputs the columns to return of each matching row; each change of table moves to the
+ *     parent
+ */
+public record FindKeys(
+    int tableId,
+    List<Integer> keyColumns,
+    List<Output> outputs,
+    long loadVersion,
+    List<Probe> probes)
     implements Request<FindKeys.Response>, Bulk {
   /** Searches each of {@code partitions} for all {@code keys}. */
-  public record Probe(Batch keys, List<PartitionVersion> partitions) {}
+  public record Probe(Batch keys, List<PartitionContent> partitions, int maxMatchCount) {}
 
-  public record PartitionVersion(int partitionIndex, long contentId) {}
+  public record Output(int tableId, List<Integer> columnIndexes, List<DataType> types) {}
 
   /** Has a result for each partition that the node holds at the requested content id. */
   public record Response(List<PartitionResult> results) {}
 
-  /** {@code keyIndexes} are the rows of the partition's probe that exist in it. */
-  public record PartitionResult(int partitionIndex, int[] keyIndexes) {}
+  /**
+   * @param keyIndexes for each matching row, the row of the partition's probe that it matches
+   * @param outputs the requested columns of the matching rows; NULL where an ancestor is absent
+   * @param truncated whether more than {@code maxMatchCount} rows match
+   */
+  public record PartitionResult(
+      int partitionIndex, int[] keyIndexes, List<Batch> outputs, boolean truncated) {}
 }

@@ -1,0 +1,10 @@
+package dev.cohash.load;
+
+/** What a routed row does in its partition. */
+enum RowRole {
+  INSERTED,
+  /** It replaces any stored row with its primary key. */
+  UPSERTED,
+  /** It holds only the primary key of a stored row to delete. */
+  DELETED_KEY
+}

@@ -1,0 +1,220 @@
+package dev.cohash.system.load;
+
+import static dev.cohash.system.Sql.assertSqlState;
+import static dev.cohash.system.Sql.copyIn;
+import static dev.cohash.system.Sql.execute;
+import static dev.cohash.system.Sql.queryColumn;
+import static dev.cohash.system.Sql.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Upserts and cascading deletes. */
+class CorrectionTest {
+  private static final String UPSERT_ORDER =
+      "INSERT INTO orders VALUES %s ON CONFLICT (order_id) DO UPDATE SET customer_id = excluded.customer_id, status = excluded.status";
+  private static final String UPSERT_LINE =
+      "INSERT INTO lines VALUES %s ON CONFLICT (order_id, position) DO UPDATE SET sku = excluded.sku, amount = excluded.amount";
+
+  private static TestCluster cluster;
+  private Connection connection;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = TestCluster.start(directory, 3, 16);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    connection = cluster.openConnection();
+    execute(
+        connection,
+        """
+        CREATE TABLE products (sku text PRIMARY KEY, category text, successor text REFERENCES products (sku)) DISTRIBUTED REPLICATED;
+        CREATE TABLE customers (customer_id bigint PRIMARY KEY, segment text) DISTRIBUTED BY (customer_id);
+        CREATE TABLE orders (order_id bigint PRIMARY KEY, customer_id bigint REFERENCES customers (customer_id), status text)
+          COLOCATE WITH customers (customer_id);
+        CREATE TABLE lines (order_id bigint REFERENCES orders (order_id), position integer, sku text REFERENCES products (sku),
+          amount integer, PRIMARY KEY (order_id, position)) COLOCATE WITH orders (order_id);
+        CREATE TABLE disputes (dispute_id bigint PRIMARY KEY, order_id bigint REFERENCES orders (order_id)) DISTRIBUTED BY (dispute_id);
+        BEGIN;
+        INSERT INTO products VALUES ('a', 'food', NULL), ('b', 'toys', NULL), ('c', 'toys', 'd'), ('d', 'toys', 'd');
+        INSERT INTO customers VALUES (1, 'retail'), (2, 'retail'), (3, 'trade');
+        INSERT INTO orders VALUES (10, 1, 'open'), (11, 1, 'open'), (20, 2, 'open'), (30, NULL, 'open');
+        INSERT INTO lines VALUES (10, 1, 'a', 1), (10, 2, 'b', 2), (11, 1, 'a', 4), (20, 1, 'a', 8), (30, 1, 'a', 16);
+        COMMIT""");
+  }
+
+  @AfterEach
+  void dropTables() throws SQLException {
+    assertManifestIsExact();
+    execute(connection, "DROP TABLE disputes, lines, orders, customers, products");
+    connection.close();
+  }
+
+  @Test
+  void replacesRowsOfEveryLevelAndKeepsTheirChildren() throws SQLException, IOException {
+    execute(connection, UPSERT_ORDER.formatted("(10, 1, 'cancelled'), (30, NULL, 'cancelled'), (12, 3, 'open')"));
+    execute(connection, UPSERT_LINE.formatted("(10, 2, 'b', 32), (12, 1, 'b', 64)"));
+    copyIn(connection, "COPY customers FROM STDIN (FORMAT csv, ON_CONFLICT update)", "1,trade\n");
+    copyIn(connection, "COPY products FROM STDIN (FORMAT csv, ON_CONFLICT update)", "b,games,\n");
+
+    assertThat(sumAmounts("concat(segment, ' ', status, ' ', category)"))
+        .containsExactly(
+            " cancelled food 16", "retail open food 8", "trade cancelled food 1", "trade cancelled games 32",
+            "trade open food 4", "trade open games 64");
+  }
+
+  @Test
+  void rejectsAnUpsertThatMovesARowOrRepeatsAKey() throws SQLException {
+    for (String row : List.of("(10, 2, 'moved')", "(10, NULL, 'moved')", "(30, 1, 'moved')")) {
+      assertSqlState("0A000", () -> execute(connection, UPSERT_ORDER.formatted(row))).hasMessageContaining("cannot change its parent");
+    }
+    assertSqlState("21000", () -> execute(connection, UPSERT_ORDER.formatted("(10, 1, 'x'), (10, 1, 'y')")));
+
+    assertThat(sumAmounts("status")).containsExactly("open 31");
+  }
+
+  @Test
+  void deletesDescendantsAndFreesTheirKeys() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      assertThat(statement.executeUpdate("DELETE FROM customers WHERE customer_id = 1")).isEqualTo(1);
+      assertThat(statement.executeUpdate("DELETE FROM lines WHERE amount > 100")).isZero();
+    }
+    assertThat(sumAmounts("status")).containsExactly("open 24");
+    assertSqlState("23503", () -> execute(connection, "INSERT INTO lines VALUES (10, 3, 'a', 1)"));
+
+    execute(connection, "INSERT INTO orders VALUES (10, 3, 'new'); INSERT INTO lines VALUES (10, 1, 'a', 100)");
+    assertThat(sumAmounts("status")).containsExactly("new 100", "open 24");
+  }
+
+  @Test
+  void replacesABadLoadInOneRepeatableBatch() throws SQLException {
+    String batch =
+        """
+        BEGIN; SET LOCAL cohash.batch_id = 'reload';
+        DELETE FROM customers WHERE customer_id = 1;
+        INSERT INTO orders VALUES (10, 3, 'reloaded');
+        INSERT INTO lines VALUES (10, 1, 'a', 100);
+        COMMIT""";
+    execute(connection, batch);
+    execute(connection, batch);
+
+    assertThat(sumAmounts("status")).containsExactly("open 24", "reloaded 100");
+  }
+
+  @Test
+  void rejectsAChildOfARowThatTheBatchDeletes() throws SQLException {
+    assertSqlState("23503", () -> execute(connection, "DELETE FROM customers WHERE customer_id = 1; INSERT INTO lines VALUES (11, 2, 'a', 1)"));
+    assertSqlState("0A000", () -> execute(connection, "INSERT INTO lines VALUES (11, 2, 'a', 1); DELETE FROM lines"));
+
+    assertThat(sumAmounts("status")).containsExactly("open 31");
+  }
+
+  @Test
+  void keepsRowsThatAnotherForeignKeyReferences() throws SQLException {
+    execute(connection, "INSERT INTO disputes VALUES (1, 11)");
+
+    assertSqlState("23503", () -> execute(connection, "DELETE FROM products WHERE sku = 'b'"))
+        .hasMessageContaining("key [b] is still referenced from table \"lines\"");
+    assertSqlState("23503", () -> execute(connection, "DELETE FROM products WHERE sku = 'd'"));
+    assertSqlState("23503", () -> execute(connection, "DELETE FROM customers WHERE customer_id = 1"))
+        .hasMessageContaining("from table \"disputes\"");
+
+    execute(connection, "DELETE FROM disputes; DELETE FROM customers WHERE customer_id = 1; DELETE FROM products WHERE sku <> 'a'");
+    assertThat(queryColumn(connection, "SELECT sku FROM products")).containsExactly("a");
+    assertThat(sumAmounts("status")).containsExactly("open 24");
+  }
+
+  @Test
+  void catchesUpANodeThatMissedCorrections() throws SQLException {
+    cluster.stopNode(0);
+    execute(connection, "DELETE FROM orders WHERE order_id = 11");
+    execute(connection, UPSERT_ORDER.formatted("(10, 1, 'paid'), (20, 2, 'paid')"));
+    cluster.startNode(0);
+    cluster.awaitReplication();
+
+    for (int nodeId = 1; nodeId < 3; nodeId++) {
+      cluster.stopNode(nodeId);
+      assertThat(sumAmounts("status")).containsExactly("open 16", "paid 11");
+      cluster.startNode(nodeId);
+      cluster.awaitReplication();
+    }
+  }
+
+  @Test
+  void keepsKeysValidUnderRacingCorrections() throws InterruptedException, SQLException {
+    try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
+      List<Callable<Integer>> writers = IntStream.range(0, 4).<Callable<Integer>>mapToObj(seed -> () -> writeAtRandom(new Random(seed))).toList();
+      assertThat(executor.invokeAll(writers)).extracting(Future::resultNow).allMatch(commitCount -> commitCount > 0);
+    }
+
+    execute(connection, "SET cohash.answer_mode = exact");
+    assertThat(queryColumn(connection, "SELECT count(*) - count(DISTINCT order_id) FROM orders")).containsExactly("0");
+    assertThat(queryColumn(connection, "SELECT count(*) - count(DISTINCT order_id * 10 + position) FROM lines")).containsExactly("0");
+    assertThat(queryColumn(connection, "SELECT count(*) FROM lines WHERE sku NOT IN (SELECT sku FROM products)")).containsExactly("0");
+  }
+
+  private static int writeAtRandom(Random random) throws SQLException {
+    int commitCount = 0;
+    try (Connection writer = cluster.openConnection()) {
+      for (int step = 0; step < 40; step++) {
+        int orderId = 40 + random.nextInt(3);
+        String sql =
+            switch (random.nextInt(8)) {
+              case 0 -> "DELETE FROM orders WHERE order_id = " + orderId;
+              case 1 -> "DELETE FROM products WHERE sku = 'e'";
+              case 2 -> "INSERT INTO products VALUES ('e', 'toys', NULL) ON CONFLICT DO NOTHING";
+              case 3, 4 -> UPSERT_ORDER.formatted("(%d, %d, 'racing')".formatted(orderId, 1 + random.nextInt(2)));
+              default -> UPSERT_LINE.formatted("(%d, %d, 'e', %d)".formatted(orderId, random.nextInt(2), step));
+            };
+        try {
+          execute(writer, sql);
+          commitCount++;
+        } catch (SQLException e) {
+          assertThat(e.getSQLState()).as(e.getMessage()).isIn("23503", "0A000");
+        }
+      }
+    }
+    return commitCount;
+  }
+
+  private List<String> sumAmounts(String groupKey) throws SQLException {
+    String sql =
+        "SELECT %s AS label, sum(amount) FROM lines JOIN orders USING (order_id) JOIN products USING (sku) LEFT JOIN customers USING (customer_id) GROUP BY 1 ORDER BY 1";
+    List<Map<String, String>> rows = queryRows(connection, sql.formatted(groupKey));
+    assertThat(rows).allMatch(row -> row.get("_answer").equals("exact"));
+    return rows.stream().map(row -> row.get("label") + " " + row.get("sum")).toList();
+  }
+
+  private void assertManifestIsExact() throws SQLException {
+    for (String tableName : List.of("customers", "orders", "lines", "products")) {
+      assertThat(queryColumn(connection, "SELECT reltuples::bigint FROM pg_class WHERE relname = '%s'".formatted(tableName)))
+          .isEqualTo(queryColumn(connection, "SELECT count(*) FROM " + tableName));
+    }
+  }
+}
