@@ -3,7 +3,8 @@ package dev.cohash.storage;
 import static java.util.Objects.checkFromIndexSize;
 import static java.util.Objects.checkIndex;
 
-import dev.cohash.storage.segment.BitUnpacker;
+import dev.cohash.storage.kernel.BitUnpacker;
+import dev.cohash.storage.kernel.RowPicker;
 import dev.cohash.storage.segment.BoundsBuilder;
 import dev.cohash.storage.segment.ColumnEncoding;
 import dev.cohash.storage.segment.PackedLongs;

@@ -1,5 +1,6 @@
 package dev.cohash.storage;
 
+import dev.cohash.storage.kernel.RowPicker;
 import dev.cohash.storage.segment.TableLayout;
 
 /**

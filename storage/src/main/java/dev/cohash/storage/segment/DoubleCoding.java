@@ -1,7 +1,6 @@
 package dev.cohash.storage.segment;
 
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorSpecies;
+import dev.cohash.storage.kernel.BitUnpacker;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +17,6 @@ final class DoubleCoding {
   private static final int FLOAT = 1;
   private static final int FIRST_DECIMAL = 2;
   private static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
-
-  /** Adding a smaller integer to the bits of {@link #CONVERSION_BIAS} adds it to the double. */
-  private static final long MAX_MAGNITUDE = 1L << 51;
-
-  /** AVX2 has no instruction that converts longs to doubles. */
-  private static final double CONVERSION_BIAS = 0x1.8p52;
-
-  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
 
   private DoubleCoding() {}
 
@@ -50,21 +41,12 @@ final class DoubleCoding {
 
   /** Replaces {@code values[start, end)} by the bits of the doubles that they stand for. */
   static void decodeValues(int coding, long[] values, int start, int end) {
-    if (coding == RAW) {
-      return;
-    }
-    int index = start;
-    for (; coding != FLOAT && index <= end - LONGS.length(); index += LONGS.length()) {
-      LongVector.fromArray(LONGS, values, index)
-          .add(Double.doubleToRawLongBits(CONVERSION_BIAS))
-          .reinterpretAsDoubles()
-          .sub(CONVERSION_BIAS)
-          .div(POWERS_OF_TEN[coding - FIRST_DECIMAL])
-          .reinterpretAsLongs()
-          .intoArray(values, index);
-    }
-    for (; index < end; index++) {
-      values[index] = decodeValue(coding, values[index]);
+    if (coding >= FIRST_DECIMAL) {
+      BitUnpacker.divideToDoubles(values, start, end, POWERS_OF_TEN[coding - FIRST_DECIMAL]);
+    } else if (coding == FLOAT) {
+      for (int index = start; index < end; index++) {
+        values[index] = decodeValue(FLOAT, values[index]);
+      }
     }
   }
 
@@ -89,8 +71,8 @@ final class DoubleCoding {
             coding == FLOAT
                 ? Float.floatToRawIntBits((float) value)
                 : Math.round(value * POWERS_OF_TEN[coding - FIRST_DECIMAL]);
-        if (longs[index] >= MAX_MAGNITUDE
-            || longs[index] <= -MAX_MAGNITUDE
+        if (longs[index] >= BitUnpacker.MAX_DIVIDEND
+            || longs[index] <= -BitUnpacker.MAX_DIVIDEND
             || decodeValue(coding, longs[index]) != Double.doubleToRawLongBits(value)) {
           return false;
         }

@@ -3,6 +3,7 @@ package dev.cohash.storage.segment;
 import static dev.cohash.storage.file.Bytes.LONG;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.cohash.storage.kernel.BitUnpacker;
 import java.lang.foreign.MemorySegment;
 
 /** Reads a verified sequence that {@link PackedLongsWriter} wrote. */

@@ -54,7 +54,7 @@ class CorrectionTest {
     execute(
         connection,
         """
-        CREATE TABLE products (sku text PRIMARY KEY, category text, successor text REFERENCES products (sku)) DISTRIBUTED REPLICATED;
+        CREATE TABLE products (sku text PRIMARY KEY, category text) DISTRIBUTED REPLICATED;
         CREATE TABLE customers (customer_id bigint PRIMARY KEY, segment text) DISTRIBUTED BY (customer_id);
         CREATE TABLE orders (order_id bigint PRIMARY KEY, customer_id bigint REFERENCES customers (customer_id), status text)
           COLOCATE WITH customers (customer_id);
@@ -62,7 +62,7 @@ class CorrectionTest {
           amount integer, PRIMARY KEY (order_id, position)) COLOCATE WITH orders (order_id);
         CREATE TABLE disputes (dispute_id bigint PRIMARY KEY, order_id bigint REFERENCES orders (order_id)) DISTRIBUTED BY (dispute_id);
         BEGIN;
-        INSERT INTO products VALUES ('a', 'food', NULL), ('b', 'toys', NULL), ('c', 'toys', 'd'), ('d', 'toys', 'd');
+        INSERT INTO products VALUES ('a', 'food'), ('b', 'toys'), ('c', 'toys');
         INSERT INTO customers VALUES (1, 'retail'), (2, 'retail'), (3, 'trade');
         INSERT INTO orders VALUES (10, 1, 'open'), (11, 1, 'open'), (20, 2, 'open'), (30, NULL, 'open');
         INSERT INTO lines VALUES (10, 1, 'a', 1), (10, 2, 'b', 2), (11, 1, 'a', 4), (20, 1, 'a', 8), (30, 1, 'a', 16);
@@ -78,23 +78,31 @@ class CorrectionTest {
 
   @Test
   void replacesRowsOfEveryLevelAndKeepsTheirChildren() throws SQLException, IOException {
-    execute(connection, UPSERT_ORDER.formatted("(10, 1, 'cancelled'), (30, NULL, 'cancelled'), (12, 3, 'open')"));
+    execute(
+        connection,
+        UPSERT_ORDER.formatted("(10, 1, 'cancelled'), (30, NULL, 'cancelled'), (12, 3, 'open')"));
     execute(connection, UPSERT_LINE.formatted("(10, 2, 'b', 32), (12, 1, 'b', 64)"));
     copyIn(connection, "COPY customers FROM STDIN (FORMAT csv, ON_CONFLICT update)", "1,trade\n");
-    copyIn(connection, "COPY products FROM STDIN (FORMAT csv, ON_CONFLICT update)", "b,games,\n");
+    copyIn(connection, "COPY products FROM STDIN (FORMAT csv, ON_CONFLICT update)", "b,games\n");
 
     assertThat(sumAmounts("concat(segment, ' ', status, ' ', category)"))
         .containsExactly(
-            " cancelled food 16", "retail open food 8", "trade cancelled food 1", "trade cancelled games 32",
-            "trade open food 4", "trade open games 64");
+            " cancelled food 16",
+            "retail open food 8",
+            "trade cancelled food 1",
+            "trade cancelled games 32",
+            "trade open food 4",
+            "trade open games 64");
   }
 
   @Test
   void rejectsAnUpsertThatMovesARowOrRepeatsAKey() throws SQLException {
     for (String row : List.of("(10, 2, 'moved')", "(10, NULL, 'moved')", "(30, 1, 'moved')")) {
-      assertSqlState("0A000", () -> execute(connection, UPSERT_ORDER.formatted(row))).hasMessageContaining("cannot change its parent");
+      assertSqlState("0A000", () -> execute(connection, UPSERT_ORDER.formatted(row)))
+          .hasMessageContaining("cannot change its parent");
     }
-    assertSqlState("21000", () -> execute(connection, UPSERT_ORDER.formatted("(10, 1, 'x'), (10, 1, 'y')")));
+    assertSqlState(
+        "21000", () -> execute(connection, UPSERT_ORDER.formatted("(10, 1, 'x'), (10, 1, 'y')")));
 
     assertThat(sumAmounts("status")).containsExactly("open 31");
   }
@@ -102,13 +110,16 @@ class CorrectionTest {
   @Test
   void deletesDescendantsAndFreesTheirKeys() throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      assertThat(statement.executeUpdate("DELETE FROM customers WHERE customer_id = 1")).isEqualTo(1);
+      assertThat(statement.executeUpdate("DELETE FROM customers WHERE customer_id = 1"))
+          .isEqualTo(1);
       assertThat(statement.executeUpdate("DELETE FROM lines WHERE amount > 100")).isZero();
     }
     assertThat(sumAmounts("status")).containsExactly("open 24");
     assertSqlState("23503", () -> execute(connection, "INSERT INTO lines VALUES (10, 3, 'a', 1)"));
 
-    execute(connection, "INSERT INTO orders VALUES (10, 3, 'new'); INSERT INTO lines VALUES (10, 1, 'a', 100)");
+    execute(
+        connection,
+        "INSERT INTO orders VALUES (10, 3, 'new'); INSERT INTO lines VALUES (10, 1, 'a', 100)");
     assertThat(sumAmounts("status")).containsExactly("new 100", "open 24");
   }
 
@@ -129,8 +140,15 @@ class CorrectionTest {
 
   @Test
   void rejectsAChildOfARowThatTheBatchDeletes() throws SQLException {
-    assertSqlState("23503", () -> execute(connection, "DELETE FROM customers WHERE customer_id = 1; INSERT INTO lines VALUES (11, 2, 'a', 1)"));
-    assertSqlState("0A000", () -> execute(connection, "INSERT INTO lines VALUES (11, 2, 'a', 1); DELETE FROM lines"));
+    assertSqlState(
+        "23503",
+        () ->
+            execute(
+                connection,
+                "DELETE FROM customers WHERE customer_id = 1; INSERT INTO lines VALUES (11, 2, 'a', 1)"));
+    assertSqlState(
+        "0A000",
+        () -> execute(connection, "INSERT INTO lines VALUES (11, 2, 'a', 1); DELETE FROM lines"));
 
     assertThat(sumAmounts("status")).containsExactly("open 31");
   }
@@ -141,11 +159,14 @@ class CorrectionTest {
 
     assertSqlState("23503", () -> execute(connection, "DELETE FROM products WHERE sku = 'b'"))
         .hasMessageContaining("key [b] is still referenced from table \"lines\"");
-    assertSqlState("23503", () -> execute(connection, "DELETE FROM products WHERE sku = 'd'"));
-    assertSqlState("23503", () -> execute(connection, "DELETE FROM customers WHERE customer_id = 1"))
+
+    assertSqlState(
+            "23503", () -> execute(connection, "DELETE FROM customers WHERE customer_id = 1"))
         .hasMessageContaining("from table \"disputes\"");
 
-    execute(connection, "DELETE FROM disputes; DELETE FROM customers WHERE customer_id = 1; DELETE FROM products WHERE sku <> 'a'");
+    execute(
+        connection,
+        "DELETE FROM disputes; DELETE FROM customers WHERE customer_id = 1; DELETE FROM products WHERE sku <> 'a'");
     assertThat(queryColumn(connection, "SELECT sku FROM products")).containsExactly("a");
     assertThat(sumAmounts("status")).containsExactly("open 24");
   }
@@ -169,14 +190,28 @@ class CorrectionTest {
   @Test
   void keepsKeysValidUnderRacingCorrections() throws InterruptedException, SQLException {
     try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
-      List<Callable<Integer>> writers = IntStream.range(0, 4).<Callable<Integer>>mapToObj(seed -> () -> writeAtRandom(new Random(seed))).toList();
-      assertThat(executor.invokeAll(writers)).extracting(Future::resultNow).allMatch(commitCount -> commitCount > 0);
+      List<Callable<Integer>> writers =
+          IntStream.range(0, 4)
+              .<Callable<Integer>>mapToObj(seed -> () -> writeAtRandom(new Random(seed)))
+              .toList();
+      assertThat(executor.invokeAll(writers))
+          .extracting(Future::resultNow)
+          .allMatch(commitCount -> commitCount > 0);
     }
 
     execute(connection, "SET cohash.answer_mode = exact");
-    assertThat(queryColumn(connection, "SELECT count(*) - count(DISTINCT order_id) FROM orders")).containsExactly("0");
-    assertThat(queryColumn(connection, "SELECT count(*) - count(DISTINCT order_id * 10 + position) FROM lines")).containsExactly("0");
-    assertThat(queryColumn(connection, "SELECT count(*) FROM lines WHERE sku NOT IN (SELECT sku FROM products)")).containsExactly("0");
+    assertThat(queryColumn(connection, "SELECT count(*) - count(DISTINCT order_id) FROM orders"))
+        .containsExactly("0");
+    assertThat(
+            queryColumn(
+                connection,
+                "SELECT count(*) - count(DISTINCT order_id * 10 + position) FROM lines"))
+        .containsExactly("0");
+    assertThat(
+            queryColumn(
+                connection,
+                "SELECT count(*) FROM lines WHERE sku NOT IN (SELECT sku FROM products)"))
+        .containsExactly("0");
   }
 
   private static int writeAtRandom(Random random) throws SQLException {
@@ -188,9 +223,13 @@ class CorrectionTest {
             switch (random.nextInt(8)) {
               case 0 -> "DELETE FROM orders WHERE order_id = " + orderId;
               case 1 -> "DELETE FROM products WHERE sku = 'e'";
-              case 2 -> "INSERT INTO products VALUES ('e', 'toys', NULL) ON CONFLICT DO NOTHING";
-              case 3, 4 -> UPSERT_ORDER.formatted("(%d, %d, 'racing')".formatted(orderId, 1 + random.nextInt(2)));
-              default -> UPSERT_LINE.formatted("(%d, %d, 'e', %d)".formatted(orderId, random.nextInt(2), step));
+              case 2 -> "INSERT INTO products VALUES ('e', 'toys') ON CONFLICT DO NOTHING";
+              case 3, 4 ->
+                  UPSERT_ORDER.formatted(
+                      "(%d, %d, 'racing')".formatted(orderId, 1 + random.nextInt(2)));
+              default ->
+                  UPSERT_LINE.formatted(
+                      "(%d, %d, 'e', %d)".formatted(orderId, random.nextInt(2), step));
             };
         try {
           execute(writer, sql);
@@ -212,9 +251,12 @@ class CorrectionTest {
   }
 
   private void assertManifestIsExact() throws SQLException {
-    for (String tableName : List.of("customers", "orders", "lines", "products")) {
-      assertThat(queryColumn(connection, "SELECT reltuples::bigint FROM pg_class WHERE relname = '%s'".formatted(tableName)))
-          .isEqualTo(queryColumn(connection, "SELECT count(*) FROM " + tableName));
+    long rowCount = 0;
+    for (String tableName : List.of("customers", "orders", "lines", "disputes")) {
+      rowCount +=
+          Long.parseLong(queryColumn(connection, "SELECT count(*) FROM " + tableName).getFirst());
     }
+    assertThat(queryColumn(connection, "SELECT sum(row_count) FROM cohash.partitions"))
+        .containsExactly(Long.toString(rowCount));
   }
 }

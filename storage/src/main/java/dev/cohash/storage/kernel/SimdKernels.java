@@ -1,0 +1,210 @@
+package dev.cohash.storage.kernel;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static jdk.incubator.vector.VectorOperators.I2L;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.MAX;
+import static jdk.incubator.vector.VectorOperators.MIN;
+import static jdk.incubator.vector.VectorOperators.UGE;
+
+import java.lang.foreign.MemorySegment;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The vector forms of the kernels of {@link BitUnpacker} and {@link RowPicker}. A kernel that
+ * returns an index leaves the rows from there to its scalar form.
+ */
+final class SimdKernels {
+  /** A value of this width, at any bit of a byte, fits in 32 bits. */
+  static final int MAX_INT_LANE_WIDTH = 25;
+
+  private static final VectorSpecies<Long> LONGS =
+      LongVector.SPECIES_PREFERRED.length() > Byte.SIZE
+          ? LongVector.SPECIES_512
+          : LongVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Integer> INTS = LONGS.withLanes(int.class);
+  private static final VectorSpecies<Byte> BYTES = LONGS.withLanes(byte.class);
+  private static final LongVector LONG_INDEXES = LongVector.zero(LONGS).addIndex(1);
+  private static final IntVector INT_INDEXES = IntVector.zero(INTS).addIndex(1);
+  private static final int INT_GROUP_SIZE = Math.max(Byte.SIZE, INTS.length());
+
+  /** Adding a small integer to the bits of this double adds it to the double. */
+  private static final double CONVERSION_BIAS = 0x1.8p52;
+
+  private SimdKernels() {}
+
+  static int roundToVectors(int count) {
+    return INTS.loopBound(count);
+  }
+
+  /**
+   * Eight values fill a whole number of bytes, so one byte permutation and one per-lane shift serve
+   * every group of eight.
+   */
+  static void unpackLongs(
+      MemorySegment memory,
+      long bitOffset,
+      int width,
+      long base,
+      int count,
+      long[] values,
+      int target) {
+    long mask = BitUnpacker.createMask(width);
+    for (int lane = 0; lane < Byte.SIZE; lane += LONGS.length()) {
+      long firstBit = bitOffset + (long) lane * width;
+      LongVector bits = LONG_INDEXES.mul(width).add(firstBit & 7);
+      ByteVector permutation =
+          bits.lanewise(LSHR, 3)
+              .mul(0x0101010101010101L)
+              .add(0x0706050403020100L)
+              .reinterpretAsBytes();
+      LongVector shifts = bits.and(7);
+      long offset = firstBit >>> 3;
+      for (int index = lane; index < count; index += Byte.SIZE, offset += width) {
+        permutation
+            .selectFrom(ByteVector.fromMemorySegment(BYTES, memory, offset, LITTLE_ENDIAN))
+            .reinterpretAsLongs()
+            .lanewise(LSHR, shifts)
+            .and(mask)
+            .add(base)
+            .intoArray(values, target + index);
+      }
+    }
+  }
+
+  static void unpackInts(
+      MemorySegment memory,
+      long bitOffset,
+      int width,
+      int base,
+      int count,
+      int[] values,
+      int target) {
+    int mask = (int) BitUnpacker.createMask(width);
+    int groupByteCount = INT_GROUP_SIZE / Byte.SIZE * width;
+    for (int lane = 0; lane < INT_GROUP_SIZE; lane += INTS.length()) {
+      long firstBit = bitOffset + (long) lane * width;
+      IntVector bits = INT_INDEXES.mul(width).add((int) firstBit & 7);
+      ByteVector permutation =
+          bits.lanewise(LSHR, 3).mul(0x01010101).add(0x03020100).reinterpretAsBytes();
+      IntVector shifts = bits.and(7);
+      long offset = firstBit >>> 3;
+      for (int index = lane; index < count; index += INT_GROUP_SIZE, offset += groupByteCount) {
+        permutation
+            .selectFrom(ByteVector.fromMemorySegment(BYTES, memory, offset, LITTLE_ENDIAN))
+            .reinterpretAsInts()
+            .lanewise(LSHR, shifts)
+            .and(mask)
+            .add(base)
+            .intoArray(values, target + index);
+      }
+    }
+  }
+
+  static int translateCodes(int[] translation, int[] codes, int start, int end) {
+    if (translation.length > INTS.length()) {
+      return start;
+    }
+    IntVector table =
+        IntVector.fromArray(INTS, translation, 0, INTS.indexInRange(0, translation.length));
+    for (int index = start; index < end; index += INTS.length()) {
+      IntVector.fromArray(INTS, codes, index).selectFrom(table).intoArray(codes, index);
+    }
+    return end;
+  }
+
+  /** Converts through a bias, since AVX2 has no instruction that converts longs to doubles. */
+  static int divideToDoubles(long[] values, int start, int end, double divisor) {
+    int index = start;
+    for (; index <= end - LONGS.length(); index += LONGS.length()) {
+      LongVector.fromArray(LONGS, values, index)
+          .add(Double.doubleToRawLongBits(CONVERSION_BIAS))
+          .reinterpretAsDoubles()
+          .sub(CONVERSION_BIAS)
+          .div(divisor)
+          .reinterpretAsLongs()
+          .intoArray(values, index);
+    }
+    return index;
+  }
+
+  /** Requires a {@code count} from {@link #roundToVectors}. */
+  static RowPicker.Span findSpan(int[] ordinals, int count) {
+    IntVector mins = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    IntVector maxes = IntVector.broadcast(INTS, -1);
+    IntVector signs = IntVector.zero(INTS);
+    for (int index = 0; index < count; index += INTS.length()) {
+      IntVector values = IntVector.fromArray(INTS, ordinals, index);
+      mins = mins.min(values.and(Integer.MAX_VALUE));
+      maxes = maxes.max(values);
+      signs = signs.min(values);
+    }
+    return new RowPicker.Span(
+        mins.reduceLanes(MIN), maxes.reduceLanes(MAX), signs.reduceLanes(MIN) < 0);
+  }
+
+  /**
+   * Consecutive children mostly have the same few parents. Then one register holds all values that
+   * a vector of rows needs, and a permutation replaces the loads.
+   */
+  static int pickLongs(long[] source, int sourceStart, int[] ordinals, int count, long[] target) {
+    int index = 0;
+    for (; index < INTS.loopBound(count); index += INTS.length()) {
+      int first = Math.max(ordinals[index], sourceStart);
+      IntVector offsets = IntVector.fromArray(INTS, ordinals, index).max(sourceStart).sub(first);
+      if (offsets.compare(UGE, LONGS.length()).anyTrue()) {
+        RowPicker.copyLongs(source, sourceStart, ordinals, index, index + INTS.length(), target);
+      } else {
+        LongVector window = LongVector.fromArray(LONGS, source, first - sourceStart);
+        ((LongVector) offsets.convertShape(I2L, LONGS, 0))
+            .selectFrom(window)
+            .intoArray(target, index);
+        ((LongVector) offsets.convertShape(I2L, LONGS, 1))
+            .selectFrom(window)
+            .intoArray(target, index + LONGS.length());
+      }
+    }
+    return index;
+  }
+
+  static int pickInts(int[] source, int sourceStart, int[] ordinals, int count, int[] target) {
+    int index = 0;
+    for (; index < INTS.loopBound(count); index += INTS.length()) {
+      int first = Math.max(ordinals[index], sourceStart);
+      IntVector offsets = IntVector.fromArray(INTS, ordinals, index).max(sourceStart).sub(first);
+      if (offsets.compare(UGE, INTS.length()).anyTrue()) {
+        RowPicker.copyInts(source, sourceStart, ordinals, index, index + INTS.length(), target);
+      } else {
+        offsets
+            .selectFrom(IntVector.fromArray(INTS, source, first - sourceStart))
+            .intoArray(target, index);
+      }
+    }
+    return index;
+  }
+
+  static int markNullOrdinals(int[] ordinals, int count, boolean[] nulls) {
+    int index = 0;
+    for (; index < INTS.loopBound(count); index += INTS.length()) {
+      IntVector.fromArray(INTS, ordinals, index)
+          .lt(0)
+          .or(VectorMask.fromArray(INTS, nulls, index))
+          .intoArray(nulls, index);
+    }
+    return index;
+  }
+
+  static int clearNullOrdinals(int[] ordinals, int count, boolean[] nulls) {
+    int index = 0;
+    for (; index < INTS.loopBound(count); index += INTS.length()) {
+      IntVector.fromArray(INTS, ordinals, index)
+          .blend(-1, VectorMask.fromArray(INTS, nulls, index))
+          .intoArray(ordinals, index);
+    }
+    return index;
+  }
+}
