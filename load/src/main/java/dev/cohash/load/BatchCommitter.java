@@ -112,7 +112,7 @@ final class BatchCommitter {
   }
 
   void checkKeys() {
-    var _ = routeRows(readState(), (_, _) -> {});
+    var _ = routeRows(readState(), (_, _, _, _) -> {});
   }
 
   private ClusterState readState() {

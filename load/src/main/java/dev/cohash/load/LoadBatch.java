@@ -131,7 +131,7 @@ public final class LoadBatch implements AutoCloseable {
   /** Fails as {@link #commitBatch} would on a key violation, and stores nothing. */
   public void checkKeys() {
     flushInserts();
-    new BatchCommitter(context, spool, chunks, null).checkKeys();
+    new BatchCommitter(context, spool, deletions, chunks, null).checkKeys();
   }
 
   /** Returns the number of rows added so far. */
