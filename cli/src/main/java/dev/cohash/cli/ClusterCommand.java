@@ -1,5 +1,7 @@
 package dev.cohash.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.ClusterStatus;
 import dev.cohash.launcher.LocalCluster;
@@ -71,7 +73,9 @@ final class ClusterCommand {
     getOutput()
         .printf(
             "%d coordinators and %d nodes are running. Connect with:%n  psql %s%n",
-            spec.coordinatorCount(), spec.nodeCount(), cluster.getSqlUrls().getFirst());
+            spec.coordinatorCount(),
+            cluster.getProcessIds(ProcessEntry.Role.NODE).size(),
+            cluster.getSqlUrls().getFirst());
   }
 
   @Command(name = "stop", description = "Stops every process, paused ones too.")
@@ -139,6 +143,26 @@ final class ClusterCommand {
                 .openCluster()
                 .awaitReplication(Duration.ofSeconds(timeoutSeconds))
                 .formatSummary());
+  }
+
+  @Command(name = "add-nodes", description = "Starts further nodes; replicas then move to them.")
+  void addNodes(@Mixin DirectoryOption directory, @Parameters(paramLabel = "COUNT") int nodeCount)
+      throws IOException {
+    checkArgument(nodeCount > 0, "the node count is %s, not positive", nodeCount);
+    directory.openCluster().addNodes(nodeCount).forEach(id -> getOutput().println(id + " joined"));
+  }
+
+  @Command(
+      name = "remove-node",
+      description = "Moves a node's replicas to other nodes, then stops it.")
+  void removeNode(
+      @Mixin DirectoryOption directory,
+      @Parameters(paramLabel = "ID") String processId,
+      @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "3600")
+          int timeoutSeconds)
+      throws IOException {
+    directory.openCluster().removeNode(processId, Duration.ofSeconds(timeoutSeconds));
+    getOutput().println(processId + " removed");
   }
 
   private static int chooseCount(

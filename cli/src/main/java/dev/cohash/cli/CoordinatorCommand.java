@@ -6,6 +6,7 @@ import dev.cohash.metadata.MetadataConfig;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,6 +37,12 @@ final class CoordinatorCommand implements Callable<Integer> {
   @Option(names = "--replication-factor", description = "2 or 3, for a new cluster.")
   private int replicationFactor = MetadataConfig.DEFAULT_REPLICATION_FACTOR;
 
+  @Option(
+      names = "--repair-grace-period",
+      paramLabel = "SECONDS",
+      description = "How long a node may be down before its replicas are rebuilt elsewhere.")
+  private long repairGraceSeconds = MetadataConfig.DEFAULT_REPAIR_GRACE_PERIOD.toSeconds();
+
   @Override
   public Integer call() throws Exception {
     MetadataConfig metadata =
@@ -46,7 +53,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             partitionCount,
             nodeCount,
             replicationFactor,
-            MetadataConfig.DEFAULT_REPAIR_GRACE_PERIOD);
+            Duration.ofSeconds(repairGraceSeconds));
     String host = metadata.coordinatorAddresses().get(server.id).host();
     ServerOptions.checkLoopback(host);
     String adminPassword = Files.readString(adminPasswordFile).strip();

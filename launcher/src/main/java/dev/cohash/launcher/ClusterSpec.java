@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 /**
  * The shape of a local cluster.
  *
+ * @param nodeCount includes removed nodes, whose ids are never used again
  * @param faultInjection whether nodes accept requests to delay their replicas
  */
 public record ClusterSpec(
@@ -38,5 +39,10 @@ public record ClusterSpec(
   /** Uses two replicas and no fault injection. */
   public ClusterSpec(int nodeCount, int partitionCount, int coordinatorCount) {
     this(nodeCount, partitionCount, coordinatorCount, 2, false);
+  }
+
+  ClusterSpec withNodeCount(int newNodeCount) {
+    return new ClusterSpec(
+        newNodeCount, partitionCount, coordinatorCount, replicationFactor, faultInjection);
   }
 }

@@ -1,5 +1,6 @@
 package dev.cohash.launcher;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -14,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * A cluster whose processes run on this machine and keep their files under one directory. All state
@@ -118,6 +121,62 @@ public final class LocalCluster {
   /** Starts those of {@code processIds} that are not running, and returns their ids at once. */
   public List<String> startProcesses(Collection<String> processIds) throws IOException {
     return withLock(() -> launchProcesses(processIds));
+  }
+
+  /**
+   * Starts further nodes, and returns their ids once they have joined. Replicas then move to them.
+   */
+  public List<String> addNodes(int nodeCount) throws IOException {
+    List<String> addedIds =
+        withLock(
+            () -> {
+              List<ProcessEntry> processes = new ArrayList<>(getProcesses());
+              int firstIndex = getSpec().nodeCount();
+              List<String> ids =
+                  IntStream.range(firstIndex, firstIndex + nodeCount)
+                      .mapToObj(Role.NODE::formatId)
+                      .toList();
+              ids.forEach(id -> processes.add(createNodeEntry(id)));
+              new ClusterFile(getSpec().withNodeCount(firstIndex + nodeCount), processes)
+                  .writeFile(directory);
+              return launchProcesses(ids);
+            });
+    awaitStarted(addedIds);
+    return addedIds;
+  }
+
+  /** Moves a node's replicas to other nodes, then stops and forgets it. Its files stay. */
+  public void removeNode(String processId, Duration timeout) throws IOException {
+    ProcessEntry node = selectProcesses(List.of(processId)).getFirst();
+    checkArgument(node.role() == Role.NODE, "%s is not a node", processId);
+    ProcessEntry coordinator =
+        getProcesses().stream()
+            .filter(
+                process -> process.role() == Role.COORDINATOR && process.findProcess().isPresent())
+            .findFirst()
+            .orElseThrow(() -> new IOException("no coordinator is running"));
+    try (Connection connection = SqlUrl.openConnection(requireNonNull(coordinator.sqlUrl()));
+        Statement statement = connection.createStatement()) {
+      statement.execute("DECOMMISSION NODE " + node.getIndex());
+    } catch (SQLException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    awaitStatus(
+        this::readStatus,
+        status -> !status.nodes().containsKey(node.getIndex()),
+        List.of(),
+        timeout);
+    stopProcesses(List.of(processId));
+    withLock(
+        () -> {
+          new ClusterFile(
+                  getSpec(),
+                  getProcesses().stream()
+                      .filter(process -> !process.id().equals(processId))
+                      .toList())
+              .writeFile(directory);
+          return processId;
+        });
   }
 
   /** Sends {@code signal} to those of {@code processIds} that are running or paused. */
@@ -337,11 +396,16 @@ public final class LocalCluster {
     }
     for (int index = 0; index < spec.nodeCount(); index++) {
       String id = Role.NODE.formatId(index);
-      processes.add(
-          new ProcessEntry(
-              id, Role.NODE, null, directory.resolve(id).toString(), null, null, null));
+      if (previous.isEmpty() || previous.stream().anyMatch(process -> process.id().equals(id))) {
+        processes.add(createNodeEntry(id));
+      }
     }
     return new ClusterFile(spec, processes);
+  }
+
+  private ProcessEntry createNodeEntry(String id) {
+    return new ProcessEntry(
+        id, Role.NODE, null, directory.resolve(id).toString(), null, null, null);
   }
 
   /** Excludes other threads, and other programs, from changing {@code cluster.json}. */

@@ -59,7 +59,7 @@ public final class MetadataService implements AutoCloseable {
     consensus = new RatisConsensus(config, transport, store, this::notifyListeners);
     synchronizer = new NodeSynchronizer(consensus, transport);
     openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
-    new RepairController(consensus, synchronizer, eventLoop, config.repairGracePeriod()).start();
+    new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
     createCluster(
         new Command.CreateCluster(
             random.nextLong(1, Long.MAX_VALUE),

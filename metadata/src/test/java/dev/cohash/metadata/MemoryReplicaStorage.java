@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.node.replication.ReplicaStorage;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -150,6 +151,13 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
             writeCount++;
           }
         });
+  }
+
+  /** Each batch adds a row of a different family. */
+  @Override
+  public Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId) {
+    return Optional.of(Fixtures.createRowStatistics(1, partitionIndex))
+        .filter(_ -> getReplica(partitionIndex).contentId() == contentId);
   }
 
   @Override

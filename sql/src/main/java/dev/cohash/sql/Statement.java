@@ -60,6 +60,8 @@ public sealed interface Statement {
 
   record Deallocate(@Nullable String name) implements Statement {}
 
+  record DecommissionNode(int nodeId) implements Statement {}
+
   /** DISCARD ALL. */
   record Discard() implements Statement {}
 }

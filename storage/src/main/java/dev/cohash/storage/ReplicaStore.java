@@ -96,6 +96,17 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
+   * Scans one version of a partition for its statistics, in which a family is one root row with its
+   * descendants. Empty if the store lacks that version.
+   */
+  public Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId) {
+    try (Scratch scratch = scratchFactory.get()) {
+      return findSnapshot(partitionIndex, contentId)
+          .map(snapshot -> ReplicaFamilies.computeStatistics(snapshot, scratch));
+    }
+  }
+
+  /**
    * Durably applies a committed batch to each partition in {@code contentIds}, which maps it to its
    * content id after the batch. Idempotent. The deltas stay until {@link #dropStagedBatch}. Queries
    * see the new versions before they are durable, since the staged deltas already are.

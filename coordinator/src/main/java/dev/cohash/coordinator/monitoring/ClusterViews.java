@@ -88,6 +88,7 @@ final class ClusterViews {
     List<ClusterHealth.NodeStatus> statuses = metadata.checkHealth(POLL_TIMEOUT).nodes();
     ClusterState state = metadata.getLastKnownState();
     return statuses.stream()
+        .filter(status -> state.nodes().containsKey(status.nodeId()))
         .<List<?>>map(
             status -> {
               NodeInfo node = state.getNode(status.nodeId());

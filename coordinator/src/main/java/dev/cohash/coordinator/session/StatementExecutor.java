@@ -101,6 +101,11 @@ final class StatementExecutor {
       case Statement.Rollback _ -> new Command(transaction.endExplicitly(false));
       case Statement.Deallocate(String name) ->
           new StatementResult.Deallocate(name == null ? "DEALLOCATE ALL" : "DEALLOCATE", name);
+      case Statement.DecommissionNode(int nodeId) -> {
+        transaction.checkWritable("DECOMMISSION NODE");
+        metadata.decommissionNode(nodeId);
+        yield new Command("DECOMMISSION NODE");
+      }
       case Statement.Discard _ -> {
         settings.resetValues();
         yield new StatementResult.Deallocate("DISCARD ALL", null);

@@ -11,6 +11,7 @@ import dev.cohash.metadata.state.Membership;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.NodeReport;
@@ -46,6 +47,7 @@ public final class RepairController {
   private final Consensus consensus;
   private final NodeSynchronizer synchronizer;
   private final EventLoop eventLoop;
+  private final StatisticsRefresher refresher;
   private final Duration gracePeriod;
   private final Map<Integer, NodeReport> lastReports = new HashMap<>();
   private final OutageTracker outages = new OutageTracker();
@@ -55,11 +57,12 @@ public final class RepairController {
   public RepairController(
       Consensus consensus,
       NodeSynchronizer synchronizer,
-      EventLoop eventLoop,
+      Transport transport,
       Duration gracePeriod) {
     this.consensus = consensus;
     this.synchronizer = synchronizer;
-    this.eventLoop = eventLoop;
+    eventLoop = transport.getEventLoop();
+    refresher = new StatisticsRefresher(consensus, transport);
     this.gracePeriod = gracePeriod;
   }
 
@@ -98,6 +101,7 @@ public final class RepairController {
 
   private List<Command> planCommands(ReplicaCensus census) {
     MetadataState state = census.state();
+    refresher.startRoundIfDue(census);
     lastReports.putAll(census.reports());
     lastReports.keySet().retainAll(state.membership().nodes().keySet());
     List<Command> commands = new ArrayList<>();
@@ -152,7 +156,7 @@ public final class RepairController {
     return Optional.of(new Command.ChangePlacement(placement.version(), next.cells(), changes));
   }
 
-  private static long countRows(PartitionEntry entry) {
+  static long countRows(PartitionEntry entry) {
     return entry.statistics().tables().values().stream().mapToLong(TableStatistics::rowCount).sum();
   }
 }

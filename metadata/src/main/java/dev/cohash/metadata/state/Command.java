@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.replication.FamilyBounds;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,11 @@ public sealed interface Command {
   /** Replaces the cells and some partitions' nodes, if the placement is still at that version. */
   record ChangePlacement(
       long expectedVersion, List<List<Integer>> cells, Map<Integer, PartitionPlacement> partitions)
+      implements Command {}
+
+  /** Tightens family bounds, unless another refresh came first. See {@link FamilyRefresh}. */
+  record RefreshFamilies(
+      long expectedVersion, Map<Integer, Long> refreshedSizes, List<FamilyBounds> excesses)
       implements Command {}
 
   /** Records that a node has acted on a version which this log never reached. */

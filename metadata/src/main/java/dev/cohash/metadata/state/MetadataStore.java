@@ -35,6 +35,7 @@ public final class MetadataStore {
           0,
           0,
           new Manifest(0, List.of(), PartitionEntry.EMPTY),
+          FamilyRefresh.NONE,
           Placement.UNASSIGNED,
           Membership.EMPTY,
           Staging.EMPTY,
@@ -97,6 +98,7 @@ public final class MetadataStore {
       case Command.RemoveNode(int nodeId) -> editor.removeNode(nodeId);
       case Command.ChangePlacement change -> editor.changePlacement(change);
       case Command.ReleaseDeltas release -> editor.releaseDeltas(release.loadVersions());
+      case Command.RefreshFamilies refresh -> editor.refreshFamilies(refresh);
       case Command.AbortBatch(long stagingId) -> closeBatch(stagingId, editor);
       case UploadChunk chunk -> {
         if (isOpen(chunk.stagingId())) {

@@ -18,6 +18,7 @@ import dev.cohash.metadata.placement.InitialPlacement;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.cluster.Placement;
+import dev.cohash.rpc.replication.FamilyBounds;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ final class StateEditor {
   private long catalogVersion;
   private int lastTableId;
   private Manifest manifest;
+  private FamilyRefresh familyRefresh;
   private Placement placement;
   private Membership membership;
   private Staging staging;
@@ -56,6 +59,7 @@ final class StateEditor {
     catalogVersion = state.catalogVersion();
     lastTableId = state.lastTableId();
     manifest = state.manifest();
+    familyRefresh = state.familyRefresh();
     placement = state.placement();
     membership = state.membership();
     staging = state.staging();
@@ -77,6 +81,7 @@ final class StateEditor {
         catalogVersion,
         lastTableId,
         manifest,
+        familyRefresh,
         placement,
         membership,
         staging,
@@ -236,6 +241,21 @@ final class StateEditor {
                     .toList()));
     pendingDeltas.values().removeIf(List::isEmpty);
     staging = new Staging(staging.lastStagingId(), staging.openStagingIds(), pendingDeltas);
+  }
+
+  void refreshFamilies(Command.RefreshFamilies command) {
+    if (command.expectedVersion() != familyRefresh.version()) {
+      return;
+    }
+    List<PartitionEntry> entries = new ArrayList<>(manifest.partitions());
+    for (FamilyBounds excess : command.excesses()) {
+      int index = excess.partitionIndex();
+      entries.set(index, FamilyRefresh.subtractExcess(entries.get(index), excess));
+    }
+    Map<Integer, Long> sizes = new TreeMap<>(familyRefresh.refreshedSizes());
+    sizes.putAll(command.refreshedSizes());
+    familyRefresh = new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(sizes));
+    manifest = new Manifest(manifest.loadVersion(), List.copyOf(entries), manifest.replicated());
   }
 
   private List<Integer> selectHolders(PartitionDelta delta, int requiredCopyCount) {

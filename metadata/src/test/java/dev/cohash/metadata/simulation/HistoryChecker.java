@@ -3,6 +3,7 @@ package dev.cohash.metadata.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.MemoryReplicaStorage.Replica;
@@ -61,6 +62,12 @@ final class HistoryChecker {
 
   /** Records the commit, if any, that the latest log entry made. */
   void recordState(MetadataState state) {
+    for (int index : commitsByPartition.keySet()) {
+      TableStatistics table =
+          state.manifest().getEntry(index).statistics().getTable(Fixtures.TABLE_ID);
+      assertThat(table.maxFamilyRowCount()).isPositive();
+      assertThat(table.getColumn(0).maxFamilyAbsoluteSum()).isGreaterThanOrEqualTo(index);
+    }
     if (state.getLoadVersion() == loadVersion) {
       return;
     }

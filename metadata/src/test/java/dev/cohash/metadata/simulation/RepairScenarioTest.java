@@ -2,6 +2,8 @@ package dev.cohash.metadata.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.MetadataVersion;
@@ -105,6 +107,17 @@ class RepairScenarioTest {
     assertThat(cluster.getState().membership().nodes()).doesNotContainKey(16);
     assertThat(cluster.getState().rollback()).isNull();
     assertThat(disk.listStagingIds()).containsExactly(1L);
+  }
+
+  @Test
+  void familyBoundsReturnToTheMeasuredValues() {
+    loadBatches(20);
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    TableStatistics table =
+        cluster.getState().manifest().getEntry(7).statistics().getTable(Fixtures.TABLE_ID);
+    assertThat(table.rowCount()).isEqualTo(20);
+    assertThat(table.maxFamilyRowCount()).isEqualTo(1);
+    assertThat(table.getColumn(0).maxFamilyAbsoluteSum()).isBetween(7.0, 7.000001);
   }
 
   private void loadBatches(int batchCount) {

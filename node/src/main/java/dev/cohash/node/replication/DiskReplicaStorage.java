@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.cohash.common.codec.RecordFile;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.storage.ApplyOutcome;
@@ -123,6 +124,11 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   public Writer<byte[]> beginImport(int partitionIndex) {
     PartitionImport writer = store.beginImport(partitionIndex);
     return new DelegatingWriter<>(writer::appendBytes, writer::finishImport, writer::close);
+  }
+
+  @Override
+  public Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId) {
+    return store.measureStatistics(partitionIndex, contentId);
   }
 
   @Override

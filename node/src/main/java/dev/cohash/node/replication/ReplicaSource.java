@@ -4,14 +4,18 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.rpc.replication.FamilyBounds;
+import dev.cohash.rpc.replication.MeasureFamilies;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.rpc.replication.ReadPartition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
-/** Serves staged deltas and whole replicas to other nodes. Thread-safe; reads block. */
+/** Serves staged deltas, whole replicas and their statistics. Thread-safe; reads block. */
 final class ReplicaSource {
   static final int PAGE_BYTES = 1 << 20;
   private static final int MAX_EXPORT_COUNT = 256;
@@ -70,6 +74,26 @@ final class ReplicaSource {
       exports.invalidate(request.exportId());
     }
     return new ReadPartition.Chunk(export.getContentId(), export.getByteCount(), bytes);
+  }
+
+  MeasureFamilies.Measurement measureFamilies(MeasureFamilies request) {
+    List<Integer> partitionIndexes = new ArrayList<>();
+    List<FamilyBounds> bounds = new ArrayList<>();
+    for (Map.Entry<Integer, Long> entry : request.contentIds().entrySet()) {
+      int partitionIndex = entry.getKey();
+      Optional<PartitionStatistics> statistics =
+          storage.measureStatistics(partitionIndex, entry.getValue());
+      if (statistics.isPresent()) {
+        partitionIndexes.add(partitionIndex);
+        statistics
+            .get()
+            .tables()
+            .forEach(
+                (tableId, table) ->
+                    bounds.add(FamilyBounds.extractBounds(partitionIndex, tableId, table)));
+      }
+    }
+    return new MeasureFamilies.Measurement(partitionIndexes, bounds);
   }
 
   /** Lets the files of abandoned exports be unmapped. */

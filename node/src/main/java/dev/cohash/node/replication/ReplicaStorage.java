@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
 import java.util.List;
@@ -57,6 +58,9 @@ public interface ReplicaStorage {
 
   /** Replaces a replica with the bytes of an {@link Export}. */
   Writer<byte[]> beginImport(int partitionIndex);
+
+  /** Scans one version of a replica for its statistics; empty if the node lacks it. */
+  Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId);
 
   void dropPartitions(Set<Integer> partitionIndexes);
 

@@ -7,6 +7,7 @@ import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.MeasureFamilies;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -71,6 +72,9 @@ public final class ReplicationService implements AutoCloseable {
         ReadDeltas.class, request -> context.callOnDisk(() -> source.readDeltas(request)));
     transport.registerRequestHandler(
         ReadPartition.class, request -> context.callOnDisk(() -> source.readPartition(request)));
+    transport.registerRequestHandler(
+        MeasureFamilies.class,
+        request -> context.callOnDisk(() -> source.measureFamilies(request)));
     context.getEventLoop().execute(this::refreshAndApply);
     context.getEventLoop().scheduleRepeatedly(IDLE_INTERVAL, this::checkIdle);
   }

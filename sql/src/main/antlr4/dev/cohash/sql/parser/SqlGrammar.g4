@@ -29,6 +29,7 @@ statement
     | (COMMIT | END) (WORK | TRANSACTION)?                                         # commit
     | (ROLLBACK | ABORT) (WORK | TRANSACTION)?                                     # rollback
     | DEALLOCATE PREPARE? (ALL | name)                                             # deallocate
+    | DECOMMISSION NODE NUMBER                                                     # decommission
     | DISCARD ALL                                                                  # discard
     ;
 
@@ -212,7 +213,7 @@ unreservedKeyword
     | ROW | ROWS | SECOND | SERIALIZABLE | SESSION | SET | SETS | SHOW | START | STDIN
     | STDOUT | SUBSTRING | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNCOMMITTED
     | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR
-    | ZONE
+    | ZONE | DECOMMISSION | NODE
     ;
 
 reservedKeyword

@@ -47,6 +47,7 @@ BY: 'by'; CASCADE: 'cascade'; CHAR: 'char'; CHARACTER: 'character';
 CHARACTERISTICS: 'characteristics'; COLOCATE: 'colocate'; COMMIT: 'commit';
 COMMITTED: 'committed'; CONFLICT: 'conflict'; COPY: 'copy'; CSV: 'csv'; CUBE: 'cube';
 CURRENT: 'current'; DAY: 'day'; DEALLOCATE: 'deallocate'; DELETE: 'delete';
+DECOMMISSION: 'decommission'; NODE: 'node';
 DELIMITER: 'delimiter'; DISCARD: 'discard'; DISTRIBUTED: 'distributed'; DOUBLE: 'double';
 DROP: 'drop'; ENCODING: 'encoding'; ESCAPE: 'escape'; EXISTS: 'exists'; EXPLAIN: 'explain';
 EXTRACT: 'extract'; FILTER: 'filter'; FIRST: 'first'; FOLLOWING: 'following';

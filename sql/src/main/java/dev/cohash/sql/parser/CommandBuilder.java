@@ -95,6 +95,12 @@ final class CommandBuilder {
       case SqlGrammar.RollbackContext _ -> new Statement.Rollback();
       case SqlGrammar.DeallocateContext deallocate ->
           new Statement.Deallocate(deallocate.ALL() != null ? null : readName(deallocate.name()));
+      case SqlGrammar.DecommissionContext decommission ->
+          new Statement.DecommissionNode(
+              ((Number)
+                      TextFormat.parseValue(
+                          DataType.INTEGER, decommission.NUMBER().getText(), ZoneOffset.UTC))
+                  .intValue());
       case SqlGrammar.DiscardContext _ -> new Statement.Discard();
       default -> throw new IllegalArgumentException("unhandled " + context.getClass());
     };

@@ -1,0 +1,172 @@
+package dev.cohash.metadata.repair;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.Consensus;
+import dev.cohash.metadata.state.FamilyRefresh;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.replication.FamilyBounds;
+import dev.cohash.rpc.replication.MeasureFamilies;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Has replicas measure the partitions whose {@link FamilyRefresh family bounds} have drifted, and
+ * commits the corrections. It pauses between rounds, so that nodes spend at most a tenth of one
+ * core on it. Confined to the event loop.
+ */
+final class StatisticsRefresher {
+  private static final Duration MIN_PAUSE = Duration.ofSeconds(2);
+  private static final Duration MAX_PAUSE = Duration.ofMinutes(10);
+  private static final int PAUSE_FACTOR = 9;
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(10);
+  private static final long MIN_ROWS_PER_SECOND = 1_000_000;
+  private static final long MAX_NODE_ROW_COUNT = 20_000_000;
+
+  /** Keeps a round's corrections within one log entry. */
+  private static final int MAX_ROUND_BYTES = 2 << 20;
+
+  private static final int TABLE_BYTES = 64;
+  private static final int COLUMN_BYTES = 9;
+
+  private final Consensus consensus;
+  private final Transport transport;
+  private final EventLoop eventLoop;
+  private boolean isBusy;
+
+  StatisticsRefresher(Consensus consensus, Transport transport) {
+    this.consensus = consensus;
+    this.transport = transport;
+    eventLoop = transport.getEventLoop();
+  }
+
+  /** Starts a round, unless one is running or pausing or nothing has drifted. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A later round repeats whatever failed.
+  void startRoundIfDue(ReplicaCensus census) {
+    if (isBusy) {
+      return;
+    }
+    MetadataState state = census.state();
+    Map<Integer, Map<Integer, Long>> contentIdsByNode = assignPartitions(census);
+    if (contentIdsByNode.isEmpty()) {
+      return;
+    }
+    isBusy = true;
+    long startNanos = eventLoop.getTimeNanos();
+    Futures.collectSuccesses(
+            contentIdsByNode.entrySet(),
+            entry -> measureFamilies(state, entry.getKey(), entry.getValue()))
+        .thenCompose(
+            results ->
+                consensus.submitCommand(createCommand(state, results.values()), BASE_TIMEOUT))
+        .whenComplete(
+            (_, _) -> {
+              long pauseNanos = PAUSE_FACTOR * (eventLoop.getTimeNanos() - startNanos);
+              eventLoop.scheduleTask(
+                  Duration.ofNanos(
+                      Math.clamp(pauseNanos, MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos())),
+                  () -> isBusy = false);
+            });
+  }
+
+  /** Starts at a different partition in each round, so that the limits starve none. */
+  private static Map<Integer, Map<Integer, Long>> assignPartitions(ReplicaCensus census) {
+    MetadataState state = census.state();
+    Map<Integer, Map<Integer, Long>> contentIdsByNode = new TreeMap<>();
+    Map<Integer, Long> rowCounts = new HashMap<>();
+    int partitionCount = state.catalog().partitionCount();
+    long byteCount = 0;
+    for (int offset = 0; offset < partitionCount; offset++) {
+      int partitionIndex =
+          Math.floorMod(state.familyRefresh().version() * 2_654_435_761L + offset, partitionCount);
+      PartitionEntry entry = state.manifest().getEntry(partitionIndex);
+      if (!state.familyRefresh().isRefreshDue(partitionIndex, entry)) {
+        continue;
+      }
+      for (int nodeId : state.placement().getReplicaNodeIds(partitionIndex).reversed()) {
+        if (census.isCurrent(nodeId, partitionIndex)
+            && rowCounts.getOrDefault(nodeId, 0L) < MAX_NODE_ROW_COUNT) {
+          byteCount += estimateBytes(entry);
+          if (byteCount > MAX_ROUND_BYTES) {
+            return contentIdsByNode;
+          }
+          rowCounts.merge(nodeId, RepairController.countRows(entry), Long::sum);
+          contentIdsByNode
+              .computeIfAbsent(nodeId, _ -> new TreeMap<>())
+              .put(partitionIndex, entry.contentId());
+          break;
+        }
+      }
+    }
+    return contentIdsByNode;
+  }
+
+  private static long estimateBytes(PartitionEntry entry) {
+    return entry.statistics().tables().values().stream()
+        .mapToLong(table -> TABLE_BYTES + (long) COLUMN_BYTES * table.columns().size())
+        .sum();
+  }
+
+  private CompletableFuture<MeasureFamilies.Measurement> measureFamilies(
+      MetadataState state, int nodeId, Map<Integer, Long> contentIds) {
+    long rowCount =
+        contentIds.keySet().stream()
+            .map(state.manifest()::getEntry)
+            .mapToLong(RepairController::countRows)
+            .sum();
+    return transport.sendRequest(
+        state.membership().getNode(nodeId).getAddress(),
+        new MeasureFamilies(contentIds),
+        BASE_TIMEOUT.plusSeconds(rowCount / MIN_ROWS_PER_SECOND));
+  }
+
+  private static Command createCommand(
+      MetadataState state, Collection<MeasureFamilies.Measurement> measurements) {
+    Set<Integer> tableIds = findMeasurableTables(state.catalog());
+    Map<Integer, Long> sizes = new TreeMap<>();
+    List<FamilyBounds> excesses = new ArrayList<>();
+    for (MeasureFamilies.Measurement measurement : measurements) {
+      for (int index : measurement.partitionIndexes()) {
+        sizes.put(index, FamilyRefresh.computeSize(state.manifest().getEntry(index)));
+      }
+      for (FamilyBounds measured : measurement.bounds()) {
+        if (tableIds.contains(measured.tableId())) {
+          PartitionEntry entry = state.manifest().getEntry(measured.partitionIndex());
+          TableStatistics table = entry.statistics().getTable(measured.tableId());
+          excesses.add(FamilyRefresh.computeExcess(table, measured));
+          sizes.merge(measured.partitionIndex(), -excesses.getLast().rowCount(), Long::sum);
+        }
+      }
+    }
+    return new Command.RefreshFamilies(state.familyRefresh().version(), sizes, excesses);
+  }
+
+  /** A replica sees a root row as a family, which is right only if the root key is unique. */
+  private static Set<Integer> findMeasurableTables(Catalog catalog) {
+    Set<Integer> tableIds = new HashSet<>();
+    for (Table table : catalog.tables()) {
+      Table root = catalog.getRootTable(table);
+      if (root.distribution() instanceof Distribution.Hashed(List<Integer> columnIndexes)
+          && !root.primaryKey().isEmpty()
+          && columnIndexes.containsAll(root.primaryKey())) {
+        tableIds.add(table.id());
+      }
+    }
+    return tableIds;
+  }
+}

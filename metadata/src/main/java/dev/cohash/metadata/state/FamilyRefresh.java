@@ -1,0 +1,84 @@
+package dev.cohash.metadata.state;
+
+import com.google.common.collect.ImmutableMap;
+import dev.cohash.common.manifest.ColumnStatistics;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.rpc.replication.FamilyBounds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Tracks how far the manifest's family bounds have drifted. A commit adds the batch's largest
+ * family to the bound, because the same family may have been the largest before; after many batches
+ * that is far too high. A replica can measure the true value, and since commits only add to a
+ * bound, the excess at one version may be subtracted at any later one.
+ *
+ * @param version the number of refreshes; an excess is valid only until the next
+ * @param refreshedSizes by partition index, {@link #computeSize} as of its last refresh
+ */
+public record FamilyRefresh(long version, Map<Integer, Long> refreshedSizes) {
+  static final FamilyRefresh NONE = new FamilyRefresh(0, Map.of());
+
+  /** Growth by a constant factor keeps the cost of scanning proportional to that of loading. */
+  private static final double MAX_GROWTH_FACTOR = 1.25;
+
+  public boolean isRefreshDue(int partitionIndex, PartitionEntry entry) {
+    return computeSize(entry) > MAX_GROWTH_FACTOR * refreshedSizes.getOrDefault(partitionIndex, 0L);
+  }
+
+  /** Returns the sum of the row bounds of the tables of a partition. */
+  public static long computeSize(PartitionEntry entry) {
+    return entry.statistics().tables().values().stream()
+        .mapToLong(TableStatistics::maxFamilyRowCount)
+        .sum();
+  }
+
+  /** Returns by how much {@code table} exceeds what a replica measured at the same content id. */
+  public static FamilyBounds computeExcess(TableStatistics table, FamilyBounds measured) {
+    double[] excessSums =
+        new double[Math.min(table.columns().size(), measured.absoluteSums().length)];
+    for (int index = 0; index < excessSums.length; index++) {
+      double excess =
+          table.getColumn(index).maxFamilyAbsoluteSum() - measured.absoluteSums()[index];
+      excessSums[index] = Double.isFinite(excess) && excess > 0 ? excess : 0;
+    }
+    return new FamilyBounds(
+        measured.partitionIndex(),
+        measured.tableId(),
+        Math.max(0, table.maxFamilyRowCount() - measured.rowCount()),
+        excessSums);
+  }
+
+  static PartitionEntry subtractExcess(PartitionEntry entry, FamilyBounds excess) {
+    Map<Integer, TableStatistics> tables = new TreeMap<>(entry.statistics().tables());
+    tables.computeIfPresent(excess.tableId(), (_, table) -> subtractExcess(table, excess));
+    return new PartitionEntry(
+        entry.contentId(), new PartitionStatistics(ImmutableMap.copyOf(tables)));
+  }
+
+  private static TableStatistics subtractExcess(TableStatistics table, FamilyBounds excess) {
+    List<ColumnStatistics> columns = new ArrayList<>(table.columns());
+    for (int index = 0; index < excess.absoluteSums().length; index++) {
+      ColumnStatistics column = columns.get(index);
+      double bound = column.maxFamilyAbsoluteSum();
+      if (excess.absoluteSums()[index] > 0) {
+        // The margin covers the rounding of both subtractions.
+        double reducedBound = bound - excess.absoluteSums()[index] + 2 * Math.ulp(bound);
+        columns.set(
+            index,
+            new ColumnStatistics(
+                column.nullCount(),
+                column.min(),
+                column.max(),
+                column.sum(),
+                Math.min(bound, reducedBound)));
+      }
+    }
+    return new TableStatistics(
+        table.rowCount(), table.maxFamilyRowCount() - excess.rowCount(), List.copyOf(columns));
+  }
+}
