@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks complete the futures that callers hold.
 public final class NodeSynchronizer {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
+  
   private static final Duration STARTUP_POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -64,7 +64,7 @@ public final class NodeSynchronizer {
    * applied it, or has none that can, so that the next query does not wait for it.
    */
   public CompletableFuture<Void> publishCommit(
-      MetadataState state, Collection<Integer> changedPartitionIndexes) {
+      MetadataState state, Collection<Integer> changedPartitionIndexes, Duration timeout) {
     Collection<Integer> partitionIndexes =
         changedPartitionIndexes.contains(REPLICATED_PARTITION_INDEX)
             ? IntStream.range(0, state.catalog().partitionCount()).boxed().toList()
@@ -79,7 +79,7 @@ public final class NodeSynchronizer {
     }
     CompletableFuture<Void> published = new CompletableFuture<>();
     for (NodeInfo node : state.membership().nodes().values()) {
-      syncNode(node, state, APPLY_TIMEOUT)
+      syncNode(node, state, timeout)
           .whenComplete(
               (report, failure) -> {
                 for (int partitionIndex : partitionsByNode.get(node.id())) {
@@ -100,7 +100,7 @@ public final class NodeSynchronizer {
       NodeInfo node, MetadataState state, Duration timeout) {
     SyncRequest request =
         new SyncRequest(
-            node.id(), state.revision(), transport.getLocalAddress(), timeout.toMillis() / 2);
+            node.id(), state.revision(), transport.getLocalAddress(), timeout.toMillis() * 3 / 4);
     return transport
         .sendRequest(node.getAddress(), request, timeout)
         .thenCompose(

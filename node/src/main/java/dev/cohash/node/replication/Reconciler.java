@@ -43,7 +43,7 @@ final class Reconciler {
   private Map<Integer, Long> durableContentIds = Map.of();
 
   private Set<Integer> unobtainableIndexes = Set.of();
-  private boolean isFetching;
+  private CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
   private boolean isRetryScheduled;
 
   /** {@code refreshRequester} fetches the assignment again, which causes a pass. */
@@ -71,6 +71,11 @@ final class Reconciler {
   /** Completes when a pass that started after this call has applied what it could. */
   CompletableFuture<Void> requestPass() {
     return pass.requestRun();
+  }
+
+  /** Completes when the fetch in progress, if any, has ended and its deltas are applied. */
+  CompletableFuture<Void> awaitFetchedDeltas() {
+    return fetch.isDone() ? CompletableFuture.completedFuture(null) : fetch.thenCompose(_ -> pass.requestRun());
   }
 
   NodeReport createReport() {
@@ -151,15 +156,9 @@ final class Reconciler {
                         || unobtainableIndexes.contains(replica.getPartitionIndex()))
             .map(ReplicaProgress::replica)
             .toList());
-    if (!isFetching) {
-      isFetching = true;
-      new DeltaFetcher(context, passAssignment, laggingReplicas, pass::requestRun)
+    if (fetch.isDone()) { fetch = new DeltaFetcher(context, passAssignment, laggingReplicas, pass::requestRun)
           .fetchDeltas()
-          .whenComplete(
-              (indexes, failure) -> {
-                isFetching = false;
-                unobtainableIndexes = failure == null ? indexes : Set.of();
-              });
+          .handle((indexes, failure) -> unobtainableIndexes = failure == null ? indexes : Set.of());
     }
   }
 
