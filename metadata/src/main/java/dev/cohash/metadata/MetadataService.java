@@ -4,7 +4,7 @@ import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.raft.RatisConsensus;
-import dev.cohash.metadata.repair.BatchCommitter;
+import dev.cohash.metadata.repair.CommitSubmitter;
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
@@ -75,8 +75,7 @@ public final class MetadataService implements AutoCloseable {
 
   /** Waits until partitions are placed and reads are linearizable; returns false on timeout. */
   public boolean awaitReady(Duration timeout) {
-    return waitUntil(
-        () -> synchronizer.isLogTrusted() && confirmState(Duration.ofSeconds(1)), timeout);
+    return waitUntil(() -> confirmState(Duration.ofSeconds(1)), timeout);
   }
 
   /**
@@ -145,8 +144,8 @@ public final class MetadataService implements AutoCloseable {
    * was aborted, and with 42P01 if one of its tables was dropped.
    */
   public CommitResult commitBatch(BatchCommit commit) {
-    BatchCommitter committer = new BatchCommitter(consensus, synchronizer, openBatches);
-    return Futures.awaitResult(committer.commitBatch(commit, WRITE_TIMEOUT));
+    CommitSubmitter submitter = new CommitSubmitter(consensus, synchronizer, openBatches);
+    return Futures.awaitResult(submitter.commitBatch(commit, WRITE_TIMEOUT));
   }
 
   /** Ends a batch unless it has committed, without blocking. Nodes then delete its deltas. */
@@ -200,9 +199,12 @@ public final class MetadataService implements AutoCloseable {
 
   /** Returns whether the local state now includes everything that was acknowledged. */
   private boolean confirmState(Duration timeout) {
+    long startNanos = eventLoop.getTimeNanos();
     return Futures.awaitResult(
             consensus.readLatestState(timeout).handle((_, failure) -> failure == null))
-        && synchronizer.isLogTrusted();
+        && store.getState().rollback() == null
+        && waitUntil(
+            synchronizer::isLogTrusted, timeout.minusNanos(eventLoop.getTimeNanos() - startNanos));
   }
 
   /** Fails with a retryable error, before anything is written, if no write could succeed. */

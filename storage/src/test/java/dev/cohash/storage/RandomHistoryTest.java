@@ -55,7 +55,8 @@ class RandomHistoryTest {
       PartitionSnapshot snapshot = loader.getSnapshot(store, 0);
       assertMatchesModel(snapshot, model);
       assertThat(snapshot.getStatistics()).isEqualTo(manifestStatistics);
- SnapshotAssertions.assertStatistics(store.measureStatistics(0, snapshot.getContentId()).orElseThrow(), model, true);
+      SnapshotAssertions.assertStatistics(
+          store.measureStatistics(0, snapshot.getContentId()).orElseThrow(), model, true);
       if (step % 10 == 5) {
         checkpoints.add(new Checkpoint(snapshot, model.copyModel()));
       }

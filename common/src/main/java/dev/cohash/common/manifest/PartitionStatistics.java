@@ -21,4 +21,9 @@ public record PartitionStatistics(Map<Integer, TableStatistics> tables) {
     change.tables.forEach((tableId, table) -> merged.merge(tableId, table, TableStatistics::merge));
     return new PartitionStatistics(ImmutableMap.copyOf(merged));
   }
+
+  /** Returns the row count of all tables together. */
+  public long countRows() {
+    return tables.values().stream().mapToLong(TableStatistics::rowCount).sum();
+  }
 }

@@ -4,7 +4,6 @@ import static dev.cohash.coordinator.monitoring.ViewRows.createView;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.type.DataType;
 import dev.cohash.metadata.ClusterHealth;
 import dev.cohash.metadata.ClusterState;
@@ -115,9 +114,7 @@ final class ClusterViews {
                   state.placement().getReplicaNodeIds(partitionIndex).stream()
                       .map(Integer::longValue)
                       .toList(),
-                  entry.statistics().tables().values().stream()
-                      .mapToLong(TableStatistics::rowCount)
-                      .sum());
+                  entry.statistics().countRows());
             })
         .toList();
   }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks complete the futures that callers hold.
 public final class NodeSynchronizer {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(2);
-  
+
   private static final Duration STARTUP_POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(100);
 

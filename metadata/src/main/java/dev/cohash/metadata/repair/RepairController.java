@@ -1,8 +1,6 @@
 package dev.cohash.metadata.repair;
 
 import com.google.common.collect.Sets;
-import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.metadata.placement.ClusterCondition;
 import dev.cohash.metadata.placement.Rebalancer;
 import dev.cohash.metadata.state.Command;
@@ -137,7 +135,7 @@ public final class RepairController {
             outages.findNodesDownFor(gracePeriod),
             membership.decommissionedNodeIds(),
             census::isCurrent,
-            index -> countRows(state.manifest().getEntry(index)));
+            index -> state.manifest().getEntry(index).statistics().countRows());
     Placement next = Rebalancer.planStep(placement, condition, !outages.isMassOutage());
     if (next.equals(placement)) {
       return Optional.empty();
@@ -154,9 +152,5 @@ public final class RepairController {
         next.cells().size(),
         condition.lostNodeIds());
     return Optional.of(new Command.ChangePlacement(placement.version(), next.cells(), changes));
-  }
-
-  static long countRows(PartitionEntry entry) {
-    return entry.statistics().tables().values().stream().mapToLong(TableStatistics::rowCount).sum();
   }
 }

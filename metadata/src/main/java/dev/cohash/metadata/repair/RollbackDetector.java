@@ -28,7 +28,7 @@ final class RollbackDetector {
   private final EventLoop eventLoop;
   private final Set<Integer> confirmingNodeIds = new HashSet<>();
   private volatile boolean isConfirmed;
-  private volatile boolean isContradicted;
+  private volatile MetadataVersion contradictingVersion = MetadataVersion.NONE;
 
   RollbackDetector(Consensus consensus, EventLoop eventLoop) {
     this.consensus = consensus;
@@ -36,7 +36,10 @@ final class RollbackDetector {
   }
 
   boolean isLogTrusted() {
-    return isConfirmed && !isContradicted && consensus.getLocalState().rollback() == null;
+    MetadataState state = consensus.getLocalState();
+    return isConfirmed
+        && state.getVersion().includesVersion(contradictingVersion)
+        && state.rollback() == null;
   }
 
   /** Returns a state that includes a node's version, or fails with 55000 if none exists. */
@@ -67,7 +70,7 @@ final class RollbackDetector {
       }
       return CompletableFuture.completedFuture(state);
     }
-    isContradicted = true;
+    contradictingVersion = version;
     LoggerFactory.getLogger(RollbackDetector.class)
         .error("Node {} has seen {}, but the log ends at {}", nodeId, version, state.getVersion());
     return consensus

@@ -105,7 +105,7 @@ final class StatisticsRefresher {
           if (byteCount > MAX_ROUND_BYTES) {
             return contentIdsByNode;
           }
-          rowCounts.merge(nodeId, RepairController.countRows(entry), Long::sum);
+          rowCounts.merge(nodeId, entry.statistics().countRows(), Long::sum);
           contentIdsByNode
               .computeIfAbsent(nodeId, _ -> new TreeMap<>())
               .put(partitionIndex, entry.contentId());
@@ -127,7 +127,7 @@ final class StatisticsRefresher {
     long rowCount =
         contentIds.keySet().stream()
             .map(state.manifest()::getEntry)
-            .mapToLong(RepairController::countRows)
+            .mapToLong(entry -> entry.statistics().countRows())
             .sum();
     return transport.sendRequest(
         state.membership().getNode(nodeId).getAddress(),

@@ -12,6 +12,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.metadata.BatchCommit;
 import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.metadata.placement.InitialPlacement;
@@ -99,7 +100,8 @@ final class StateEditor {
   }
 
   void recordRollback(Command.RecordRollback command) {
-    if (rollback == null) {
+    // The sender may have been one of a minority whose logs were old.
+    if (rollback == null && !original.getVersion().includesVersion(command.version())) {
       rollback = command;
     }
   }
@@ -209,6 +211,7 @@ final class StateEditor {
     for (PartitionDelta delta : commit.deltas()) {
       int partitionIndex = delta.partitionIndex();
       checkArgument(partitionIndexes.add(partitionIndex), "partition %s repeats", partitionIndex);
+      delta.statistics().tables().forEach(this::checkAddedColumns);
       PartitionEntry previous = manifest.getEntry(partitionIndex);
       PartitionEntry entry =
           new PartitionEntry(
@@ -272,6 +275,19 @@ final class StateEditor {
     return IntStream.range(0, selectedCount)
         .mapToObj(index -> holderIds.get(index * holderIds.size() / selectedCount))
         .toList();
+  }
+
+  /** A batch that began before ADD COLUMN has NULL in the new column. */
+  private void checkAddedColumns(int tableId, TableStatistics statistics) {
+    Table table = CatalogEditor.getExistingTable(catalog, tableId);
+    for (int index = statistics.columns().size(); index < table.columns().size(); index++) {
+      if (statistics.rowCount() > 0 && !table.columns().get(index).nullable()) {
+        throw new SqlException(
+            SqlState.NOT_NULL_VIOLATION,
+            "the NOT NULL column \"%s\" was added to \"%s\" during the batch"
+                .formatted(table.columns().get(index).name(), table.name()));
+      }
+    }
   }
 
   private boolean hasRows(int tableId) {

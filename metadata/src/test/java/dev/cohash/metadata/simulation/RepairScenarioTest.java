@@ -84,7 +84,7 @@ class RepairScenarioTest {
                     cluster
                         .coordinators
                         .get(index)
-                        .committer()
+                        .submitter()
                         .openBatches()
                         .beginBatch(index, TIMEOUT))
             .peek(future -> cluster.runUntil(future::isDone, TIMEOUT))

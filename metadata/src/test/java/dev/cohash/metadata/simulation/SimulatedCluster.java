@@ -7,7 +7,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.MemoryReplicaStorage;
-import dev.cohash.metadata.repair.BatchCommitter;
+import dev.cohash.metadata.repair.CommitSubmitter;
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
@@ -41,7 +41,7 @@ final class SimulatedCluster {
   record Stage(int nodeId, long stagingId, Map<Integer, List<String>> deltas)
       implements Request<Acknowledgement> {}
 
-  record Coordinator(SimulatedTransport transport, BatchCommitter committer) {}
+  record Coordinator(SimulatedTransport transport, CommitSubmitter submitter) {}
 
   final Simulation simulation;
   final RandomGenerator random;
@@ -86,7 +86,7 @@ final class SimulatedCluster {
   void decommissionNode(int nodeId) {
     coordinators
         .get(0)
-        .committer()
+        .submitter()
         .consensus()
         .submitCommand(new Command.DecommissionNode(nodeId), Duration.ofSeconds(5))
         .isDone();
@@ -102,7 +102,7 @@ final class SimulatedCluster {
     OpenBatches openBatches = new OpenBatches(consensus, transport, coordinatorAddresses);
     coordinators.put(
         index,
-        new Coordinator(transport, new BatchCommitter(consensus, synchronizer, openBatches)));
+        new Coordinator(transport, new CommitSubmitter(consensus, synchronizer, openBatches)));
   }
 
   /** Starts a node, which first crashes if it is running. Its port may have been another node's. */

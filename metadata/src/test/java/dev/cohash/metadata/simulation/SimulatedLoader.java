@@ -11,7 +11,7 @@ import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.KeyRanges;
 import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.metadata.TableWrite;
-import dev.cohash.metadata.repair.BatchCommitter;
+import dev.cohash.metadata.repair.CommitSubmitter;
 import dev.cohash.metadata.simulation.HistoryChecker.Batch;
 import dev.cohash.metadata.simulation.SimulatedCluster.Coordinator;
 import dev.cohash.metadata.state.MetadataState;
@@ -81,16 +81,16 @@ final class SimulatedLoader {
     Coordinator coordinator =
         cluster.coordinators.get(cluster.random.nextInt(SimulatedCluster.COORDINATOR_COUNT));
     coordinator
-        .committer()
+        .submitter()
         .openBatches()
         .beginBatch(cluster.random.nextInt(), TIMEOUT)
         .thenAccept(stagingId -> loadBatch(coordinator, stagingId, batch));
   }
 
   private void loadBatch(Coordinator coordinator, long stagingId, Batch batch) {
-    BatchCommitter committer = coordinator.committer();
+    CommitSubmitter submitter = coordinator.submitter();
     cluster.checker.recordStaging(stagingId, batch);
-    committer
+    submitter
         .consensus()
         .readLatestState(TIMEOUT)
         .thenCompose(
@@ -99,10 +99,10 @@ final class SimulatedLoader {
                         batch.deltas().keySet(),
                         index -> stagePartition(coordinator, state, stagingId, batch, index))
                     .thenCompose(
-                        holders -> commitBatch(committer, state, stagingId, batch, holders)))
+                        holders -> commitBatch(submitter, state, stagingId, batch, holders)))
         .whenComplete(
             (_, failure) -> {
-              committer.openBatches().abortBatch(stagingId);
+              submitter.openBatches().abortBatch(stagingId);
               if (failure != null && !(failure.getCause() instanceof SqlException)) {
                 cluster.simulation.execute(
                     () -> {
@@ -154,7 +154,7 @@ final class SimulatedLoader {
 
   /** Leaves it to the state machine to reject a batch that has too few holders. */
   private CompletableFuture<Void> commitBatch(
-      BatchCommitter committer,
+      CommitSubmitter submitter,
       MetadataState state,
       long stagingId,
       Batch batch,
@@ -178,7 +178,7 @@ final class SimulatedLoader {
             state.getLoadVersion(),
             List.of(write),
             deltas);
-    return committer
+    return submitter
         .commitBatch(commit, TIMEOUT)
         .thenAccept(
             result -> {

@@ -24,6 +24,7 @@ import dev.cohash.metadata.KeyRanges;
 import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.metadata.TableWrite;
 import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.MetadataVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -160,6 +161,23 @@ class MetadataStoreTest {
     assertSqlState(
         SqlState.NOT_NULL_VIOLATION,
         () -> changeCatalog(new CatalogChange.AddColumn(TABLE_ID, column, false)));
+  }
+
+  @Test
+  void batchThatMissedANotNullColumnIsRejected() {
+    BatchCommit commit = createCommit(null, 0, createInsert(1));
+    changeCatalog(
+        new CatalogChange.AddColumn(
+            TABLE_ID, new Column("required", DataType.BIGINT, false), false));
+    assertSqlState(SqlState.NOT_NULL_VIOLATION, () -> commitBatch(commit));
+  }
+
+  @Test
+  void rollbackIsRecordedOnlyIfTheLogLacksTheVersion() {
+    applyCommand(new Command.RecordRollback(0, store.getState().getVersion()));
+    beginBatch();
+    applyCommand(new Command.RecordRollback(0, new MetadataVersion(7, 1, 1, 1)));
+    assertSqlState(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, this::beginBatch);
   }
 
   @Test

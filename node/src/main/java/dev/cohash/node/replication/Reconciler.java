@@ -75,7 +75,9 @@ final class Reconciler {
 
   /** Completes when the fetch in progress, if any, has ended and its deltas are applied. */
   CompletableFuture<Void> awaitFetchedDeltas() {
-    return fetch.isDone() ? CompletableFuture.completedFuture(null) : fetch.thenCompose(_ -> pass.requestRun());
+    return fetch.isDone()
+        ? CompletableFuture.completedFuture(null)
+        : fetch.thenCompose(_ -> pass.requestRun());
   }
 
   NodeReport createReport() {
@@ -156,9 +158,12 @@ final class Reconciler {
                         || unobtainableIndexes.contains(replica.getPartitionIndex()))
             .map(ReplicaProgress::replica)
             .toList());
-    if (fetch.isDone()) { fetch = new DeltaFetcher(context, passAssignment, laggingReplicas, pass::requestRun)
-          .fetchDeltas()
-          .handle((indexes, failure) -> unobtainableIndexes = failure == null ? indexes : Set.of());
+    if (fetch.isDone()) {
+      fetch =
+          new DeltaFetcher(context, passAssignment, laggingReplicas, pass::requestRun)
+              .fetchDeltas()
+              .handle(
+                  (indexes, failure) -> unobtainableIndexes = failure == null ? indexes : Set.of());
     }
   }
 

@@ -37,7 +37,7 @@ public final class ReplicationService implements AutoCloseable {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration MAX_VERSION_WAIT = Duration.ofMinutes(1);
- private static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(2);
+  private static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(2);
 
   /** A node that no coordinator has polled for this long registers again. */
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(15);
@@ -107,7 +107,8 @@ public final class ReplicationService implements AutoCloseable {
   }
 
   /**
-   * Completes, always normally, once the node has applied the batches up to {@code loadVersion} that it has or can fetch at once. It is already complete if there is nothing to wait for;
+   * Completes, always normally, once the node has applied the batches up to {@code loadVersion}
+   * that it has or can fetch at once. It is already complete if there is nothing to wait for;
    * otherwise it completes on the event loop.
    */
   public CompletableFuture<Void> awaitVersion(long loadVersion) {
@@ -162,7 +163,8 @@ public final class ReplicationService implements AutoCloseable {
   private CompletableFuture<Void> applyAssignment() {
     NodeAssignment assignment = reconciler.getAssignment();
     long loadVersion = assignment.revision() > 0 ? assignment.version().loadVersion() : -1;
-    return reconciler.requestPass()
+    return reconciler
+        .requestPass()
         .thenCompose(_ -> limitWait(reconciler.awaitFetchedDeltas(), MAX_FETCH_WAIT))
         .thenRun(() -> processedVersion = Math.max(processedVersion, loadVersion));
   }
@@ -228,8 +230,10 @@ public final class ReplicationService implements AutoCloseable {
   }
 
   private CompletableFuture<Void> limitWait(CompletableFuture<Void> future, Duration maxWait) {
-    if (future.isDone()) { return future; }
- CompletableFuture<Void> limited = future.copy();
+    if (future.isDone()) {
+      return future;
+    }
+    CompletableFuture<Void> limited = future.copy();
     EventLoop.Timer timer =
         context.getEventLoop().scheduleTask(maxWait, () -> limited.complete(null));
     return limited.whenComplete((_, _) -> timer.cancelTimer());
