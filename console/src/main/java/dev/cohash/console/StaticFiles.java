@@ -12,7 +12,21 @@ import java.util.stream.Collectors;
 /** The files of the web console. No request path is ever resolved against the class path. */
 final class StaticFiles {
   private static final String INDEX_FILE = "index.html";
-  private static final List<String> FILE_NAMES = List.of();
+  private static final List<String> FILE_NAMES =
+      List.of(
+          INDEX_FILE,
+          "console.css",
+          "icon.svg",
+          "api.js",
+          "chart.js",
+          "cluster.js",
+          "csv.js",
+          "dom.js",
+          "editor.js",
+          "main.js",
+          "query.js",
+          "result.js",
+          "schema.js");
   private static final Map<String, String> CONTENT_TYPES =
       Map.of(
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");

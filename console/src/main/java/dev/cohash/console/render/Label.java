@@ -1,6 +1,8 @@
 package dev.cohash.console.render;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,18 @@ public record Label(
                     match.group("rest").contains("possibly missing")))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns, for example, "250 of 1,000 partitions (750 not sampled) · load version 3". */
+  @JsonProperty("summary")
+  public String formatSummary() {
+    return String.format(
+        Locale.ROOT,
+        "%,d of %,d partitions%s · load version %d",
+        partitionsIncluded,
+        partitionsTotal,
+        reasons == null ? "" : " (" + reasons.replace("sampled", "not sampled") + ")",
+        loadVersion);
   }
 
   public boolean isExact() {

@@ -1,0 +1,171 @@
+// The cluster page, from the views in schema cohash.
+
+import { queryTables } from "./api.js";
+import {
+  createBadge,
+  createElement,
+  createErrorCard,
+  createTable,
+  formatCount,
+  getElement,
+} from "./dom.js";
+
+const QUERIES = [
+  "SELECT * FROM cohash.cluster",
+  "SELECT * FROM cohash.nodes ORDER BY reachable, current_replica_count - replica_count, node_id",
+  "SELECT * FROM cohash.partitions ORDER BY partition_index",
+  `SELECT * FROM ((SELECT * FROM cohash.batches WHERE load_version IS NULL ORDER BY started_at DESC LIMIT 5)
+    UNION ALL (SELECT * FROM cohash.batches WHERE load_version > 0 ORDER BY load_version DESC LIMIT 20)) b
+    ORDER BY load_version DESC, started_at DESC`,
+  "SELECT * FROM cohash.queries ORDER BY elapsed_ms DESC LIMIT 20",
+];
+const MAX_LISTED_NODE_COUNT = 200;
+const STATE_TONES = {
+  exact: "good",
+  committed: "good",
+  approximate: "warning",
+  unknown: "warning",
+  failed: "bad",
+};
+
+const countColumn = (name, field) => ({
+  name,
+  className: "numeric",
+  render: (row) => row[field] && formatCount(Math.round(row[field])),
+});
+const STARTED_COLUMN = { name: "Started (UTC)", render: (row) => row.started_at?.slice(0, 19) };
+const USER_COLUMN = { name: "User", render: (row) => row.user_name };
+const STATE_COLUMN = {
+  name: "State",
+  render: (row) => createBadge(row.state, STATE_TONES[row.state]),
+};
+
+const NODE_COLUMNS = [
+  { name: "Node", render: (node) => node.node_id },
+  { name: "Address", render: (node) => `${node.host}:${node.port}` },
+  { name: "Cell", render: (node) => node.cell_index },
+  {
+    name: "State",
+    render: (node) =>
+      node.reachable === "t" ? createBadge("up", "good") : createBadge("unreachable", "bad"),
+  },
+  countColumn("Current replicas", "current_replica_count"),
+  countColumn("Assigned replicas", "replica_count"),
+];
+const BATCH_COLUMNS = [
+  { name: "Version", render: (batch) => batch.load_version },
+  { name: "Batch id", render: (batch) => batch.batch_id },
+  STATE_COLUMN,
+  STARTED_COLUMN,
+  USER_COLUMN,
+  countColumn("Rows", "row_count"),
+  countColumn("Commit (ms)", "elapsed_ms"),
+  { name: "Detail", className: "code", render: (batch) => batch.detail },
+];
+const QUERY_COLUMNS = [
+  countColumn("Time (ms)", "elapsed_ms"),
+  STATE_COLUMN,
+  countColumn("Partitions", "partitions_included"),
+  STARTED_COLUMN,
+  USER_COLUMN,
+  { name: "Reason", render: (query) => query.sqlstate ?? query.detail },
+  { name: "Query", className: "code", render: (query) => query.query ?? "(another user's query)" },
+];
+
+function createCard(id, title, notes, content) {
+  const heading = createElement("h2", {}, title);
+  const toolbar = createElement("div", { className: "toolbar" }, heading, ...notes);
+  return createElement("section", { id, className: "card" }, toolbar, content);
+}
+
+function createTableCard(id, title, note, columns, rows) {
+  const createCell = (row, { className = "", render }) => {
+    const cell = createElement("td", { className }, render(row));
+    cell.title = className === "code" ? cell.textContent : "";
+    return cell;
+  };
+  const tableRows = rows.map((row) =>
+    createElement("tr", {}, ...columns.map((column) => createCell(row, column))),
+  );
+  const content = rows.length
+    ? createTable(columns, tableRows)
+    : createElement("p", { className: "note" }, "None yet.");
+  return createCard(id, title, [createElement("span", { className: "muted" }, note)], content);
+}
+
+function createTiles(cluster, nodes) {
+  const upCount = nodes.filter((node) => node.reachable === "t").length;
+  const { partition_count: total, healthy_partition_count: healthy } = cluster;
+  const unavailable = Number(cluster.unavailable_partition_count);
+  const hasQuorum = cluster.quorum_available === "t";
+  const tiles = [
+    [
+      "Nodes up",
+      `${formatCount(upCount)} of ${formatCount(nodes.length)}`,
+      upCount === nodes.length ? "good" : "warning",
+    ],
+    [
+      "Partitions fully replicated",
+      `${formatCount(healthy)} of ${formatCount(total)}`,
+      healthy === total ? "good" : "warning",
+    ],
+    ["Partitions unavailable", formatCount(unavailable), unavailable ? "bad" : "good"],
+    ["Coordinator quorum", hasQuorum ? "Available" : "Lost", hasQuorum ? "good" : "bad"],
+    ["Load version", cluster.load_version, ""],
+  ].map(([name, value, tone]) =>
+    createElement(
+      "div",
+      { className: `card tile ${tone}` },
+      name,
+      createElement("strong", {}, value),
+    ),
+  );
+  return createElement("div", { className: "tiles" }, ...tiles);
+}
+
+function createPartitionMap(partitions, nodes) {
+  const upNodeIds = new Set(
+    nodes.filter((node) => node.reachable === "t").map((node) => node.node_id),
+  );
+  const map = createElement("div", { className: "partition-map" });
+  for (const { partition_index: index, node_ids: nodeList, row_count: rowCount } of partitions) {
+    const nodeIds = nodeList.match(/\d+/g) ?? [];
+    const upCount = nodeIds.filter((nodeId) => upNodeIds.has(nodeId)).length;
+    const className = upCount === 0 ? "bad" : upCount < nodeIds.length ? "warning" : "good";
+    const title = `Partition ${index}: ${formatCount(rowCount)} rows, on nodes ${nodeIds.join(", ")}`;
+    map.append(createElement("span", { className, title }));
+  }
+  const legend = [
+    createBadge("every replica reachable", "good"),
+    createBadge("some", "warning"),
+    createBadge("none", "bad"),
+  ];
+  return createCard("partitions", "Partitions", legend, map);
+}
+
+export async function refreshCluster() {
+  const { tables, error } = await queryTables(QUERIES);
+  const page = getElement("cluster-page");
+  if (error) {
+    page.replaceChildren(createErrorCard(error));
+    return;
+  }
+  const [[cluster], nodes, partitions, batches, queries] = tables;
+  const listedNodes = nodes.slice(0, MAX_LISTED_NODE_COUNT);
+  const nodeNote = `${listedNodes.length} of ${formatCount(nodes.length)}, the least healthy first`;
+  const scrollOffsets = [...page.children].map((card) => card.lastChild.scrollTop);
+  page.replaceChildren(
+    createTiles(cluster, nodes),
+    createPartitionMap(partitions, nodes),
+    createTableCard(
+      "slow-queries",
+      "Slow queries",
+      "recent, on this coordinator",
+      QUERY_COLUMNS,
+      queries,
+    ),
+    createTableCard("loads", "Loads", "failures, then the latest", BATCH_COLUMNS, batches),
+    createTableCard("nodes", "Nodes", nodeNote, NODE_COLUMNS, listedNodes),
+  );
+  scrollOffsets.forEach((offset, index) => (page.children[index].lastChild.scrollTop = offset));
+}

@@ -1,0 +1,48 @@
+// Exports the result that is on the page, with its bounds and its label.
+
+import { createElement } from "./dom.js";
+
+const NUMBER = /^-?\d+(\.\d+)?(e[+-]?\d+)?$/;
+const FORMULA_START = /^[\t\r\n]|^\s*[=+\-@＝＋－＠]/;
+
+/** Spreadsheets need it to read the file as UTF-8. */
+const BYTE_ORDER_MARK = "\ufeff";
+
+function formatField(text) {
+  if (text === null || NUMBER.test(text)) {
+    return text ?? "";
+  }
+  // After an apostrophe, a spreadsheet shows the text and does not evaluate it.
+  return `"${FORMULA_START.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
+}
+
+function formatCsv({ columns, rows, label, compact }) {
+  const addedColumns =
+    label && !compact.has_label_columns
+      ? [
+          "answer",
+          "groups_possibly_missing",
+          "partitions_included",
+          "partitions_total",
+          "load_version",
+        ]
+      : [];
+  const addedValues = addedColumns.map((name) => String(label[name]));
+  return [
+    [...columns.map(({ name }) => name), ...addedColumns.map((name) => `_${name}`)],
+    ...rows.map((row) => [...row, ...addedValues]),
+  ]
+    .map((fields) => `${fields.map(formatField).join(",")}\r\n`)
+    .join("");
+}
+
+export function downloadCsv(result) {
+  const url = URL.createObjectURL(
+    new Blob([BYTE_ORDER_MARK, formatCsv(result)], { type: "text/csv" }),
+  );
+  createElement("a", {
+    href: url,
+    download: `${result.label?.answer ?? "query"}-result.csv`,
+  }).click();
+  URL.revokeObjectURL(url);
+}

@@ -1,0 +1,58 @@
+// The SQL editor: a text area, with a highlighted copy of its text behind it.
+
+import { createElement, getElement } from "./dom.js";
+
+const KEYWORDS = `all alter and as asc begin between by case cast colocate commit create cross date
+  delete desc distinct distributed drop else end except exists explain false filter from full group
+  having in inner insert intersect interval into is join key left like limit not null offset on or
+  order outer over partition primary references replicated right select set show table then true
+  union using values view when where with`;
+const TOKEN = new RegExp(
+  [
+    String.raw`(?<comment>--.*|/\*[^]*?(?:\*/|$))`,
+    String.raw`(?<string>'[^']*'?)`,
+    String.raw`(?<number>\b\d+(?:\.\d+)?\b)`,
+    String.raw`(?<keyword>\b(?:${KEYWORDS.split(/\s+/).join("|")})\b)`,
+    String.raw`"[^"]*"?|\w+|\s+|[^]`,
+  ].join("|"),
+  "gi",
+);
+const MAX_HIGHLIGHTED_CHARS = 50000;
+
+const textArea = getElement("sql");
+const highlight = getElement("highlight");
+
+function alignHighlight() {
+  highlight.scrollTo(textArea.scrollLeft, textArea.scrollTop);
+}
+
+function highlightText() {
+  const text = textArea.value;
+  const nodes = [...text.slice(0, MAX_HIGHLIGHTED_CHARS).matchAll(TOKEN)].map((match) => {
+    const kind = Object.keys(match.groups).find((name) => match.groups[name] !== undefined);
+    return kind ? createElement("span", { className: `token-${kind}` }, match[0]) : match[0];
+  });
+  // The line breaks let the copy scroll as far as the text area, which may have a scroll bar.
+  highlight.replaceChildren(...nodes, text.slice(MAX_HIGHLIGHTED_CHARS), "\n\n\n");
+  alignHighlight();
+  sessionStorage.setItem("draft", text);
+}
+
+export function setText(text) {
+  textArea.value = text;
+  highlightText();
+}
+
+export function insertText(text) {
+  textArea.focus();
+  textArea.setRangeText(text, textArea.selectionStart, textArea.selectionEnd, "end");
+  highlightText();
+}
+
+/** Returns the selection, or without one the whole text. */
+export const getTextToRun = () =>
+  textArea.value.slice(textArea.selectionStart, textArea.selectionEnd).trim() ||
+  textArea.value.trim();
+
+textArea.addEventListener("input", highlightText);
+textArea.addEventListener("scroll", alignHighlight);

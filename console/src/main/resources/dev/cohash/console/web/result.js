@@ -1,0 +1,109 @@
+// Shows one statement's result. The server has already formatted the cells, in `result.compact`.
+
+import { createChart } from "./chart.js";
+import { downloadCsv } from "./csv.js";
+import { createBadge, createBanner, createElement, createTable, formatCount } from "./dom.js";
+
+const STATUSES = {
+  uncertain: {
+    text: "uncertain",
+    tone: "warning",
+    explanation:
+      "Uncertain rows are in the result by their estimates, but may not be by their true values.",
+  },
+  possibly_missing: {
+    text: "possibly missing",
+    explanation:
+      "Possibly missing rows may belong in the true result. Their values are unknown, not zero.",
+  },
+};
+
+const createNote = (text) => createElement("p", { className: "note" }, text);
+
+function createLabelBanner(result, runExactly) {
+  const { label } = result;
+  const exportButton = createElement(
+    "button",
+    { className: "export", disabled: result.truncated, onclick: () => downloadCsv(result) },
+    "Export CSV",
+  );
+  const rowCount = `${formatCount(result.row_count)} ${result.row_count === 1 ? "row" : "rows"}`;
+  if (!label) {
+    return createBanner("", rowCount, "", result.notices, exportButton);
+  }
+  const summary = `${label.summary} · ${rowCount}`;
+  if (label.answer === "exact") {
+    return createBanner("good", "Exact", summary, [], exportButton);
+  }
+  const detail =
+    "Values are estimates, with 95% confidence intervals." +
+    (label.groups_possibly_missing ? " The true result may have further rows." : "");
+  const exactButton =
+    runExactly &&
+    createElement("button", { className: "run-exactly", onclick: runExactly }, "Run again exactly");
+  return createBanner("warning", "Approximate", summary, [detail], exactButton, exportButton);
+}
+
+function createCell(column, text, values, columnIndex) {
+  const className = `${column.numeric ? "numeric" : ""} ${text === null ? "null" : ""}`;
+  const cell = createElement("td", { className }, text ?? "NULL");
+  if (column.low_index !== null) {
+    const [low, high] = values.slice(column.low_index).map((bound) => bound ?? "unbounded");
+    const estimate = values[columnIndex] ?? "unknown";
+    cell.title =
+      low === high && low === estimate ? "" : `${estimate}\n95% interval: ${low} to ${high}`;
+  }
+  return cell;
+}
+
+function createRowsTable({ compact, rows }) {
+  const hasStatus = compact.rows.some(({ status }) => status in STATUSES);
+  const headers = compact.columns.map(({ name, numeric }) => ({
+    name,
+    className: numeric ? "numeric" : "",
+  }));
+  const tableRows = compact.rows.map(({ status, cells }, rowIndex) => {
+    const badge = status in STATUSES && createBadge(STATUSES[status].text, STATUSES[status].tone);
+    return createElement(
+      "tr",
+      { className: status },
+      ...cells.map((text, index) =>
+        createCell(compact.columns[index], text, rows[rowIndex], index),
+      ),
+      hasStatus && createElement("td", {}, badge),
+    );
+  });
+  return createTable(hasStatus ? [...headers, { name: "" }] : headers, tableRows);
+}
+
+function describeTruncation({ compact, row_count: rowCount, truncated }) {
+  const shown = `The first ${formatCount(compact.rows.length)} of ${formatCount(rowCount)} rows are shown.`;
+  return truncated
+    ? `${shown} The result is too large to export here; use cohash sql --format csv.`
+    : `${shown} The export has all of them.`;
+}
+
+/** `runExactly` is null if the script must not run again. */
+export function createResultCard(result, runExactly) {
+  const card = createElement("section", { className: "card result" });
+  if (!result.compact) {
+    card.append(createBanner("", result.command, "", result.notices));
+    return card;
+  }
+  card.append(
+    createLabelBanner(result, runExactly),
+    createElement(
+      "div",
+      { className: "result-body" },
+      createRowsTable(result),
+      createChart(result),
+    ),
+    ...Object.entries(STATUSES)
+      .filter(([name]) => result.compact.rows.some(({ status }) => status === name))
+      .map(([, { explanation }]) => createNote(explanation)),
+  );
+  if (result.compact.rows.length < result.row_count) {
+    card.append(createNote(describeTruncation(result)));
+  }
+  return card;
+}

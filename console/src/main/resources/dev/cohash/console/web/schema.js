@@ -1,0 +1,69 @@
+// The schema browser.
+
+import { queryTables } from "./api.js";
+import { createElement, getElement } from "./dom.js";
+import { insertText } from "./editor.js";
+
+const COLUMNS_QUERY = `
+  SELECT nspname AS schema_name, relname AS table_name, quote_ident(attname) AS quoted_name,
+    attname AS name, format_type(atttypid, atttypmod) AS type
+  FROM pg_catalog.pg_attribute
+    JOIN pg_catalog.pg_class c ON c.oid = attrelid
+    JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+  WHERE nspname IN ('public', 'cohash') AND relkind IN ('r', 'v') AND attnum > 0
+  ORDER BY nspname DESC, relname, attnum`;
+
+let columns = [];
+const openTableNames = new Set();
+
+function createColumnButton({ name, quoted_name: quotedName, type }) {
+  return createElement(
+    "button",
+    { title: `${name} ${type}`, onclick: () => insertText(quotedName) },
+    createElement("span", {}, name),
+    createElement("span", { className: "muted" }, type),
+  );
+}
+
+function createTableEntry(name, tableColumns, isFiltered) {
+  const onclick = () => openTableNames.delete(name) || openTableNames.add(name);
+  return createElement(
+    "details",
+    { open: isFiltered || openTableNames.has(name) },
+    createElement("summary", { onclick }, name),
+    ...tableColumns.map(createColumnButton),
+  );
+}
+
+const getTableName = ({ schema_name: schema, table_name: table }) =>
+  schema === "public" ? table : `${schema}.${table}`;
+
+function showSchema() {
+  const filter = getElement("schema-filter").value.trim().toLowerCase();
+  const matches = columns.filter((column) =>
+    `${getTableName(column)}.${column.name}`.toLowerCase().includes(filter),
+  );
+  const sections = [...Map.groupBy(matches, (column) => column.schema_name)].flatMap(
+    ([schema, schemaColumns]) => [
+      createElement("h2", {}, schema === "public" ? "Tables" : "System views"),
+      ...[...Map.groupBy(schemaColumns, getTableName)].map(([name, tableColumns]) =>
+        createTableEntry(name, tableColumns, Boolean(filter)),
+      ),
+    ],
+  );
+  getElement("schema").replaceChildren(...sections);
+}
+
+export async function refreshSchema() {
+  const { tables, error } = await queryTables([COLUMNS_QUERY]);
+  if (error) {
+    getElement("schema").replaceChildren(
+      createElement("p", { className: "error-text" }, error.message),
+    );
+  } else {
+    [columns] = tables;
+    showSchema();
+  }
+}
+
+getElement("schema-filter").addEventListener("input", showSchema);
