@@ -206,7 +206,8 @@ final class OperatorCompiler {
     return new LookupJoinOperator(
         join,
         left,
-        new IndexLookup(ordinalColumnIndex, scan, compilePipeline(join.right(), filter, scan)));
+        new IndexLookup(
+            ordinalColumnIndex, scan, compilePipeline(join.right(), filter, scan), limits));
   }
 
   private Operator compileHashJoin(PlanNode.Join join, Operator left) {

@@ -4,60 +4,55 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.expression.ColumnSource;
-import java.util.Arrays;
+import dev.cohash.engine.kernel.Kernels;
 
 /** COUNT of rows, or of the non-NULL values of an argument. */
 final class CountAccumulator implements Accumulator {
   private final boolean hasArgument;
   private final ExecutionLimits limits;
-  private long[] counts = {};
+  private final GroupSums counts;
+  private long[] increments = {};
   private long totalRowCount;
 
   CountAccumulator(boolean hasArgument, ExecutionLimits limits) {
     this.hasArgument = hasArgument;
     this.limits = limits;
+    counts = new GroupSums(limits);
   }
 
   @Override
   public void addRows(GroupedRows rows, ColumnSource arguments) {
-    counts = limits.growArray(counts, rows.groupCount());
-    long[] output = counts;
-    int[] groups = rows.groups();
     int rowCount = rows.rowCount();
     totalRowCount += rowCount;
     boolean[] nulls = hasArgument ? arguments.getColumn(0).nulls() : null;
-    if (nulls != null) {
-      for (int row = 0; row < rowCount; row++) {
-        output[groups[row]] += nulls[row] ? 0 : 1;
-      }
-    } else if (rows.groupCount() == 1) {
-      output[0] += rowCount;
-    } else {
-      for (int row = 0; row < rowCount; row++) {
-        output[groups[row]]++;
-      }
+    if (nulls == null) {
+      counts.addOnes(rows);
+      return;
     }
+    long[] values = limits.growArray(increments, rowCount);
+    increments = values;
+    Kernels.getCurrent().widenFlags(nulls, rowCount, values);
+    for (int row = 0; row < rowCount; row++) {
+      values[row] ^= 1;
+    }
+    counts.addValues(rows, values);
   }
 
   @Override
   public void mergeGroups(Accumulator other, GroupedRows mapping) {
     LongVector partialCounts = (LongVector) other.computeResults(mapping.rowCount());
-    counts = limits.growArray(counts, mapping.groupCount());
     totalRowCount += partialCounts.max();
-    for (int row = 0; row < mapping.rowCount(); row++) {
-      counts[mapping.groups()[row]] += partialCounts.values()[row];
-    }
+    counts.addValues(mapping, partialCounts.values());
   }
 
   @Override
   public Vector computeResults(int groupCount) {
-    counts = limits.growArray(counts, groupCount);
-    return new LongVector(counts, null, 0, totalRowCount);
+    return new LongVector(counts.getSums(groupCount), null, 0, totalRowCount);
   }
 
   @Override
   public void clearGroups(int groupCount) {
-    Arrays.fill(counts, 0, Math.min(groupCount, counts.length), 0);
+    counts.clearGroups(groupCount);
     totalRowCount = 0;
   }
 }

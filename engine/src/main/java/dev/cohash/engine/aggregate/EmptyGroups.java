@@ -33,7 +33,9 @@ final class EmptyGroups {
     boolean[] flags = extendFlags(rows.groupCount());
     int[] groups = rows.groups();
     int rowCount = rows.rowCount();
-    if (nulls == null) {
+    if (rows.hasFewGroups()) {
+      markFewGroups(rows, nulls, flags);
+    } else if (nulls == null) {
       for (int row = 0; row < rowCount; row++) {
         flags[groups[row]] = false;
       }
@@ -52,6 +54,19 @@ final class EmptyGroups {
   /** Returns the NULL flags of the results. */
   boolean @Nullable [] getNulls(int groupCount) {
     return !usesFlags && knownGroupCount == groupCount ? null : extendFlags(groupCount);
+  }
+
+  private void markFewGroups(GroupedRows rows, boolean @Nullable [] nulls, boolean[] flags) {
+    int[] groups = rows.groups();
+    for (int row = 0; row < rows.rowCount(); row++) {
+      if (flags[groups[row]] & (nulls == null || !nulls[row])) {
+        flags[groups[row]] = false;
+      }
+    }
+    usesFlags = false;
+    for (int group = 0; group < rows.groupCount(); group++) {
+      usesFlags |= flags[group];
+    }
   }
 
   private boolean[] extendFlags(int groupCount) {

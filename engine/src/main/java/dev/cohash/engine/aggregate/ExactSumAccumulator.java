@@ -7,9 +7,8 @@ import dev.cohash.engine.column.ColumnAppender;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.kernel.Kernels;
 import java.math.BigDecimal;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * SUM of integers, numerics and intervals, exact at any magnitude. Each group has a 64-bit sum,
@@ -25,7 +24,8 @@ final class ExactSumAccumulator implements Accumulator {
   private final EmptyGroups emptyGroups;
   private final BoxedGroups remainders;
   private final ColumnAppender boxedResults;
-  private long[] sums = {};
+  private final GroupSums sums;
+  private long[] nonNullValues = {};
 
   /** Bounds the absolute value of every element of {@link #sums}. */
   private double maxMagnitude;
@@ -34,6 +34,7 @@ final class ExactSumAccumulator implements Accumulator {
     this.inputType = inputType;
     this.outputType = outputType;
     this.limits = limits;
+    sums = new GroupSums(limits);
     emptyGroups = new EmptyGroups(limits);
     remainders = new BoxedGroups(BoxedSums::addValues, limits);
     boxedResults = new ColumnAppender(outputType, limits);
@@ -51,16 +52,16 @@ final class ExactSumAccumulator implements Accumulator {
 
   @Override
   public Vector computeResults(int groupCount) {
-    sums = limits.growArray(sums, groupCount);
+    long[] results = sums.getSums(groupCount);
     boolean[] nulls = emptyGroups.getNulls(groupCount);
     if (remainders.isEmpty() && hasInputScale(outputType)) {
       return maxMagnitude < MAX_UNCHECKED_MAGNITUDE
-          ? new LongVector(sums, nulls, -2 * (long) maxMagnitude, 2 * (long) maxMagnitude)
-          : new LongVector(sums, nulls);
+          ? new LongVector(results, nulls, -2 * (long) maxMagnitude, 2 * (long) maxMagnitude)
+          : new LongVector(results, nulls);
     }
     boxedResults.clearRows();
     for (int group = 0; group < groupCount; group++) {
-      Object narrowSum = nulls != null && nulls[group] ? null : boxSum(sums[group]);
+      Object narrowSum = nulls != null && nulls[group] ? null : boxSum(results[group]);
       Object sum = BoxedSums.addValues(narrowSum, remainders.getState(group));
       boxedResults.appendValue(BoxedSums.convertSum(sum, outputType));
     }
@@ -69,7 +70,7 @@ final class ExactSumAccumulator implements Accumulator {
 
   @Override
   public void clearGroups(int groupCount) {
-    Arrays.fill(sums, 0, Math.min(groupCount, sums.length), 0);
+    sums.clearGroups(groupCount);
     maxMagnitude = 0;
     emptyGroups.clearGroups();
     remainders.clearGroups();
@@ -85,22 +86,28 @@ final class ExactSumAccumulator implements Accumulator {
       emptyGroups.skipRows(rows);
       return;
     }
-    sums = limits.growArray(sums, rows.groupCount());
+
     emptyGroups.markRows(rows, longs.nulls());
     maxMagnitude += LongValues.getMaxMagnitude(longs) * rows.rowCount();
-    if (maxMagnitude >= MAX_UNCHECKED_MAGNITUDE) {
-      addChecked(rows.groups(), longs.values(), longs.nulls(), rows.rowCount());
-    } else if (longs.nulls() != null) {
-      SumKernels.addNullableLongs(rows, longs.values(), longs.nulls(), sums);
+    long[] values = longs.values();
+    if (longs.nulls() != null) {
+      nonNullValues = limits.growArray(nonNullValues, rows.rowCount());
+      Kernels.getCurrent()
+          .packField(values, longs.nulls(), 0, 0, 0, 0, rows.rowCount(), nonNullValues);
+      values = nonNullValues;
+    }
+    if (maxMagnitude < MAX_UNCHECKED_MAGNITUDE) {
+      sums.addValues(rows, values);
     } else {
-      SumKernels.addLongs(rows, longs.values(), sums);
+      addChecked(rows, values);
     }
   }
 
-  private void addChecked(int[] groups, long[] values, boolean @Nullable [] nulls, int rowCount) {
-    long[] output = sums;
-    for (int row = 0; row < rowCount; row++) {
-      long value = nulls != null && nulls[row] ? 0 : values[row];
+  private void addChecked(GroupedRows rows, long[] values) {
+    long[] output = sums.getSums(rows.groupCount());
+    int[] groups = rows.groups();
+    for (int row = 0; row < rows.rowCount(); row++) {
+      long value = values[row];
       int group = groups[row];
       long previous = output[group];
       long sum = previous + value;

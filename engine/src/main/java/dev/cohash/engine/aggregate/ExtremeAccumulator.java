@@ -11,6 +11,7 @@ import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.ValueOrder;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -112,12 +113,18 @@ final class ExtremeAccumulator implements Accumulator {
     boolean[] nulls = input.nulls();
     int[] groups = rows.groups();
     int rowCount = rows.rowCount();
-    if (nulls == null && rows.groupCount() == 1) {
-      long extreme = output[0];
-      for (int row = 0; row < rowCount; row++) {
-        extreme = Math.max(extreme, values[row] ^ complement);
+    if (rows.hasFewGroups()) {
+      // Most chunks cannot change any group, as their bounds show.
+      long chunkExtreme = (isMaximum ? input.max() : input.min()) ^ complement;
+      if (chunkExtreme <= Kernels.getCurrent().computeBounds(output, rows.groupCount()).min()) {
+        return;
       }
-      output[0] = extreme;
+      for (int row = 0; row < rowCount; row++) {
+        long value = values[row] ^ complement;
+        if (value > output[groups[row]] & (nulls == null || !nulls[row])) {
+          output[groups[row]] = value;
+        }
+      }
       return;
     }
     for (int row = 0; row < rowCount; row++) {

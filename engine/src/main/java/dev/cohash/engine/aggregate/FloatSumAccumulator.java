@@ -26,10 +26,25 @@ final class FloatSumAccumulator implements Accumulator {
     DoubleVector input = (DoubleVector) arguments.getColumn(0);
     sums = limits.growArray(sums, rows.groupCount());
     emptyGroups.markRows(rows, input.nulls());
-    if (input.nulls() == null) {
-      SumKernels.addDoubles(rows, input.values(), sums);
+    double[] output = sums;
+    double[] values = input.values();
+    boolean[] nulls = input.nulls();
+    int[] groups = rows.groups();
+    int rowCount = rows.rowCount();
+    if (nulls != null) {
+      for (int row = 0; row < rowCount; row++) {
+        output[groups[row]] += nulls[row] ? 0 : values[row];
+      }
+    } else if (rows.groupCount() == 1) {
+      double sum = 0;
+      for (int row = 0; row < rowCount; row++) {
+        sum += values[row];
+      }
+      output[0] += sum;
     } else {
-      SumKernels.addNullableDoubles(rows, input.values(), input.nulls(), sums);
+      for (int row = 0; row < rowCount; row++) {
+        output[groups[row]] += values[row];
+      }
     }
   }
 

@@ -28,6 +28,7 @@ final class GroupedCalls {
   private final GatheredColumns selectedColumns;
   private final int[] selection = new int[CHUNK_SIZE];
   private final int[] selectedGroups = new int[CHUNK_SIZE];
+  private final int[] stripes = new int[CHUNK_SIZE];
   private int groupCount;
 
   GroupedCalls(
@@ -58,12 +59,14 @@ final class GroupedCalls {
 
   /** Adds the current chunk of {@code input}, and may shrink that chunk. */
   void addRows(GroupedRows rows, Operator input) {
-    unfilteredCalls.addRows(rows, input);
+    unfilteredCalls.addRows(rows.addStripes(stripes), input);
     for (FilteredCalls filtered : filteredCalls) {
       int selectedCount = filtered.filter().selectRows(input, rows.rowCount(), selection);
       if (selectedCount > 0) {
         selectedColumns.bindRows(input, selection, selectedCount);
-        filtered.calls().addRows(selectRows(rows, selectedCount), selectedColumns);
+        filtered
+            .calls()
+            .addRows(selectRows(rows, selectedCount).addStripes(stripes), selectedColumns);
       }
     }
     if (rows.groupCount() > groupCount && !firstRowCalls.isEmpty()) {

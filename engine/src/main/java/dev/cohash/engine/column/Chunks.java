@@ -1,5 +1,6 @@
 package dev.cohash.engine.column;
 
+import dev.cohash.engine.kernel.Kernels;
 import java.util.stream.IntStream;
 
 /** The unit of vectorized work, and kernels over row indexes. */
@@ -26,36 +27,16 @@ public final class Chunks {
    * values} if the indexes ascend.
    */
   public static void gatherInts(int[] values, int[] indexes, int rowCount, int[] output) {
-    for (int row = 0; row < rowCount; row++) {
-      output[row] = values[indexes[row]];
-    }
+    Kernels.getCurrent().gatherInts(values, indexes, rowCount, output);
   }
 
   /** Selects the rows whose match is not {@link #NO_ROW}, and returns their count. */
   public static int selectMatchedRows(int[] matches, int rowCount, int[] selection) {
-    int selectedCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      selection[selectedCount] = row;
-      selectedCount += ~matches[row] >>> 31;
-    }
-    return selectedCount;
+    return Kernels.getCurrent().selectBySign(matches, false, rowCount, selection);
   }
 
   /** Selects the rows whose match is {@link #NO_ROW}, and returns their count. */
   public static int selectUnmatchedRows(int[] matches, int rowCount, int[] selection) {
-    int selectedCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      selection[selectedCount] = row;
-      selectedCount += matches[row] >>> 31;
-    }
-    return selectedCount;
-  }
-
-  public static boolean hasUnmatchedRow(int[] matches, int rowCount) {
-    int signBits = 0;
-    for (int row = 0; row < rowCount; row++) {
-      signBits |= matches[row];
-    }
-    return signBits < 0;
+    return Kernels.getCurrent().selectBySign(matches, true, rowCount, selection);
   }
 }

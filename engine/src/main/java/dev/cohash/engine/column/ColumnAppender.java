@@ -28,6 +28,7 @@ public final class ColumnAppender {
   private long max;
   private double[] doubles = {};
   private int[] codes = {};
+  private int[] translatedCodes = {};
   private @Nullable Object[] objects = {};
 
   public ColumnAppender(DataType type, ExecutionLimits limits) {
@@ -73,7 +74,13 @@ public final class ColumnAppender {
       }
       case TextVector vector -> {
         codes = limits.growArray(codes, totalCount);
-        translator.translateCodes(vector, addedCount, codes, rowCount);
+        translatedCodes = limits.growArray(translatedCodes, addedCount);
+        System.arraycopy(
+            translator.translateCodes(vector, addedCount, translatedCodes),
+            0,
+            codes,
+            rowCount,
+            addedCount);
       }
       case LongVector _, ObjectVector _ -> boxRows(source, rowCount, addedCount);
     }

@@ -15,7 +15,9 @@ public final class ExecutionLimits {
   /** The estimated size of a boxed value and the reference to it. */
   public static final int BOXED_VALUE_BYTES = 64;
 
-  private static final int MIN_ARRAY_LENGTH = 16;
+  /** Long enough for the gather kernels to load a small table into registers. */
+  private static final int MIN_ARRAY_LENGTH = 32;
+
   private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
 
   private final BooleanSupplier cancellation;

@@ -5,6 +5,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +95,7 @@ public final class GatherBuffer {
       Vector source, int[] rows, int rowCount, boolean @Nullable [] outputNulls) {
     switch (source) {
       case LongVector vector -> {
-        gatherLongs(vector.values(), rows, rowCount, reserveLongs(rowCount));
+        Kernels.getCurrent().gatherLongs(vector.values(), rows, rowCount, reserveLongs(rowCount));
         return new LongVector(longs, outputNulls, vector.min(), vector.max());
       }
       case DoubleVector vector -> {
@@ -112,12 +113,6 @@ public final class GatherBuffer {
         }
         return new ObjectVector(output, outputNulls);
       }
-    }
-  }
-
-  private static void gatherLongs(long[] values, int[] rows, int rowCount, long[] output) {
-    for (int row = 0; row < rowCount; row++) {
-      output[row] = values[rows[row]];
     }
   }
 

@@ -2,6 +2,7 @@ package dev.cohash.engine.column;
 
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.kernel.Kernels;
 
 /** Kernels over long-encoded values. */
 public final class LongValues {
@@ -11,19 +12,16 @@ public final class LongValues {
   public static LongVector tightenBounds(LongVector vector, int rowCount) {
     long[] values = vector.values();
     boolean[] nulls = vector.nulls();
+    if (nulls == null) {
+      Kernels.Bounds bounds = Kernels.getCurrent().computeBounds(values, rowCount);
+      return new LongVector(values, null, bounds.min(), bounds.max());
+    }
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
-    if (nulls == null) {
-      for (int row = 0; row < rowCount; row++) {
+    for (int row = 0; row < rowCount; row++) {
+      if (!nulls[row]) {
         min = Math.min(min, values[row]);
         max = Math.max(max, values[row]);
-      }
-    } else {
-      for (int row = 0; row < rowCount; row++) {
-        if (!nulls[row]) {
-          min = Math.min(min, values[row]);
-          max = Math.max(max, values[row]);
-        }
       }
     }
     return new LongVector(values, nulls, min, max);

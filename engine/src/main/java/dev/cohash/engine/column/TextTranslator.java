@@ -12,12 +12,20 @@ public final class TextTranslator {
   /** Resetting a cache entry costs about this many times less than hashing a string. */
   private static final int CACHE_RESET_RATIO = 64;
 
+  /** A dictionary up to this size is translated whole, including entries that no row has. */
+  private static final int MAX_EAGER_ENTRY_COUNT = 4096;
+
+  /** Lets the gather kernel load a small table into registers. */
+  private static final int TABLE_PADDING = 32;
+
   private final TextInterner interner;
   private final boolean insertsAbsent;
   private @Nullable TextDictionary dictionary;
   private int[] idsByCode = {};
   private boolean isCacheValid;
-  private long uncachedRowCount;
+  private boolean isCacheComplete;
+  private boolean isIdentity;
+  private long seenRowCount;
   private int generation;
   private int internerEntryCount;
 
@@ -27,11 +35,18 @@ public final class TextTranslator {
     this.insertsAbsent = insertsAbsent;
   }
 
-  /** Writes the id of each row to {@code output}, from index {@code offset}; 0 for NULL. */
-  public void translateCodes(TextVector vector, int rowCount, int[] output, int offset) {
+  /** Returns the id of each row, in {@code buffer} or the vector's own array; any id for NULL. */
+  public int[] translateCodes(TextVector vector, int rowCount, int[] buffer) {
     TextDictionary source = vector.dictionary();
     prepareCache(source, rowCount);
     int[] codes = vector.codes();
+    if (isIdentity) {
+      return codes;
+    }
+    if (isCacheComplete && vector.nulls() == null) {
+      Chunks.gatherInts(idsByCode, codes, rowCount, buffer);
+      return buffer;
+    }
     boolean[] nulls = vector.nulls();
     int[] cache = idsByCode;
     boolean usesCache = isCacheValid;
@@ -43,8 +58,9 @@ public final class TextTranslator {
           id = resolveId(source, codes[row]);
         }
       }
-      output[offset + row] = id;
+      buffer[row] = id;
     }
+    return buffer;
   }
 
   private int resolveId(TextDictionary source, int code) {
@@ -62,19 +78,30 @@ public final class TextTranslator {
       generation = interner.getGeneration();
       internerEntryCount = interner.getEntryCount();
       isCacheValid = false;
-      uncachedRowCount = 0;
+      isCacheComplete = false;
+      isIdentity = false;
+      seenRowCount = 0;
     }
-    if (isCacheValid) {
-      return;
-    }
-    uncachedRowCount += rowCount;
+    seenRowCount += rowCount;
     int entryCount = source.getEntryCount();
-    if (uncachedRowCount * CACHE_RESET_RATIO >= entryCount) {
+    if (!isCacheValid && seenRowCount * CACHE_RESET_RATIO >= entryCount) {
       if (idsByCode.length < entryCount) {
-        idsByCode = new int[Math.max(entryCount, 2 * idsByCode.length)];
+        idsByCode = new int[Math.max(entryCount + TABLE_PADDING, 2 * idsByCode.length)];
       }
       Arrays.fill(idsByCode, 0, entryCount, UNKNOWN);
       isCacheValid = true;
+    }
+    if (!isCacheComplete && seenRowCount >= entryCount && entryCount <= MAX_EAGER_ENTRY_COUNT) {
+      completeCache(source);
+    }
+  }
+
+  /** Translates all entries in order. For an interner's first dictionary, the ids are the codes. */
+  private void completeCache(TextDictionary source) {
+    isCacheComplete = true;
+    isIdentity = true;
+    for (int code = 0; code < source.getEntryCount(); code++) {
+      isIdentity &= resolveId(source, code) == code;
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.List;
 
 /**
@@ -49,7 +50,7 @@ public final class ExpressionCompiler {
         return 0;
       }
       long[] flags = LongKernels.findTrueRows(condition, rowCount, buffers);
-      return LongKernels.selectRows(flags, rowCount, selection);
+      return Kernels.getCurrent().selectRange(flags, 1, 1, rowCount, selection);
     }
   }
 }

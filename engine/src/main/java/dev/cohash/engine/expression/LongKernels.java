@@ -1,6 +1,7 @@
 package dev.cohash.engine.expression;
 
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.column.LongValues;
 
 /**
  * Loops over longs. Booleans are computed from sign bits, because the JIT vectorizes arithmetic but
@@ -28,26 +29,10 @@ final class LongKernels {
 
   /** Returns {@code vector} with the least and greatest of its non-NULL values as bounds. */
   static LongVector tightenBounds(LongVector vector, int rowCount) {
-    long[] values = vector.values();
-    boolean[] nulls = vector.nulls();
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    if (nulls == null) {
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        min = Math.min(min, values[rowIndex]);
-        max = Math.max(max, values[rowIndex]);
-      }
-    } else {
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        long nullMask = -toBit(nulls[rowIndex]);
-        long value = values[rowIndex] & ~nullMask;
-        min = Math.min(min, value | (Long.MAX_VALUE & nullMask));
-        max = Math.max(max, value | (Long.MIN_VALUE & nullMask));
-      }
-    }
-    return min > max
-        ? new LongVector(values, nulls, 0, 0)
-        : new LongVector(values, nulls, min, max);
+    LongVector tight = LongValues.tightenBounds(vector, rowCount);
+    return tight.min() > tight.max()
+        ? new LongVector(vector.values(), vector.nulls(), 0, 0)
+        : tight;
   }
 
   /** Returns 1 for each true row of {@code booleans}, and 0 for each false or NULL row. */
@@ -62,15 +47,5 @@ final class LongKernels {
       flags[rowIndex] = values[rowIndex] & (toBit(nulls[rowIndex]) ^ 1);
     }
     return flags;
-  }
-
-  /** Writes to {@code selection} the indexes at which {@code flags} is 1; returns their count. */
-  static int selectRows(long[] flags, int rowCount, int[] selection) {
-    int selectedCount = 0;
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      selection[selectedCount] = rowIndex;
-      selectedCount += (int) flags[rowIndex];
-    }
-    return selectedCount;
   }
 }

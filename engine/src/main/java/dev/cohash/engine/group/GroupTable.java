@@ -45,6 +45,10 @@ public final class GroupTable {
     return index.getKeyCount();
   }
 
+  public boolean mayHaveNulls(int keyIndex) {
+    return layout.isNullable(keyIndex);
+  }
+
   /** Removes all groups, in time proportional to their count. */
   public void clearGroups() {
     index.clearKeys();
@@ -60,8 +64,12 @@ public final class GroupTable {
     if (!extended.equals(layout)) {
       changeLayout(extended);
     }
-    index.insertKeys(
-        insertEncoder.packKeys(rowCount), rowCount, groups, insertEncoder.fingerprints);
+    if (layout.isSingleRange() && index.isSmallAndStable()) {
+      layout.packNarrowKeys(codes[0], rowCount, 0, insertEncoder.buffers.slots());
+      index.insertSlots(insertEncoder.buffers.slots(), rowCount, groups);
+    } else {
+      index.insertKeys(insertEncoder.packKeys(rowCount), rowCount, groups, insertEncoder.buffers);
+    }
   }
 
   /** Returns the keys by group, valid until the table changes. */
@@ -78,8 +86,13 @@ public final class GroupTable {
     ChunkEncoder encoder = new ChunkEncoder(false);
     return (keys, rowCount, groups) -> {
       LongVector[] codes = encoder.encodeKeys(keys, rowCount);
-      index.findKeys(encoder.packKeys(rowCount), rowCount, groups, encoder.fingerprints);
-      layout.rejectOutliers(codes, rowCount, groups);
+      if (layout.isSingleRange() && index.isDirect()) {
+        layout.packNarrowKeys(codes[0], rowCount, index.getEmptySlot(), groups);
+        index.findSlots(groups, rowCount, groups);
+      } else {
+        index.findKeys(encoder.packKeys(rowCount), rowCount, groups, encoder.buffers);
+        layout.rejectOutliers(codes, rowCount, groups);
+      }
     };
   }
 
@@ -118,7 +131,7 @@ public final class GroupTable {
     private final KeyDictionary.Encoder[] encoders = new KeyDictionary.Encoder[dictionaries.length];
     private final LongVector[] codes = new LongVector[dictionaries.length];
     private long[][] words = {};
-    private long[] fingerprints = {};
+    private final PackedKeyIndex.Buffers buffers = new PackedKeyIndex.Buffers();
 
     ChunkEncoder(boolean insertsAbsent) {
       Arrays.setAll(encoders, keyIndex -> dictionaries[keyIndex].new Encoder(insertsAbsent));
@@ -134,7 +147,6 @@ public final class GroupTable {
     long[][] packKeys(int rowCount) {
       if (words.length < layout.getWordCount()) {
         words = new long[layout.getWordCount()][CHUNK_SIZE];
-        fingerprints = new long[words.length > 1 ? CHUNK_SIZE : 0];
       }
       layout.packKeys(codes, rowCount, words);
       return words;

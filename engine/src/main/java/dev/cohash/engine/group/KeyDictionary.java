@@ -15,6 +15,7 @@ import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.column.TextInterner;
 import dev.cohash.engine.column.TextTranslator;
 import dev.cohash.engine.expression.ValueOrder;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -120,10 +121,8 @@ final class KeyDictionary {
     }
 
     private LongVector encodeText(TextVector text, int rowCount) {
-      translator.translateCodes(text, rowCount, textIds, 0);
-      for (int row = 0; row < rowCount; row++) {
-        codes[row] = textIds[row];
-      }
+      Kernels.getCurrent()
+          .widenInts(translator.translateCodes(text, rowCount, textIds), rowCount, codes);
       long maxId = Math.max(0, interner.getEntryCount() - 1);
       return new LongVector(codes, text.nulls(), insertsAbsent ? 0 : -1, maxId);
     }

@@ -2,6 +2,7 @@ package dev.cohash.engine.group;
 
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.engine.column.LongValues;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,6 @@ final class KeyLayout {
     nullFields = new Field[ranges.length];
     for (int keyIndex = 0; keyIndex < ranges.length; keyIndex++) {
       valueFields[keyIndex] = allocateField(ranges[keyIndex].getBitCount());
-    }
-    for (int keyIndex = 0; keyIndex < ranges.length; keyIndex++) {
       nullFields[keyIndex] = allocateField(ranges[keyIndex].isNullable() ? 1 : 0);
     }
   }
@@ -80,27 +79,53 @@ final class KeyLayout {
 
   /** Writes word {@code w} of each row to {@code words[w]}. The layout must hold the keys. */
   void packKeys(LongVector[] keys, int rowCount, long[][] words) {
-    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-      Arrays.fill(words[wordIndex], 0, rowCount, 0);
+    if (keys.length == 0) {
+      Arrays.fill(words[0], 0, rowCount, 0);
     }
+    Kernels kernels = Kernels.getCurrent();
+    int writtenWordIndex = -1;
     for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-      long[] codes = keys[keyIndex].values();
+      Field field = valueFields[keyIndex];
+      Field nullField = nullFields[keyIndex];
       boolean[] nulls = keys[keyIndex].nulls();
-      long min = ranges[keyIndex].min();
-      int shift = valueFields[keyIndex].shift();
-      long[] output = words[valueFields[keyIndex].wordIndex()];
-      if (nulls == null) {
-        packValues(codes, min, shift, rowCount, output);
-        continue;
-      }
-      long[] nullOutput = words[nullFields[keyIndex].wordIndex()];
-      int nullShift = nullFields[keyIndex].shift();
-      for (int row = 0; row < rowCount; row++) {
-        long nullBit = nulls[row] ? 1 : 0;
-        output[row] |= ((codes[row] - min) & (nullBit - 1)) << shift;
-        nullOutput[row] |= nullBit << nullShift;
+      boolean sharesWord = nullField.wordIndex() == field.wordIndex();
+      kernels.packField(
+          keys[keyIndex].values(),
+          nulls,
+          ranges[keyIndex].min(),
+          field.shift(),
+          sharesWord ? 1L << nullField.shift() : 0,
+          field.wordIndex() == writtenWordIndex ? -1 : 0,
+          rowCount,
+          words[field.wordIndex()]);
+      writtenWordIndex = nullField.wordIndex();
+      if (!sharesWord && nulls == null) {
+        Arrays.fill(words[writtenWordIndex], 0, rowCount, 0);
+      } else if (!sharesWord && nulls != null) {
+        kernels.widenFlags(nulls, rowCount, words[writtenWordIndex]);
       }
     }
+  }
+
+  /**
+   * Writes the packed key of each row, for a layout of one column without NULL and at most 31 bits;
+   * {@code outlierKey} if this layout cannot hold the row.
+   */
+  void packNarrowKeys(LongVector codes, int rowCount, int outlierKey, int[] output) {
+    Kernels.getCurrent()
+        .computeOffsets(
+            codes.values(),
+            codes.nulls(),
+            ranges[0].min(),
+            ranges[0].max(),
+            outlierKey,
+            rowCount,
+            output);
+  }
+
+  /** Returns whether there is one column, which has values but no NULL. */
+  boolean isSingleRange() {
+    return ranges.length == 1 && !ranges[0].isNullable() && ranges[0].min() <= ranges[0].max();
   }
 
   /** Sets {@code groups[row]} to -1 for each row that this layout cannot hold. */
@@ -143,12 +168,6 @@ final class KeyLayout {
       }
     }
     return new LongVector(codes, hasNull ? nulls : null, min, Math.max(min, range.max()));
-  }
-
-  private static void packValues(long[] codes, long min, int shift, int rowCount, long[] output) {
-    for (int row = 0; row < rowCount; row++) {
-      output[row] |= (codes[row] - min) << shift;
-    }
   }
 
   private Field allocateField(int bitCount) {

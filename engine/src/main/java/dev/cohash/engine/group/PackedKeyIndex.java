@@ -1,6 +1,10 @@
 package dev.cohash.engine.group;
 
+import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
+
+import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 
 /**
@@ -23,8 +27,19 @@ final class PackedKeyIndex {
   /** A loop without a branch is faster if new keys are more frequent than this. */
   private static final int MAX_ROWS_PER_MISPREDICTION = 16;
 
+  private static final int RUN_SAMPLE_SIZE = 32;
   private static final int MIN_BUCKET_COUNT = 16;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** A direct index of up to this many bits stays in the L1 or L2 cache. */
+  private static final int MAX_CACHED_BIT_COUNT = 17;
+
+  /** The scratch arrays of one thread. */
+  record Buffers(long[] fingerprints, int[] slots, int[] runIndexes) {
+    Buffers() {
+      this(new long[CHUNK_SIZE], new int[CHUNK_SIZE], new int[CHUNK_SIZE]);
+    }
+  }
 
   private final ExecutionLimits limits;
   private int wordCount = 1;
@@ -38,8 +53,11 @@ final class PackedKeyIndex {
   private boolean isDirect = true;
   private boolean expectsNewKeys;
 
-  /** Holds the id plus one at the index of each key. */
-  private int[] directSlots = new int[1];
+  /** Holds the id at the index of each key, and -1 elsewhere, also in one slot past the keys. */
+  private int[] directSlots = {-1, -1};
+
+  private final int[] runIds = new int[CHUNK_SIZE];
+  private final int[] missingRows = new int[CHUNK_SIZE];
 
   /** A bucket is two longs: the key's fingerprint, and the id plus one. */
   private long[] buckets = {};
@@ -68,11 +86,11 @@ final class PackedKeyIndex {
       Arrays.fill(buckets, 0, 2 * bucketCount, 0);
       bucketCount = Math.min(bucketCount, getBucketCount(keyCount));
     } else if (keyCount > (1 << bitCount) / 16) {
-      Arrays.fill(directSlots, 0, 1 << bitCount, 0);
+      Arrays.fill(directSlots, 0, 1 << bitCount, -1);
     } else {
       long[] keys = keyWords[0];
       for (int id = 0; id < keyCount; id++) {
-        directSlots[(int) keys[id]] = 0;
+        directSlots[(int) keys[id]] = -1;
       }
     }
     keyCount = 0;
@@ -98,74 +116,118 @@ final class PackedKeyIndex {
     rebuildIndex(keyCount);
   }
 
+  boolean isDirect() {
+    return isDirect;
+  }
+
+  /** Returns whether a lookup is so cheap that it does not pay to collapse runs of equal keys. */
+  boolean isSmallAndStable() {
+    return isDirect && bitCount <= MAX_CACHED_BIT_COUNT && !expectsNewKeys;
+  }
+
+  /** Returns a slot of the direct index that belongs to no key. */
+  int getEmptySlot() {
+    return 1 << bitCount;
+  }
+
   /** Writes the id of each row's key to {@code ids}, adding the absent keys in row order. */
-  void insertKeys(long[][] words, int rowCount, int[] ids, long[] fingerprintBuffer) {
+  void insertKeys(long[][] words, int rowCount, int[] ids, Buffers buffers) {
+    if (wordCount > 1 || isSmallAndStable() || !hasRuns(words[0], rowCount)) {
+      insertRows(words, rowCount, ids, buffers);
+      return;
+    }
+    // A key that comes from a parent row is looked up once, not once per child.
+    long[][] runKeys = {buffers.fingerprints()};
+    Kernels kernels = Kernels.getCurrent();
+    int runCount = kernels.findRuns(words[0], rowCount, runKeys[0], buffers.runIndexes());
+    insertRows(runKeys, runCount, runIds, buffers);
+    kernels.gatherInts(runIds, buffers.runIndexes(), rowCount, ids);
+  }
+
+  /** Like {@link #insertKeys}, for the keys of a direct index. */
+  void insertSlots(int[] slots, int rowCount, int[] ids) {
     insertedRowCount += rowCount;
     reserveKeys((long) keyCount + rowCount);
-    if (!isDirect && 2L * (keyCount + rowCount) > bucketCount) {
-      rebuildIndex(keyCount + rowCount);
-    }
-    if (isDirect) {
-      int previousCount = keyCount;
-      if (expectsNewKeys) {
-        insertDirectWithoutBranch(words[0], rowCount, ids);
-      } else {
-        insertDirect(words[0], rowCount, ids);
-      }
-      expectsNewKeys = (keyCount - previousCount) * MAX_ROWS_PER_MISPREDICTION > rowCount;
+    int previousCount = keyCount;
+    if (expectsNewKeys) {
+      insertWithoutBranch(slots, rowCount, ids);
     } else {
-      insertHashed(words, computeFingerprints(words, rowCount, fingerprintBuffer), rowCount, ids);
+      findSlots(slots, rowCount, ids);
+      int missingCount = Chunks.selectUnmatchedRows(ids, rowCount, missingRows);
+      for (int index = 0; index < missingCount; index++) {
+        int slot = slots[missingRows[index]];
+        if (directSlots[slot] < 0) {
+          keyWords[0][keyCount] = slot;
+          directSlots[slot] = keyCount++;
+        }
+        ids[missingRows[index]] = directSlots[slot];
+      }
     }
+    expectsNewKeys = (keyCount - previousCount) * MAX_ROWS_PER_MISPREDICTION > rowCount;
+  }
+
+  /** Like {@link #findKeys}, for the keys of a direct index. */
+  void findSlots(int[] slots, int rowCount, int[] ids) {
+    Chunks.gatherInts(directSlots, slots, rowCount, ids);
   }
 
   /** Writes the id of each row's key to {@code ids}, or -1 if it is absent. */
-  void findKeys(long[][] words, int rowCount, int[] ids, long[] fingerprintBuffer) {
+  void findKeys(long[][] words, int rowCount, int[] ids, Buffers buffers) {
     if (isDirect) {
-      int[] slots = directSlots;
-      int slotMask = (1 << bitCount) - 1;
-      long[] keys = words[0];
-      for (int row = 0; row < rowCount; row++) {
-        ids[row] = slots[(int) keys[row] & slotMask] - 1;
-      }
+      findSlots(narrowKeys(words[0], rowCount, ids), rowCount, ids);
       return;
     }
-    long[] fingerprints = computeFingerprints(words, rowCount, fingerprintBuffer);
+    long[] fingerprints = computeFingerprints(words, rowCount, buffers.fingerprints());
     prefetchBuckets(fingerprints, rowCount);
     for (int row = 0; row < rowCount; row++) {
       ids[row] = (int) buckets[findBucket(words, row, fingerprints[row]) + 1] - 1;
     }
   }
 
-  private void insertDirect(long[] keys, int rowCount, int[] ids) {
-    int[] slots = directSlots;
-    long[] storedKeys = keyWords[0];
-    int count = keyCount;
-    for (int row = 0; row < rowCount; row++) {
-      int slot = (int) keys[row];
-      int entry = slots[slot];
-      if (entry == 0) {
-        storedKeys[count] = slot;
-        entry = ++count;
-        slots[slot] = entry;
-      }
-      ids[row] = entry - 1;
+  private static boolean hasRuns(long[] keys, int rowCount) {
+    int sampleEnd = Math.min(rowCount, RUN_SAMPLE_SIZE);
+    int repeatCount = 0;
+    for (int row = 1; row < sampleEnd; row++) {
+      repeatCount += keys[row] == keys[row - 1] ? 1 : 0;
     }
-    keyCount = count;
+    return repeatCount > RUN_SAMPLE_SIZE / 4;
   }
 
-  private void insertDirectWithoutBranch(long[] keys, int rowCount, int[] ids) {
-    int[] slots = directSlots;
+  private void insertRows(long[][] words, int rowCount, int[] ids, Buffers buffers) {
+    if (!isDirect) {
+      insertedRowCount += rowCount;
+      reserveKeys((long) keyCount + rowCount);
+      if (2L * (keyCount + rowCount) > bucketCount) {
+        rebuildIndex(keyCount + rowCount);
+      }
+    }
+    if (isDirect) {
+      insertSlots(narrowKeys(words[0], rowCount, buffers.slots()), rowCount, ids);
+    } else {
+      insertHashed(
+          words, computeFingerprints(words, rowCount, buffers.fingerprints()), rowCount, ids);
+    }
+  }
+
+  private int[] narrowKeys(long[] keys, int rowCount, int[] slots) {
+    Kernels.getCurrent()
+        .computeOffsets(keys, null, 0, getEmptySlot() - 1L, getEmptySlot(), rowCount, slots);
+    return slots;
+  }
+
+  private void insertWithoutBranch(int[] slots, int rowCount, int[] ids) {
+    int[] table = directSlots;
     long[] storedKeys = keyWords[0];
     int count = keyCount;
     for (int row = 0; row < rowCount; row++) {
-      int slot = (int) keys[row];
-      int entry = slots[slot];
-      int newKeyMask = (entry - 1) >> 31;
+      int slot = slots[row];
+      int entry = table[slot];
+      int newKeyMask = entry >> 31;
       storedKeys[count] = slot;
+      entry &= count | ~newKeyMask;
       count -= newKeyMask;
-      entry |= count & newKeyMask;
-      slots[slot] = entry;
-      ids[row] = entry - 1;
+      table[slot] = entry;
+      ids[row] = entry;
     }
     keyCount = count;
   }
@@ -258,9 +320,11 @@ final class PackedKeyIndex {
     isDirect = prefersDirectIndex();
     if (isDirect) {
       bucketCount = 0;
-      directSlots = limits.growArray(directSlots, 1 << bitCount);
+      int oldLength = directSlots.length;
+      directSlots = limits.growArray(directSlots, getEmptySlot() + 1L);
+      Arrays.fill(directSlots, oldLength, directSlots.length, -1);
       for (int id = 0; id < keyCount; id++) {
-        directSlots[(int) keyWords[0][id]] = id + 1;
+        directSlots[(int) keyWords[0][id]] = id;
       }
       return;
     }
@@ -282,7 +346,7 @@ final class PackedKeyIndex {
     boolean isWorthwhile =
         bitCount <= ALWAYS_DIRECT_BIT_COUNT
             || slotCount <= insertedRowCount * MAX_DIRECT_SLOTS_PER_ROW;
-    return slotCount <= directSlots.length
+    return slotCount < directSlots.length
         || (isWorthwhile && slotCount * Integer.BYTES <= limits.getAvailableBytes() / 4);
   }
 

@@ -5,7 +5,9 @@ import static dev.cohash.engine.column.Chunks.NO_ROW;
 
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.scan.IndexScan;
 import java.util.Arrays;
@@ -21,17 +23,20 @@ public final class IndexLookup implements RowLookup {
   private final int ordinalColumnIndex;
   private final IndexScan scan;
   private final Operator right;
+  private final AcceptedRows acceptedRows;
   private final int[] ordinals = new int[CHUNK_SIZE];
-  private final int[] distinctOrdinals = new int[CHUNK_SIZE + 1];
+  private final int[] leftRows = new int[CHUNK_SIZE];
 
-  /** By position in the scan's chunk, plus one: the index of that row in the right output. */
-  private final int[] outputRows = new int[CHUNK_SIZE + 1];
+  /** By position in the scan's chunk: the index of that row in the right output. */
+  private final int[] outputRows = new int[CHUNK_SIZE];
 
   /** {@code right} reads {@code scan}, and returns at most one row for each of its rows. */
-  public IndexLookup(int ordinalColumnIndex, IndexScan scan, Operator right) {
+  public IndexLookup(
+      int ordinalColumnIndex, IndexScan scan, Operator right, ExecutionLimits limits) {
     this.ordinalColumnIndex = ordinalColumnIndex;
     this.scan = scan;
     this.right = right;
+    acceptedRows = new AcceptedRows(scan, right, limits);
   }
 
   @Override
@@ -40,22 +45,16 @@ public final class IndexLookup implements RowLookup {
   }
 
   @Override
-  public void findMatches(ColumnSource left, int rowCount, int[] matches) {
-    readOrdinals((LongVector) left.getColumn(ordinalColumnIndex), rowCount);
-    int positionCount = positionScan(rowCount, matches);
-    int survivorCount = right.nextChunk();
-    if (survivorCount == 0) {
-      Arrays.fill(matches, 0, rowCount, NO_ROW);
-    } else if (survivorCount < positionCount) {
-      Arrays.fill(outputRows, 0, positionCount + 1, NO_ROW);
-      int[] positions = scan.getRetainedPositions();
-      for (int row = 0; row < survivorCount; row++) {
-        outputRows[positions[row] + 1] = row;
-      }
-      for (int row = 0; row < rowCount; row++) {
-        matches[row] = outputRows[matches[row] + 1];
-      }
-    }
+  public boolean findMatches(ColumnSource left, int rowCount, int[] matches) {
+    LongVector column = (LongVector) left.getColumn(ordinalColumnIndex);
+    long span = column.max() - column.min();
+    return column.nulls() == null
+            && span >= 0
+            && span < Math.min(CHUNK_SIZE, rowCount * MAX_RANGE_ROWS_PER_LEFT_ROW)
+            && column.min() >= 0
+            && column.max() < scan.getTable().getOrdinalCount()
+        ? findInRange(column, rowCount, matches)
+        : findScattered(column, rowCount, matches);
   }
 
   @Override
@@ -63,42 +62,47 @@ public final class IndexLookup implements RowLookup {
     return right.getColumn(columnIndex);
   }
 
-  private void readOrdinals(LongVector column, int rowCount) {
-    long[] values = column.values();
-    for (int row = 0; row < rowCount; row++) {
-      ordinals[row] = (int) values[row];
+  private boolean findInRange(LongVector column, int rowCount, int[] matches) {
+    int positionCount = (int) (column.max() - column.min()) + 1;
+    scan.seekRange((int) column.min(), positionCount);
+    int survivorCount = right.nextChunk();
+    if (survivorCount == 0) {
+      return false;
     }
-    boolean[] nulls = column.nulls();
-    for (int row = 0; nulls != null && row < rowCount; row++) {
-      ordinals[row] |= nulls[row] ? NO_ROW : 0;
+    Kernels kernels = Kernels.getCurrent();
+    kernels.computeOffsets(
+        column.values(), null, column.min(), column.max(), NO_ROW, rowCount, matches);
+    if (survivorCount < positionCount) {
+      Arrays.fill(outputRows, 0, positionCount, NO_ROW);
+      int[] positions = scan.getRetainedPositions();
+      for (int row = 0; row < survivorCount; row++) {
+        outputRows[positions[row]] = row;
+      }
+      kernels.gatherInts(outputRows, matches, rowCount, matches);
     }
+    return true;
   }
 
-  /** Writes each row's position in the scan's chunk, and returns the size of that chunk. */
-  private int positionScan(int rowCount, int[] positions) {
-    int min = Integer.MAX_VALUE;
-    int max = NO_ROW;
-    for (int row = 0; row < rowCount; row++) {
-      min = Math.min(min, ordinals[row]);
-      max = Math.max(max, ordinals[row]);
+  private boolean findScattered(LongVector column, int rowCount, int[] matches) {
+    Kernels kernels = Kernels.getCurrent();
+    kernels.computeOffsets(
+        column.values(), column.nulls(), 0, Integer.MAX_VALUE, NO_ROW, rowCount, ordinals);
+    acceptedRows.rejectOrdinals(ordinals, rowCount);
+    int soughtCount = kernels.selectBySign(ordinals, false, rowCount, leftRows);
+    if (soughtCount == 0) {
+      return false;
     }
-    if (min != NO_ROW && max - min < Math.min(CHUNK_SIZE, rowCount * MAX_RANGE_ROWS_PER_LEFT_ROW)) {
-      for (int row = 0; row < rowCount; row++) {
-        positions[row] = ordinals[row] - min;
-      }
-      scan.seekRange(min, max - min + 1);
-      return max - min + 1;
+    kernels.gatherInts(ordinals, leftRows, soughtCount, ordinals);
+    scan.seekRows(ordinals, soughtCount);
+    int survivorCount = right.nextChunk();
+    acceptedRows.countRejectedRows(soughtCount - survivorCount);
+    if (survivorCount < soughtCount) {
+      kernels.gatherInts(leftRows, scan.getRetainedPositions(), survivorCount, leftRows);
     }
-    int distinctCount = 0;
-    int previous = NO_ROW;
-    for (int row = 0; row < rowCount; row++) {
-      int ordinal = ordinals[row];
-      distinctOrdinals[distinctCount] = ordinal;
-      distinctCount += (ordinal != previous ? 1 : 0) & ~ordinal >>> 31;
-      positions[row] = (distinctCount - 1) | ordinal >> 31;
-      previous = ordinal;
+    Arrays.fill(matches, 0, rowCount, NO_ROW);
+    for (int row = 0; row < survivorCount; row++) {
+      matches[leftRows[row]] = row;
     }
-    scan.seekRows(distinctOrdinals, distinctCount);
-    return distinctCount;
+    return survivorCount > 0;
   }
 }

@@ -8,14 +8,18 @@ import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.group.GroupTable;
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The right input of a hash join, indexed by its keys. Once built, any thread may read it. */
 public final class JoinTable {
@@ -27,6 +31,7 @@ public final class JoinTable {
   private final int[] chunkGroups = new int[CHUNK_SIZE];
   private Batch rows;
   private boolean isUnique;
+  private Kernels.@Nullable Bounds consecutiveKeys;
 
   /** By group, its first row; by row, the next one of its group. Unused if keys are unique. */
   private int[] firstRows = {};
@@ -55,9 +60,12 @@ public final class JoinTable {
     keys.clearGroups();
     appender.clearRows();
     isUnique = true;
+    consecutiveKeys = null;
+    boolean isConsecutive = keyColumnIndexes.length == 1;
     ColumnSource keyColumns = keyIndex -> input.getColumn(keyColumnIndexes[keyIndex]);
     input.openCursor();
     for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
+      isConsecutive = isConsecutive && extendConsecutiveKeys(keyColumns.getColumn(0), rowCount);
       keys.insertKeys(keyColumns, rowCount, chunkGroups);
       if (needsRows) {
         recordGroups(appender.getRowCount(), rowCount);
@@ -73,6 +81,15 @@ public final class JoinTable {
   /** Returns whether a left row has at most one match, whose row index is then its group. */
   public boolean isUnique() {
     return isUnique;
+  }
+
+  /** Returns the range of the only key, if its values ascend by one from row to row. */
+  Kernels.@Nullable Bounds getConsecutiveKeys() {
+    return consecutiveKeys;
+  }
+
+  boolean mayHaveNulls(int keyIndex) {
+    return keys.mayHaveNulls(keyIndex);
   }
 
   boolean isEmpty() {
@@ -93,6 +110,26 @@ public final class JoinTable {
 
   int getNextRow(int row) {
     return isUnique ? NO_ROW : nextRows[row];
+  }
+
+  private boolean extendConsecutiveKeys(Vector column, int rowCount) {
+    Kernels.Bounds previous = consecutiveKeys;
+    consecutiveKeys = null;
+    if (!(column instanceof LongVector longs) || column.nulls() != null) {
+      return false;
+    }
+    long[] values = longs.values();
+    long first = previous == null ? values[0] : previous.max() + 1;
+    for (int row = 0; row < rowCount; row++) {
+      if (values[row] != first + row) {
+        return false;
+      }
+    }
+    long min = previous == null ? first : previous.min();
+    if (min <= values[rowCount - 1]) {
+      consecutiveKeys = new Kernels.Bounds(min, values[rowCount - 1]);
+    }
+    return consecutiveKeys != null;
   }
 
   /** From the first duplicate key on, keeps the group of each row in {@link #nextRows}. */

@@ -49,19 +49,25 @@ public final class LookupJoinOperator implements Operator {
   public int nextChunk() {
 
     for (int rowCount = left.nextChunk(); rowCount > 0; rowCount = left.nextChunk()) {
-      lookup.findMatches(left, rowCount, matches);
+      if (!lookup.findMatches(left, rowCount, matches)) {
+        if (requiresMatch()) {
+          continue;
+        }
+        Arrays.fill(matches, 0, rowCount, Chunks.NO_ROW);
+      }
       if (condition != null) {
         rejectMatches(condition, rowCount);
       }
-      if (type == JoinType.LEFT
-          || (requiresMatch() && !Chunks.hasUnmatchedRow(matches, rowCount))) {
+      int selectedCount =
+          type == JoinType.LEFT
+              ? rowCount
+              : requiresMatch()
+                  ? Chunks.selectMatchedRows(matches, rowCount, selection)
+                  : Chunks.selectUnmatchedRows(matches, rowCount, selection);
+      if (selectedCount == rowCount) {
         bindRightColumns(rowCount);
         return rowCount;
       }
-      int selectedCount =
-          requiresMatch()
-              ? Chunks.selectMatchedRows(matches, rowCount, selection)
-              : Chunks.selectUnmatchedRows(matches, rowCount, selection);
       if (selectedCount > 0) {
         retainRows(selection, selectedCount);
         return selectedCount;

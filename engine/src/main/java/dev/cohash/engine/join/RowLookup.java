@@ -10,7 +10,8 @@ public interface RowLookup extends ColumnSource {
 
   /**
    * Writes for each left row the index of its match in the columns of this lookup, or {@link
-   * Chunks#NO_ROW}. The indexes are valid until the next call.
+   * Chunks#NO_ROW}. The indexes are valid until the next call. May instead return false, and write
+   * nothing, if no row has a match.
    */
-  void findMatches(ColumnSource left, int rowCount, int[] matches);
+  boolean findMatches(ColumnSource left, int rowCount, int[] matches);
 }

@@ -1,6 +1,7 @@
 package dev.cohash.engine.scan;
 
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.storage.ValueBounds;
 
 /**
@@ -26,16 +27,17 @@ public record ColumnRange(int outputIndex, long min, long max) {
     if (min > max) {
       return 0;
     }
-    long[] values = column.values();
+    int selectedCount =
+        Kernels.getCurrent().selectRange(column.values(), min, max, rowCount, selection);
     boolean[] nulls = column.nulls();
-    // Offsetting by Long.MIN_VALUE turns the two comparisons into one unsigned comparison.
-    long offset = min + Long.MIN_VALUE;
-    long limit = max - offset;
-    int selectedCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      selection[selectedCount] = row;
-      selectedCount += values[row] - offset <= limit & (nulls == null || !nulls[row]) ? 1 : 0;
+    if (nulls == null) {
+      return selectedCount;
     }
-    return selectedCount;
+    int nonNullCount = 0;
+    for (int index = 0; index < selectedCount; index++) {
+      selection[nonNullCount] = selection[index];
+      nonNullCount += nulls[selection[index]] ? 0 : 1;
+    }
+    return nonNullCount;
   }
 }

@@ -1,6 +1,7 @@
 package dev.cohash.engine.scan;
 
 import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.TableSnapshot;
 import java.util.function.Supplier;
 
 /** Returns one chunk after each seek, with the rows that an index join refers to. */
@@ -9,6 +10,10 @@ public final class IndexScan extends TableScan {
 
   public IndexScan(ScanFilter filter, Supplier<PartitionSnapshot> partitions) {
     super(filter, partitions);
+  }
+
+  public TableSnapshot getTable() {
+    return table;
   }
 
   public void seekRange(int start, int count) {

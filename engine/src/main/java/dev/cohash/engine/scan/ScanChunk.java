@@ -2,6 +2,7 @@ package dev.cohash.engine.scan;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
@@ -20,10 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanChunk {
   /** Decoding a row in a range is about this many times cheaper than by ordinal. */
-  private static final int RANGE_DECODING_ADVANTAGE = 4;
+  private static final int RANGE_DECODING_ADVANTAGE = 16;
+
+  /** The same for text, which a range may have to copy entry by entry. */
+  private static final int TEXT_RANGE_DECODING_ADVANTAGE = 2;
 
   private final ScanColumn[] readers;
   private final List<ColumnRange> ranges;
+  private final List<Variable> outputs;
   private final GatherBuffer[] buffers;
   private final @Nullable Vector[] wholeColumns;
   private final @Nullable Vector[] retainedColumns;
@@ -39,6 +44,7 @@ final class ScanChunk {
   ScanChunk(ScanFilter filter) {
     PlanNode.Scan scan = filter.scan();
     ranges = filter.ranges();
+    outputs = scan.outputs();
     readers = new ScanColumn[scan.outputs().size()];
     Arrays.setAll(
         readers,
@@ -82,7 +88,11 @@ final class ScanChunk {
     }
     Vector column = retainedColumns[columnIndex];
     if (column == null) {
-      boolean isDense = ordinals == null && rowCount * RANGE_DECODING_ADVANTAGE >= wholeRowCount;
+      int advantage =
+          outputs.get(columnIndex).type().kind().isText()
+              ? TEXT_RANGE_DECODING_ADVANTAGE
+              : RANGE_DECODING_ADVANTAGE;
+      boolean isDense = ordinals == null && rowCount * advantage >= wholeRowCount;
       column =
           isDense || wholeColumns[columnIndex] != null
               ? buffers[columnIndex].gatherRows(

@@ -1,0 +1,64 @@
+package dev.cohash.engine.kernel;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/** Calls every kernel on seeded inputs that, over many seeds, take each of its branches. */
+final class KernelWorkload {
+  private static final int MAX_ROW_COUNT = 256;
+
+  private final int rowCount;
+  private final long min;
+  private final long max;
+  private final long[] longs = new long[2 * MAX_ROW_COUNT];
+  private final int[] ints;
+  private final int[] indexes = new int[MAX_ROW_COUNT];
+  private final boolean[] flags = new boolean[MAX_ROW_COUNT];
+  private final boolean hasNulls;
+  private final long[] longTable;
+
+  KernelWorkload(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    rowCount = 1 + random.nextInt(random.nextInt(8) == 0 ? 8 : MAX_ROW_COUNT);
+    min = random.nextBoolean() ? random.nextLong() >> 1 : Long.MIN_VALUE;
+    max = min + random.nextInt(8);
+    hasNulls = random.nextBoolean();
+    Arrays.setAll(longs, _ -> min + random.nextInt(-2, 3));
+    ints = random.ints(random.nextInt(8) == 0 ? 8 : longs.length).toArray();
+    longTable = Arrays.stream(ints).asLongStream().toArray();
+    int maxStep = random.nextInt(5);
+    int indexBound = 1 << random.nextInt(3, 7);
+    for (int row = 0; row < MAX_ROW_COUNT; row++) {
+      int ascending = row == 0 ? 0 : indexes[row - 1] + random.nextInt(1 + maxStep);
+      indexes[row] =
+          Math.min(maxStep == 0 ? random.nextInt(indexBound) : ascending, ints.length - 1);
+      flags[row] = random.nextBoolean();
+    }
+  }
+
+  /** Receives the result of each kernel call. */
+  interface Observer {
+    void observeResult(long returnValue, int[] ints, int intCount, long[] longs, int longCount);
+  }
+
+  void runKernels(Kernels kernels, int[] intOutput, long[] longOutput, Observer observer) {
+    boolean[] nulls = hasNulls ? flags : null;
+    int count = kernels.selectRange(longs, min, max, rowCount, intOutput);
+    observer.observeResult(count, intOutput, count, longOutput, 0);
+    count = kernels.selectBySign(ints, hasNulls, Math.min(rowCount, ints.length), intOutput);
+    observer.observeResult(count, intOutput, count, longOutput, 0);
+    kernels.gatherInts(ints, indexes, rowCount, intOutput);
+    kernels.gatherLongs(longTable, indexes, rowCount, longOutput);
+    observer.observeResult(
+        kernels.sumLongs(longs, rowCount), intOutput, rowCount, longOutput, rowCount);
+    Kernels.Bounds bounds = kernels.computeBounds(longs, rowCount);
+    kernels.widenFlags(flags, rowCount, longOutput);
+    observer.observeResult(bounds.min(), intOutput, 0, longOutput, rowCount);
+    kernels.widenInts(indexes, rowCount, longOutput);
+    kernels.computeOffsets(longs, nulls, min, max, -1, rowCount, intOutput);
+    kernels.packField(longs, nulls, min, 9, 1 << 8, 0xF, rowCount, longOutput);
+    observer.observeResult(bounds.max(), intOutput, rowCount, longOutput, rowCount);
+    count = kernels.findRuns(longs, rowCount, longOutput, intOutput);
+    observer.observeResult(count, intOutput, rowCount, longOutput, count);
+  }
+}

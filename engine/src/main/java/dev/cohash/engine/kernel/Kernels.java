@@ -1,0 +1,74 @@
+package dev.cohash.engine.kernel;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loops over the first {@code rowCount} elements of primitive arrays. A kernel may overwrite any of
+ * the first {@code rowCount} elements of an output, but none after them.
+ */
+public sealed interface Kernels permits ScalarKernels, SimdKernels {
+  /** The least and greatest of some values; {@code min > max} if there is none. */
+  record Bounds(long min, long max) {}
+
+  /** Returns the implementation to use for the next chunk. */
+  static Kernels getCurrent() {
+    return KernelTiering.getKernels();
+  }
+
+  /** Selects the rows in {@code [min, max]}, which is not empty, and returns their count. */
+  int selectRange(long[] values, long min, long max, int rowCount, int[] selection);
+
+  /** Selects the negative rows or the others, and returns their count. */
+  int selectBySign(int[] values, boolean isNegative, int rowCount, int[] selection);
+
+  /**
+   * Sets {@code output[i] = values[indexes[i]]}. {@code output} may be {@code indexes}, or {@code
+   * values} if the indexes strictly ascend.
+   */
+  void gatherInts(int[] values, int[] indexes, int rowCount, int[] output);
+
+  void gatherLongs(long[] values, int[] indexes, int rowCount, long[] output);
+
+  /** Returns the sum, which may wrap around. */
+  long sumLongs(long[] values, int rowCount);
+
+  Bounds computeBounds(long[] values, int rowCount);
+
+  void widenInts(int[] values, int rowCount, long[] output);
+
+  /** Outputs 1 for true and 0 for false. */
+  void widenFlags(boolean[] flags, int rowCount, long[] output);
+
+  /**
+   * Outputs {@code value - min} for a row in {@code [min, max]}, a non-empty range of at most 2^31
+   * values, and {@code outlierOffset} for the other rows and for NULL.
+   */
+  void computeOffsets(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      long max,
+      int outlierOffset,
+      int rowCount,
+      int[] output);
+
+  /**
+   * Sets {@code output} to {@code (value - min) << shift}, or to {@code nullBits} for NULL,
+   * combined with those of its previous bits that {@code keptBits} has.
+   */
+  void packField(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      int shift,
+      long nullBits,
+      long keptBits,
+      int rowCount,
+      long[] output);
+
+  /**
+   * Collapses adjacent equal values of at least one row: writes the value of each run, and the run
+   * index of each row. Returns the run count.
+   */
+  int findRuns(long[] values, int rowCount, long[] runValues, int[] runIndexes);
+}

@@ -1,0 +1,200 @@
+package dev.cohash.engine.kernel;
+
+import org.jspecify.annotations.Nullable;
+
+/** The reference kernels. Their static forms start at any row, to finish the SIMD loops. */
+final class ScalarKernels implements Kernels {
+  @Override
+  public int selectRange(long[] values, long min, long max, int rowCount, int[] selection) {
+    return selectRange(values, min, max, 0, rowCount, selection, 0);
+  }
+
+  static int selectRange(
+      long[] values, long min, long max, int start, int end, int[] selection, int initialCount) {
+    int selectedCount = initialCount;
+    for (int row = start; row < end; row++) {
+      selection[selectedCount] = row;
+      selectedCount += 1 - testOutside(values[row] - min, max - min);
+    }
+    return selectedCount;
+  }
+
+  @Override
+  public int selectBySign(int[] values, boolean isNegative, int rowCount, int[] selection) {
+    return selectBySign(values, isNegative ? 0 : -1, 0, rowCount, selection, 0);
+  }
+
+  static int selectBySign(
+      int[] values, int complement, int start, int end, int[] selection, int initialCount) {
+    int selectedCount = initialCount;
+    for (int row = start; row < end; row++) {
+      selection[selectedCount] = row;
+      selectedCount += (values[row] ^ complement) >>> 31;
+    }
+    return selectedCount;
+  }
+
+  @Override
+  public void gatherInts(int[] values, int[] indexes, int rowCount, int[] output) {
+    gatherInts(values, indexes, 0, rowCount, output);
+  }
+
+  static void gatherInts(int[] values, int[] indexes, int start, int end, int[] output) {
+    for (int row = start; row < end; row++) {
+      output[row] = values[indexes[row]];
+    }
+  }
+
+  @Override
+  public void gatherLongs(long[] values, int[] indexes, int rowCount, long[] output) {
+    gatherLongs(values, indexes, 0, rowCount, output);
+  }
+
+  static void gatherLongs(long[] values, int[] indexes, int start, int end, long[] output) {
+    for (int row = start; row < end; row++) {
+      output[row] = values[indexes[row]];
+    }
+  }
+
+  @Override
+  public long sumLongs(long[] values, int rowCount) {
+    return sumLongs(values, 0, rowCount);
+  }
+
+  static long sumLongs(long[] values, int start, int end) {
+    long sum = 0;
+    for (int row = start; row < end; row++) {
+      sum += values[row];
+    }
+    return sum;
+  }
+
+  @Override
+  public Bounds computeBounds(long[] values, int rowCount) {
+    return extendBounds(values, 0, rowCount, Long.MAX_VALUE, Long.MIN_VALUE);
+  }
+
+  static Bounds extendBounds(long[] values, int start, int end, long initialMin, long initialMax) {
+    long min = initialMin;
+    long max = initialMax;
+    for (int row = start; row < end; row++) {
+      min = Math.min(min, values[row]);
+      max = Math.max(max, values[row]);
+    }
+    return new Bounds(min, max);
+  }
+
+  @Override
+  public void widenInts(int[] values, int rowCount, long[] output) {
+    widenInts(values, 0, rowCount, output);
+  }
+
+  static void widenInts(int[] values, int start, int end, long[] output) {
+    for (int row = start; row < end; row++) {
+      output[row] = values[row];
+    }
+  }
+
+  @Override
+  public void widenFlags(boolean[] flags, int rowCount, long[] output) {
+    widenFlags(flags, 0, rowCount, output);
+  }
+
+  static void widenFlags(boolean[] flags, int start, int end, long[] output) {
+    for (int row = start; row < end; row++) {
+      output[row] = readFlag(flags, row);
+    }
+  }
+
+  @Override
+  public void computeOffsets(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      long max,
+      int outlierOffset,
+      int rowCount,
+      int[] output) {
+    computeOffsets(values, nulls, min, max, outlierOffset, 0, rowCount, output);
+  }
+
+  static void computeOffsets(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      long max,
+      int outlierOffset,
+      int start,
+      int end,
+      int[] output) {
+    for (int row = start; row < end; row++) {
+      long offset = values[row] - min;
+      int outlierMask = -(testOutside(offset, max - min) | readFlag(nulls, row));
+      output[row] = ((int) offset & ~outlierMask) | (outlierOffset & outlierMask);
+    }
+  }
+
+  @Override
+  public void packField(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      int shift,
+      long nullBits,
+      long keptBits,
+      int rowCount,
+      long[] output) {
+    packField(values, nulls, min, shift, nullBits, keptBits, 0, rowCount, output);
+  }
+
+  static void packField(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      int shift,
+      long nullBits,
+      long keptBits,
+      int start,
+      int end,
+      long[] output) {
+    if (nulls == null) {
+      for (int row = start; row < end; row++) {
+        output[row] = (output[row] & keptBits) | (values[row] - min) << shift;
+      }
+      return;
+    }
+    for (int row = start; row < end; row++) {
+      long nullMask = -readFlag(nulls, row);
+      long field = ((values[row] - min) << shift & ~nullMask) | (nullBits & nullMask);
+      output[row] = (output[row] & keptBits) | field;
+    }
+  }
+
+  @Override
+  public int findRuns(long[] values, int rowCount, long[] runValues, int[] runIndexes) {
+    runValues[0] = values[0];
+    runIndexes[0] = 0;
+    return continueRuns(values, 1, rowCount, runValues, runIndexes, 1);
+  }
+
+  static int continueRuns(
+      long[] values, int start, int end, long[] runValues, int[] runIndexes, int initialCount) {
+    int runCount = initialCount;
+    for (int row = start; row < end; row++) {
+      long difference = values[row] ^ values[row - 1];
+      runValues[runCount] = values[row];
+      runCount += (int) ((difference | -difference) >>> 63);
+      runIndexes[row] = runCount - 1;
+    }
+    return runCount;
+  }
+
+  /** Returns 1 if {@code offset} exceeds {@code span} as an unsigned number, without a branch. */
+  private static int testOutside(long offset, long span) {
+    return (int) (((~span & offset) | (~(span ^ offset) & (span - offset))) >>> 63);
+  }
+
+  private static int readFlag(boolean @Nullable [] flags, int row) {
+    return flags != null && flags[row] ? 1 : 0;
+  }
+}

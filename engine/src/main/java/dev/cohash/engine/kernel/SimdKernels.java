@@ -1,0 +1,270 @@
+package dev.cohash.engine.kernel;
+
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.I2L;
+import static jdk.incubator.vector.VectorOperators.L2I;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.MAX;
+import static jdk.incubator.vector.VectorOperators.MIN;
+import static jdk.incubator.vector.VectorOperators.NE;
+import static jdk.incubator.vector.VectorOperators.UGE;
+import static jdk.incubator.vector.VectorOperators.UGT;
+import static jdk.incubator.vector.VectorOperators.ULE;
+import static jdk.incubator.vector.VectorOperators.XOR;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
+
+/** The kernels on the Vector API. Each leaves its last rows to {@link ScalarKernels}. */
+final class SimdKernels implements Kernels {
+  private static final VectorSpecies<Long> LONGS =
+      LongVector.SPECIES_PREFERRED.length() > 8
+          ? LongVector.SPECIES_512
+          : LongVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Integer> INTS = LONGS.withLanes(int.class);
+
+  /** Ints with as many lanes as {@link #LONGS}. */
+  private static final VectorSpecies<Integer> HALF_INTS =
+      VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
+
+  private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+
+  /** Lane {@code i} has bits 0 to {@code i}. */
+  private static final IntVector PREFIX_MASKS =
+      IntVector.broadcast(INTS, 2).lanewise(LSHL, LANE_INDEXES).sub(1);
+
+  @Override
+  public int selectRange(long[] values, long min, long max, int rowCount, int[] selection) {
+    int selectedCount = 0;
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      LongVector low = LongVector.fromArray(LONGS, values, row);
+      LongVector high = LongVector.fromArray(LONGS, values, row + LONGS.length());
+      long bits =
+          low.sub(min).compare(ULE, max - min).toLong()
+              | high.sub(min).compare(ULE, max - min).toLong() << LONGS.length();
+      LANE_INDEXES
+          .add(row)
+          .compress(VectorMask.fromLong(INTS, bits))
+          .intoArray(selection, selectedCount);
+      selectedCount += Long.bitCount(bits);
+    }
+    return ScalarKernels.selectRange(values, min, max, row, rowCount, selection, selectedCount);
+  }
+
+  @Override
+  public int selectBySign(int[] values, boolean isNegative, int rowCount, int[] selection) {
+    int complement = isNegative ? 0 : -1;
+    int selectedCount = 0;
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      VectorMask<Integer> mask =
+          IntVector.fromArray(INTS, values, row).lanewise(XOR, complement).lt(0);
+      LANE_INDEXES.add(row).compress(mask).intoArray(selection, selectedCount);
+      selectedCount += mask.trueCount();
+    }
+    return ScalarKernels.selectBySign(values, complement, row, rowCount, selection, selectedCount);
+  }
+
+  /**
+   * Hardware gathers are no faster than scalar loads. But while the indexes of a vector lie in a
+   * window of two vectors, as those of a dense selection, of sorted children and of a small table
+   * do, one permutation serves them all.
+   */
+  @Override
+  public void gatherInts(int[] values, int[] indexes, int rowCount, int[] output) {
+    int windowLength = 2 * INTS.length();
+    int lastWindowStart = values.length - windowLength;
+    int row = 0;
+    if (lastWindowStart >= 0 && rowCount >= INTS.length()) {
+      int maxWindowStart = isClustered(indexes, rowCount) ? lastWindowStart : 0;
+      for (int missCount = 0; row < INTS.loopBound(rowCount); row += INTS.length()) {
+        int start = Math.min(indexes[row], maxWindowStart);
+        IntVector offsets = IntVector.fromArray(INTS, indexes, row).sub(start);
+        if (!offsets.compare(UGE, windowLength).anyTrue()) {
+          offsets
+              .selectFrom(
+                  IntVector.fromArray(INTS, values, start),
+                  IntVector.fromArray(INTS, values, start + INTS.length()))
+              .intoArray(output, row);
+        } else if (isHopeless(++missCount, row)) {
+          break;
+        } else {
+          ScalarKernels.gatherInts(values, indexes, row, row + INTS.length(), output);
+        }
+      }
+    }
+    ScalarKernels.gatherInts(values, indexes, row, rowCount, output);
+  }
+
+  @Override
+  public void gatherLongs(long[] values, int[] indexes, int rowCount, long[] output) {
+    int windowLength = 2 * LONGS.length();
+    int lastWindowStart = values.length - windowLength;
+    int row = 0;
+    if (lastWindowStart >= 0 && rowCount >= LONGS.length()) {
+      int maxWindowStart = isClustered(indexes, rowCount) ? lastWindowStart : 0;
+      for (int missCount = 0; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+        int start = Math.min(indexes[row], maxWindowStart);
+        LongVector offsets = loadInts(indexes, row).sub(start);
+        if (!offsets.compare(UGE, windowLength).anyTrue()) {
+          offsets
+              .selectFrom(
+                  LongVector.fromArray(LONGS, values, start),
+                  LongVector.fromArray(LONGS, values, start + LONGS.length()))
+              .intoArray(output, row);
+        } else if (isHopeless(++missCount, row)) {
+          break;
+        } else {
+          ScalarKernels.gatherLongs(values, indexes, row, row + LONGS.length(), output);
+        }
+      }
+    }
+    ScalarKernels.gatherLongs(values, indexes, row, rowCount, output);
+  }
+
+  /** Guesses whether the indexes ascend, by less than two per row on average. */
+  private static boolean isClustered(int[] indexes, int rowCount) {
+    int span = indexes[rowCount - 1] - indexes[0];
+    return span >= INTS.length() && span < 2 * rowCount;
+  }
+
+  /** Returns whether mispredicted window tests cost more than the permutations have saved. */
+  private static boolean isHopeless(int missCount, int row) {
+    return missCount > 1 + row / 64;
+  }
+
+  @Override
+  public long sumLongs(long[] values, int rowCount) {
+    LongVector sums = LongVector.zero(LONGS);
+    int row = 0;
+    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+      sums = sums.add(LongVector.fromArray(LONGS, values, row));
+    }
+    return sums.reduceLanes(ADD) + ScalarKernels.sumLongs(values, row, rowCount);
+  }
+
+  @Override
+  public Bounds computeBounds(long[] values, int rowCount) {
+    LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+    LongVector maxes = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+    int row = 0;
+    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+      LongVector vector = LongVector.fromArray(LONGS, values, row);
+      mins = mins.min(vector);
+      maxes = maxes.max(vector);
+    }
+    return ScalarKernels.extendBounds(
+        values, row, rowCount, mins.reduceLanes(MIN), maxes.reduceLanes(MAX));
+  }
+
+  @Override
+  public void widenInts(int[] values, int rowCount, long[] output) {
+    int row = 0;
+    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+      loadInts(values, row).intoArray(output, row);
+    }
+    ScalarKernels.widenInts(values, row, rowCount, output);
+  }
+
+  @Override
+  public void widenFlags(boolean[] flags, int rowCount, long[] output) {
+    int row = 0;
+    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+      LongVector.zero(LONGS)
+          .blend(1, VectorMask.fromArray(LONGS, flags, row))
+          .intoArray(output, row);
+    }
+    ScalarKernels.widenFlags(flags, row, rowCount, output);
+  }
+
+  @Override
+  public void computeOffsets(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      long max,
+      int outlierOffset,
+      int rowCount,
+      int[] output) {
+    int row = 0;
+    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+      LongVector offsets = LongVector.fromArray(LONGS, values, row).sub(min);
+      storeInts(offsets.blend(outlierOffset, offsets.compare(UGT, max - min)), output, row);
+    }
+    for (int nullRow = 0; nulls != null && nullRow < row; nullRow += LONGS.length()) {
+      IntVector.fromArray(HALF_INTS, output, nullRow)
+          .blend(outlierOffset, VectorMask.fromArray(HALF_INTS, nulls, nullRow))
+          .intoArray(output, nullRow);
+    }
+    ScalarKernels.computeOffsets(values, nulls, min, max, outlierOffset, row, rowCount, output);
+  }
+
+  @Override
+  public void packField(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      int shift,
+      long nullBits,
+      long keptBits,
+      int rowCount,
+      long[] output) {
+    int row = 0;
+    if (nulls == null) {
+      for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+        LongVector field = LongVector.fromArray(LONGS, values, row).sub(min).lanewise(LSHL, shift);
+        LongVector.fromArray(LONGS, output, row).and(keptBits).or(field).intoArray(output, row);
+      }
+    } else {
+      for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+        LongVector field =
+            LongVector.fromArray(LONGS, values, row)
+                .sub(min)
+                .lanewise(LSHL, shift)
+                .blend(nullBits, VectorMask.fromArray(LONGS, nulls, row));
+        LongVector.fromArray(LONGS, output, row).and(keptBits).or(field).intoArray(output, row);
+      }
+    }
+    ScalarKernels.packField(values, nulls, min, shift, nullBits, keptBits, row, rowCount, output);
+  }
+
+  @Override
+  public int findRuns(long[] values, int rowCount, long[] runValues, int[] runIndexes) {
+    runValues[0] = values[0];
+    runIndexes[0] = 0;
+    int runCount = 1;
+    int row = 1;
+    for (; row <= rowCount - INTS.length(); row += INTS.length()) {
+      int lowBits = appendRunValues(values, row, runValues, runCount);
+      int highBits =
+          appendRunValues(
+              values, row + LONGS.length(), runValues, runCount + Integer.bitCount(lowBits));
+      int bits = lowBits | highBits << LONGS.length();
+      PREFIX_MASKS.and(bits).lanewise(BIT_COUNT).add(runCount - 1).intoArray(runIndexes, row);
+      runCount += Integer.bitCount(bits);
+    }
+    return ScalarKernels.continueRuns(values, row, rowCount, runValues, runIndexes, runCount);
+  }
+
+  /** Appends the values of one vector that start a run, and returns a bit for each of them. */
+  private static int appendRunValues(long[] values, int row, long[] runValues, int runCount) {
+    LongVector vector = LongVector.fromArray(LONGS, values, row);
+    VectorMask<Long> startsRun = vector.compare(NE, LongVector.fromArray(LONGS, values, row - 1));
+    vector.compress(startsRun).intoArray(runValues, runCount);
+    return (int) startsRun.toLong();
+  }
+
+  private static LongVector loadInts(int[] values, int row) {
+    return (LongVector) IntVector.fromArray(HALF_INTS, values, row).convertShape(I2L, LONGS, 0);
+  }
+
+  private static void storeInts(LongVector values, int[] output, int row) {
+    ((IntVector) values.convertShape(L2I, HALF_INTS, 0)).intoArray(output, row);
+  }
+}
