@@ -1,5 +1,6 @@
 package dev.cohash.bench;
 
+import dev.cohash.bench.load.LoadBenchCommand;
 import dev.cohash.bench.peak.PeakOptions;
 import dev.cohash.bench.peak.PeakReport;
 import dev.cohash.bench.peak.PeakScenario;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Spec;
 /** The {@code bench} command. It exits with 1 if a promise was broken. */
 @Command(
     name = "bench",
+    subcommands = LoadBenchCommand.class,
     description =
         "Runs the peak scenario on a new local cluster, and checks every answer against DuckDB.")
 public final class BenchCommand implements Callable<Integer> {
