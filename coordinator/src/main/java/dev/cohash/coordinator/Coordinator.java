@@ -17,9 +17,12 @@ import dev.cohash.pgwire.ScramVerifier;
 import dev.cohash.pgwire.SessionFactory;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.query.WarmUpRequest;
+import dev.cohash.rpc.query.WarmUpRequest.Workload;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A running coordinator: a member of the Raft group that also serves queries and loads. */
@@ -41,7 +44,6 @@ public final class Coordinator implements AutoCloseable {
     Closer closer = Closer.create();
     try {
       SessionServices services = startServices(config.metadata(), closer);
-      QueryWarmUp.runQueries(config.metadata().dataDirectory().resolve("warm-up"));
       SessionFactory sessions =
           new Sessions(services, ScramVerifier.fromPassword(config.adminPassword()));
       PgServer server = PgServer.start(config.sqlAddress(), sessions, null, MAX_SESSION_COUNT);
@@ -88,6 +90,9 @@ public final class Coordinator implements AutoCloseable {
     closer.register(loader::close);
     Monitoring monitoring = new Monitoring(metadata, config.dataDirectory().resolve("query-log"));
     closer.register(monitoring::close);
+    Workload workload = QueryWarmUp.runQueries(config.dataDirectory().resolve("warm-up"));
+    transport.registerRequestHandler(
+        WarmUpRequest.class, _ -> CompletableFuture.completedFuture(workload));
     return new SessionServices(
         metadata, new QueryDispatcher(transport, health), loader, monitoring);
   }

@@ -24,6 +24,7 @@ import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.QueryEnvironment;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.planner.Planner;
+import dev.cohash.rpc.query.WarmUpRequest.Workload;
 import dev.cohash.sql.BindContext;
 import dev.cohash.sql.Binder;
 import dev.cohash.sql.ParsedStatement;
@@ -66,10 +67,12 @@ final class QueryWarmUp {
   private final Map<Integer, Batch> partitionedRows = new HashMap<>();
   private final Map<Integer, Batch> replicatedRows = new HashMap<>();
 
+  private final List<byte[]> fragments = new ArrayList<>();
+
   private QueryWarmUp() {}
 
-  /** Creates and deletes {@code scratchDirectory}. */
-  static void runQueries(Path scratchDirectory) throws IOException {
+  /** Creates and deletes {@code scratchDirectory}. Returns the same work for the data nodes. */
+  static Workload runQueries(Path scratchDirectory) throws IOException {
     QueryWarmUp warmUp = new QueryWarmUp();
     List<ParsedStatement> queries = new ArrayList<>();
     for (ParsedStatement parsed :
@@ -102,11 +105,16 @@ final class QueryWarmUp {
                   PARTITION_COUNT, warmUp.storeRows(store, 0, warmUp.partitionedRows)),
               warmUp.storeRows(store, REPLICATED_PARTITION_INDEX, warmUp.replicatedRows));
       for (int missingCount = 0; missingCount < REPETITION_COUNT; missingCount++) {
-        FragmentRunner runner = createRunner(store, PARTITION_COUNT - missingCount);
+        FragmentRunner runner = warmUp.createRunner(store, PARTITION_COUNT - missingCount);
         queries.forEach(query -> warmUp.runQuery(query, manifest, runner));
       }
     }
     deleteDirectory(scratchDirectory);
+    DeltaEncoder encoder = new DeltaEncoder(warmUp.catalog);
+    return new Workload(
+        encoder.encodeDelta(warmUp.partitionedRows).bytes(),
+        encoder.encodeDelta(warmUp.replicatedRows).bytes(),
+        warmUp.fragments);
   }
 
   private Statement bindStatement(ParsedStatement parsed) {
@@ -135,7 +143,7 @@ final class QueryWarmUp {
             catalog, manifest, runner, deadlineNanos, AnswerMode.BEST_EFFORT, 1, true, CONTEXT));
   }
 
-  private static FragmentRunner createRunner(ReplicaStore store, int includedCount) {
+  private FragmentRunner createRunner(ReplicaStore store, int includedCount) {
     PartitionSnapshot partition = store.findSnapshot(0, CONTENT_ID).orElseThrow();
     PartitionSnapshot replicated =
         store.findSnapshot(REPLICATED_PARTITION_INDEX, CONTENT_ID).orElseThrow();
@@ -144,7 +152,11 @@ final class QueryWarmUp {
     BitSet missing = new BitSet();
     missing.set(includedCount, PARTITION_COUNT);
     return (fragment, _) -> {
-      Fragment received = Cbor.decodeValue(Cbor.encodeValue(fragment), Fragment.class);
+      byte[] encoded = Cbor.encodeValue(fragment);
+      if (includedCount == PARTITION_COUNT) {
+        fragments.add(encoded);
+      }
+      Fragment received = Cbor.decodeValue(encoded, Fragment.class);
       Batch result =
           Engine.prepareFragment(received, replicated, CONTEXT)
               .execute(Collections.nCopies(includedCount, partition));

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import dev.cohash.node.load.KeyLookupService;
 import dev.cohash.node.load.StagingService;
 import dev.cohash.node.query.EngineBackend;
+import dev.cohash.node.query.NodeWarmUp;
 import dev.cohash.node.query.QueryService;
 import dev.cohash.node.replication.ReplicationService;
 import dev.cohash.rpc.Address;
@@ -40,9 +41,17 @@ public final class DataNode implements AutoCloseable {
     ReplicaStore store = ReplicaStore.open(config.dataDirectory());
     resources.register(store::close);
     Transport transport = NettyTransport.start(config.address());
+    NodeWarmUp warmUp =
+        new NodeWarmUp(transport, config.coordinators(), config.dataDirectory().resolve("warm-up"));
+    resources.register(warmUp::close);
     ReplicationService replication =
         ReplicationService.start(
-            config.id(), config.coordinators(), config.dataDirectory(), transport, store);
+            config.id(),
+            config.coordinators(),
+            config.dataDirectory(),
+            transport,
+            store,
+            warmUp.getCompletion());
     resources.register(replication::close);
     StagingService.registerHandler(transport, config.id(), store);
     KeyLookupService.registerHandler(transport, store, replication::awaitVersion);

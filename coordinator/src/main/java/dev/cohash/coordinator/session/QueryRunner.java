@@ -161,7 +161,9 @@ final class QueryRunner {
             () -> cancelled || System.nanoTime() - deadlineNanos > 0,
             Runtime.getRuntime().maxMemory() / MEMORY_LIMIT_DIVISOR);
     try (DispatchedQuery query =
-        services.dispatcher().openQuery(state, user, samplePercent, deadlineNanos)) {
+        mode == AnswerMode.EXACT && samplePercent == 100
+            ? services.dispatcher().openExactQuery(state, user, deadlineNanos)
+            : services.dispatcher().openQuery(state, user, samplePercent, deadlineNanos)) {
       runningQuery = query;
       if (cancelled) {
         query.cancelQuery();

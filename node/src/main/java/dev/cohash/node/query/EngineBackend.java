@@ -30,7 +30,9 @@ import java.util.function.Supplier;
 
 /** Executes tasks with the engine on a replica store. */
 public final class EngineBackend implements QueryBackend, AutoCloseable {
-  private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+  /** Every worker may be at this limit at once, with heap to spare for results and loads. */
+  private static final long MEMORY_LIMIT_BYTES =
+      Runtime.getRuntime().maxMemory() / (Runtime.getRuntime().availableProcessors() + 4);
 
   private final ReplicaStore store;
   private final LongFunction<CompletableFuture<?>> versionWaiter;

@@ -60,7 +60,10 @@ public final class ReplicationService implements AutoCloseable {
   private Duration retryDelay = MIN_RETRY_DELAY;
 
   private ReplicationService(
-      ReplicationContext context, List<Address> coordinatorAddresses, Runnable diskCloser) {
+      ReplicationContext context,
+      List<Address> coordinatorAddresses,
+      CompletableFuture<?> readiness,
+      Runnable diskCloser) {
     this.context = context;
     this.coordinatorAddresses = List.copyOf(coordinatorAddresses);
     this.diskCloser = diskCloser;
@@ -76,20 +79,22 @@ public final class ReplicationService implements AutoCloseable {
     transport.registerRequestHandler(
         MeasureFamilies.class,
         request -> context.callOnDisk(() -> source.measureFamilies(request)));
-    context.getEventLoop().execute(this::refreshAndApply);
+    readiness.thenRunAsync(this::refreshAndApply, context.getEventLoop());
     context.getEventLoop().scheduleRepeatedly(IDLE_INTERVAL, this::checkIdle);
   }
 
   /**
    * Starts replicating into {@code store}, and returns without waiting for a coordinator. Fails
-   * with 55000 if {@code dataDirectory} belongs to a node with another id.
+   * with 55000 if {@code dataDirectory} belongs to a node with another id. The node registers when
+   * {@code readiness} completes.
    */
   public static ReplicationService start(
       int nodeId,
       List<Address> coordinatorAddresses,
       Path dataDirectory,
       Transport transport,
-      ReplicaStore store) {
+      ReplicaStore store,
+      CompletableFuture<?> readiness) {
     ExecutorService diskExecutor =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("replication-", 0).factory());
@@ -97,13 +102,14 @@ public final class ReplicationService implements AutoCloseable {
         new DiskReplicaStorage(nodeId, dataDirectory.resolve("identity"), store);
     ReplicationContext context =
         new ReplicationContext(nodeId, transport, storage, diskExecutor, new SplittableRandom());
-    return new ReplicationService(context, coordinatorAddresses, diskExecutor::close);
+    return new ReplicationService(context, coordinatorAddresses, readiness, diskExecutor::close);
   }
 
   /** Starts replicating in an environment that the caller owns. */
   public static ReplicationService start(
       ReplicationContext context, List<Address> coordinatorAddresses) {
-    return new ReplicationService(context, coordinatorAddresses, () -> {});
+    return new ReplicationService(
+        context, coordinatorAddresses, CompletableFuture.completedFuture(null), () -> {});
   }
 
   /**
