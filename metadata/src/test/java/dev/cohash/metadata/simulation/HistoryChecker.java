@@ -8,6 +8,7 @@ import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.MemoryReplicaStorage.Replica;
 import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +20,8 @@ import java.util.TreeMap;
 
 /** Keeps its own record of what committed, and checks the disks and the metadata against it. */
 final class HistoryChecker {
-  record Batch(String batchId, long key, Map<Integer, List<String>> deltas) {}
+  /** {@code key} is null if only the batch id can detect a repetition. */
+  record Batch(String batchId, Long key, Map<Integer, List<String>> deltas) {}
 
   /**
    * {@code requiredCopyCount} is how many copies of the batch must exist, given the disks lost so
@@ -45,6 +47,9 @@ final class HistoryChecker {
   private final Map<String, Long> versionsByBatchId = new HashMap<>();
   private final Map<Long, Long> versionsByKey = new HashMap<>();
   private final Set<Long> stagingIdsAtDiskLoss = new HashSet<>();
+  private final Map<Integer, Integer> commitCountsBeforeMove = new HashMap<>();
+  private List<PartitionPlacement> partitions = List.of();
+  private boolean isDiskLost;
   private long loadVersion;
   private long checkedWriteCount = -1;
 
@@ -56,12 +61,13 @@ final class HistoryChecker {
     stagedBatches.put(stagingId, batch);
   }
 
-  boolean hasKey(long key, long atVersion) {
+  boolean hasKey(Long key, long atVersion) {
     return versionsByKey.getOrDefault(key, Long.MAX_VALUE) <= atVersion;
   }
 
   /** Records the commit, if any, that the latest log entry made. */
   void recordState(MetadataState state) {
+    checkMoves(state);
     for (int index : commitsByPartition.keySet()) {
       TableStatistics table =
           state.manifest().getEntry(index).statistics().getTable(Fixtures.TABLE_ID);
@@ -83,9 +89,11 @@ final class HistoryChecker {
     assertThat(versionsByBatchId.put(batch.batchId(), loadVersion))
         .as("earlier commit of the id")
         .isNull();
-    assertThat(versionsByKey.put(batch.key(), loadVersion))
-        .as("earlier commit of the key")
-        .isNull();
+    if (batch.key() != null) {
+      assertThat(versionsByKey.put(batch.key(), loadVersion))
+          .as("earlier commit of the key")
+          .isNull();
+    }
     batch
         .deltas()
         .forEach(
@@ -104,6 +112,29 @@ final class HistoryChecker {
     checkedWriteCount = -1;
   }
 
+  /** Checks that a node enters service only with all that had committed when its move began. */
+  private void checkMoves(MetadataState state) {
+    List<PartitionPlacement> next = state.placement().partitions();
+    for (int index = 0; index < partitions.size(); index++) {
+      List<Commit> commits = commitsByPartition.getOrDefault(index, List.of());
+      for (int nodeId : next.get(index).nodeIds()) {
+        if (!partitions.get(index).nodeIds().contains(nodeId) && !isDiskLost) {
+          assertThat(countAppliedCommits(disks.get(nodeId).getReplica(index), commits))
+              .as("commits on new replica %d", nodeId)
+              .isGreaterThanOrEqualTo(commitCountsBeforeMove.getOrDefault(index, 0));
+        }
+      }
+      if (!partitions.get(index).isMoving()) {
+        commitCountsBeforeMove.put(index, commits.size());
+      }
+    }
+    partitions = next;
+  }
+
+  boolean isDiskLost() {
+    return isDiskLost;
+  }
+
   void checkAcknowledgement(String batchId, long acknowledgedVersion) {
     assertThat(versionsByBatchId.get(batchId))
         .as("version of %s", batchId)
@@ -112,6 +143,7 @@ final class HistoryChecker {
 
   /** Lowers the expected copy count of everything that exists, because a disk is being lost. */
   void recordDiskLoss() {
+    isDiskLost = true;
     stagingIdsAtDiskLoss.addAll(stagedBatches.keySet());
     commitsByPartition
         .values()
@@ -120,6 +152,7 @@ final class HistoryChecker {
 
   /** Expects two copies of everything again; the cluster has converged. */
   void recordRecovery() {
+    isDiskLost = false;
     commitsByPartition
         .values()
         .forEach(commits -> commits.forEach(commit -> commit.requiredCopyCount = 2));

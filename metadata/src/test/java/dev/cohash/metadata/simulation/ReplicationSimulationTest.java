@@ -29,7 +29,6 @@ class ReplicationSimulationTest {
   private final Map<Integer, MemoryReplicaStorage> backups = new TreeMap<>();
   private SimulatedCluster cluster;
   private RandomGenerator random;
-  private boolean isDiskLost;
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("simulation.firstSeed", 0);
@@ -122,10 +121,10 @@ class ReplicationSimulationTest {
 
   /** Two copies tolerate one lost disk, so each phase loses at most one. */
   private void loseDisk(int nodeId) {
-    if (isDiskLost) {
+    if (cluster.checker.isDiskLost()) {
       return;
     }
-    isDiskLost = true;
+
     cluster.checker.recordDiskLoss();
     if (random.nextInt(3) == 0) {
       // The store drops a replica that fails a checksum, while the node runs.
@@ -151,7 +150,7 @@ class ReplicationSimulationTest {
     cluster.simulation.runFor(Duration.ofSeconds(20));
     cluster.runUntil(cluster::isConverged, Duration.ofMinutes(5));
     cluster.checker.recordRecovery();
-    isDiskLost = false;
+
     assertThat(cluster.getState().rollback()).isNull();
     assertThat(cluster.getState().placement().partitions())
         .allMatch(

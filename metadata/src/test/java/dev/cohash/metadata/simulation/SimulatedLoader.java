@@ -48,17 +48,20 @@ final class SimulatedLoader {
   void sendRandomBatch() {
     int choice = sentBatches.isEmpty() ? -1 : cluster.random.nextInt(8);
     if (choice == 0) {
-      sendBatch(sentBatches.getLast());
+      sendBatch(sentBatches.getLast(), false);
+    } else if (choice == 1) {
+      sendBatch(createBatch(sentBatches.getLast().key(), 0.5), false);
     } else {
-      sendBatch(createBatch(choice == 1 ? sentBatches.getLast().key() : sentBatches.size(), 0.5));
+      sendBatch(
+          createBatch(choice % 2 == 0 ? null : Long.valueOf(sentBatches.size()), 0.5), choice == 2);
     }
   }
 
   void sendFullBatch() {
-    sendBatch(createBatch(sentBatches.size(), 1));
+    sendBatch(createBatch(null, 1), false);
   }
 
-  private Batch createBatch(long key, double partitionFraction) {
+  private Batch createBatch(Long key, double partitionFraction) {
     String batchId = "b" + sentBatches.size();
     Map<Integer, List<String>> deltas = new TreeMap<>();
     for (int index = REPLICATED_PARTITION_INDEX;
@@ -76,7 +79,8 @@ final class SimulatedLoader {
     return new Batch(batchId, key, deltas);
   }
 
-  private void sendBatch(Batch batch) {
+  /** {@code isAborted} makes an abort race with the commit, as when its coordinator seems dead. */
+  private void sendBatch(Batch batch, boolean isAborted) {
     sentBatches.add(batch);
     Coordinator coordinator =
         cluster.coordinators.get(cluster.random.nextInt(SimulatedCluster.COORDINATOR_COUNT));
@@ -84,12 +88,18 @@ final class SimulatedLoader {
         .submitter()
         .openBatches()
         .beginBatch(cluster.random.nextInt(), TIMEOUT)
-        .thenAccept(stagingId -> loadBatch(coordinator, stagingId, batch));
+        .thenAccept(stagingId -> loadBatch(coordinator, stagingId, batch, isAborted));
   }
 
-  private void loadBatch(Coordinator coordinator, long stagingId, Batch batch) {
+  private void loadBatch(Coordinator coordinator, long stagingId, Batch batch, boolean isAborted) {
     CommitSubmitter submitter = coordinator.submitter();
     cluster.checker.recordStaging(stagingId, batch);
+    Duration commitDelay = isAborted ? drawDelay() : Duration.ZERO;
+    if (isAborted) {
+      coordinator
+          .transport()
+          .scheduleTask(drawDelay(), () -> submitter.openBatches().abortBatch(stagingId));
+    }
     submitter
         .consensus()
         .readLatestState(TIMEOUT)
@@ -98,6 +108,10 @@ final class SimulatedLoader {
                 Futures.collectSuccesses(
                         batch.deltas().keySet(),
                         index -> stagePartition(coordinator, state, stagingId, batch, index))
+                    .thenCompose(
+                        holders ->
+                            Futures.createDelay(coordinator.transport(), commitDelay)
+                                .thenApply(_ -> holders))
                     .thenCompose(
                         holders -> commitBatch(submitter, state, stagingId, batch, holders)))
         .whenComplete(
@@ -169,8 +183,9 @@ final class SimulatedLoader {
                     new PartitionDelta(
                         index, Fixtures.createRowStatistics(1, index), holders.get(index)))
             .toList();
-    TableWrite write =
-        new TableWrite(Fixtures.TABLE_ID, KeyRanges.coverValues(new long[] {batch.key()}), false);
+    KeyRanges keys =
+        batch.key() == null ? KeyRanges.EMPTY : KeyRanges.coverValues(new long[] {batch.key()});
+    TableWrite write = new TableWrite(Fixtures.TABLE_ID, keys, false);
     BatchCommit commit =
         new BatchCommit(
             stagingId,
@@ -195,5 +210,9 @@ final class SimulatedLoader {
   private void acknowledgeBatch(Batch batch, long loadVersion) {
     cluster.checker.checkAcknowledgement(batch.batchId(), loadVersion);
     acknowledgedCount++;
+  }
+
+  private Duration drawDelay() {
+    return Duration.ofMillis(cluster.random.nextInt(5_000));
   }
 }
