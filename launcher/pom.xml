@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.cohash</groupId>
-      <artifactId>cohash-common</artifactId>
+      <artifactId>cohash-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -43,6 +43,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Keeps the cluster's data and logs here.")
   private @Nullable Path directory;
 
+  @Option(
+      names = "--plaintext",
+      description = "Turns off TLS between processes, to measure its cost.")
+  private boolean plaintext;
+
   @Mixin private RetailOptions data = new RetailOptions(10_000_000, 4);
   @Mixin private PeakOptions peak;
 
@@ -53,7 +58,7 @@ public final class BenchCommand implements Callable<Integer> {
     try (TemporaryCluster cluster =
         TemporaryCluster.start(
             directory,
-            new ClusterSpec(nodeCount, partitionCount, coordinatorCount, 2, true),
+            new ClusterSpec(nodeCount, partitionCount, coordinatorCount, 2, true, !plaintext),
             progress)) {
       cluster.loadHistory(generator, data.getBatchCount());
       PeakReport report =

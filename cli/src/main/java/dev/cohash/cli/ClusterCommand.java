@@ -68,7 +68,8 @@ final class ClusterCommand {
             chooseCount("--coordinators", coordinatorCount, base.coordinatorCount(), exists),
             chooseCount(
                 "--replication-factor", replicationFactor, base.replicationFactor(), exists),
-            faultInjection);
+            faultInjection,
+            true);
     LocalCluster cluster = LocalCluster.startCluster(directory.path, spec);
     getOutput()
         .printf(

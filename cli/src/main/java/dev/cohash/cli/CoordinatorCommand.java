@@ -3,11 +3,13 @@ package dev.cohash.cli;
 import dev.cohash.coordinator.Coordinator;
 import dev.cohash.coordinator.CoordinatorConfig;
 import dev.cohash.metadata.MetadataConfig;
+import dev.cohash.rpc.ChannelSecurity;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,7 +57,8 @@ final class CoordinatorCommand implements Callable<Integer> {
             replicationFactor,
             Duration.ofSeconds(repairGraceSeconds));
     String host = metadata.coordinatorAddresses().get(server.id).host();
-    ServerOptions.checkLoopback(host);
+    ChannelSecurity security = server.createChannelSecurity(host);
+    SSLContext clientTls = server.createClientTls(host);
     String adminPassword = Files.readString(adminPasswordFile).strip();
     if (adminPassword.isEmpty()) {
       throw new IllegalArgumentException(
@@ -68,6 +71,8 @@ final class CoordinatorCommand implements Callable<Integer> {
                     metadata,
                     new InetSocketAddress(host, sqlPort),
                     new InetSocketAddress(host, httpPort),
-                    adminPassword)));
+                    adminPassword,
+                    security,
+                    clientTls)));
   }
 }

@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       CoordinatorCommand.class,
       NodeCommand.class,
+      CredentialsCommand.class,
       GenerateCommand.class,
       BenchCommand.class
     })

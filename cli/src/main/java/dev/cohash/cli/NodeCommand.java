@@ -3,6 +3,7 @@ package dev.cohash.cli;
 import dev.cohash.node.DataNode;
 import dev.cohash.node.NodeConfig;
 import dev.cohash.rpc.Address;
+import dev.cohash.rpc.ChannelSecurity;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +26,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    ServerOptions.checkLoopback(host);
+    ChannelSecurity security = server.createChannelSecurity(host);
     return server.runServer(
         () ->
             DataNode.start(
@@ -34,6 +35,7 @@ final class NodeCommand implements Callable<Integer> {
                     server.dataDirectory,
                     new Address(host, port),
                     server.getCoordinatorAddresses(),
+                    security,
                     faultInjection)));
   }
 }

@@ -1,14 +1,19 @@
 package dev.cohash.cli;
 
 import dev.cohash.rpc.Address;
+import dev.cohash.rpc.ChannelSecurity;
+import dev.cohash.rpc.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help;
 import picocli.CommandLine.Option;
 
@@ -33,15 +38,41 @@ final class ServerOptions {
       description = "The internal addresses of all coordinators, in the same order everywhere.")
   private List<String> coordinators;
 
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIRECTORY",
+      description = "The keys for TLS. Required on any address but loopback.")
+  private @Nullable Path credentialsDirectory;
+
   List<Address> getCoordinatorAddresses() {
     return coordinators.stream().map(Address::parseAddress).toList();
   }
 
-  static void checkLoopback(String host) throws IOException {
+  ChannelSecurity createChannelSecurity(String host) throws IOException {
+    if (credentialsDirectory != null) {
+      return new Credentials(credentialsDirectory).createChannelSecurity();
+    }
+    checkLoopback(host, "--credentials");
+    return ChannelSecurity.PLAINTEXT;
+  }
+
+  /** Returns null if clients connect without TLS, which is allowed only on loopback. */
+  @Nullable SSLContext createClientTls(String host) throws IOException {
+    SSLContext context =
+        credentialsDirectory == null
+            ? null
+            : new Credentials(credentialsDirectory).createServerContext().orElse(null);
+    if (context == null) {
+      checkLoopback(host, "server.crt in the --credentials directory");
+    }
+    return context;
+  }
+
+  private static void checkLoopback(String host, String missingItem) throws IOException {
     if (!InetAddress.getByName(host).isLoopbackAddress()) {
       throw new IllegalArgumentException(
-          "refusing to listen on %s: traffic between processes is not authenticated, so only loopback addresses are allowed"
-              .formatted(host));
+          "refusing to listen on %s without %s; see \"cohash credentials\""
+              .formatted(host, missingItem));
     }
   }
 
@@ -50,7 +81,11 @@ final class ServerOptions {
    * no shutdown sequence: every stop takes the path of a crash, so that path is the tested one.
    */
   int runServer(Callable<AutoCloseable> starter) throws Exception {
-    Path lockFile = Files.createDirectories(dataDirectory).resolve("process.lock");
+    Path lockFile =
+        Files.createDirectories(
+                dataDirectory,
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")))
+            .resolve("process.lock");
     try (FileChannel channel =
         FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       // A predecessor that was just killed may hold the lock for a moment.

@@ -15,6 +15,7 @@ import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.PgServer;
 import dev.cohash.pgwire.ScramVerifier;
 import dev.cohash.pgwire.SessionFactory;
+import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.WarmUpRequest;
@@ -43,15 +44,16 @@ public final class Coordinator implements AutoCloseable {
   public static Coordinator start(CoordinatorConfig config) throws IOException {
     Closer closer = Closer.create();
     try {
-      SessionServices services = startServices(config.metadata(), closer);
+      SessionServices services = startServices(config.metadata(), config.security(), closer);
       SessionFactory sessions =
           new Sessions(services, ScramVerifier.fromPassword(config.adminPassword()));
-      PgServer server = PgServer.start(config.sqlAddress(), sessions, null, MAX_SESSION_COUNT);
+      PgServer server =
+          PgServer.start(config.sqlAddress(), sessions, config.clientTls(), MAX_SESSION_COUNT);
       closer.register(server::close);
       ConsoleServer console =
           ConsoleServer.start(
               config.httpAddress(),
-              null,
+              config.clientTls(),
               sessions,
               services.monitoring().getRegistry(),
               () -> !services.metadata().getLastKnownState().placement().partitions().isEmpty());
@@ -76,10 +78,10 @@ public final class Coordinator implements AutoCloseable {
     closer.close();
   }
 
-  private static SessionServices startServices(MetadataConfig config, Closer closer)
-      throws IOException {
+  private static SessionServices startServices(
+      MetadataConfig config, ChannelSecurity security, Closer closer) throws IOException {
     Transport transport =
-        NettyTransport.start(config.coordinatorAddresses().get(config.coordinatorIndex()));
+        new NettyTransport(config.coordinatorAddresses().get(config.coordinatorIndex()), security);
     closer.register(transport::close);
     MetadataService metadata = MetadataService.start(config, transport);
     closer.register(metadata::close);

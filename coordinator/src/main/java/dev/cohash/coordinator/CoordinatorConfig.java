@@ -1,7 +1,10 @@
 package dev.cohash.coordinator;
 
 import dev.cohash.metadata.MetadataConfig;
+import dev.cohash.rpc.ChannelSecurity;
 import java.net.InetSocketAddress;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a coordinator process.
@@ -9,12 +12,16 @@ import java.net.InetSocketAddress;
  * @param sqlAddress where it accepts PostgreSQL clients; port 0 binds a free port
  * @param httpAddress where it serves the console, the API and metrics
  * @param adminPassword the password of the role {@code admin}
+ * @param security protects the traffic with other processes of the cluster
+ * @param clientTls if present, SQL and HTTP clients must use TLS
  */
 public record CoordinatorConfig(
     MetadataConfig metadata,
     InetSocketAddress sqlAddress,
     InetSocketAddress httpAddress,
-    String adminPassword) {
+    String adminPassword,
+    ChannelSecurity security,
+    @Nullable SSLContext clientTls) {
   public static final String ADMIN_USER = "admin";
 
   @Override

@@ -7,13 +7,16 @@ import static com.google.common.base.Preconditions.checkArgument;
  *
  * @param nodeCount includes removed nodes, whose ids are never used again
  * @param faultInjection whether nodes accept requests to delay their replicas
+ * @param mutualTls false lets any user of the machine read and change the data; it exists to
+ *     measure the cost of TLS (journal/security.md)
  */
 public record ClusterSpec(
     int nodeCount,
     int partitionCount,
     int coordinatorCount,
     int replicationFactor,
-    boolean faultInjection) {
+    boolean faultInjection,
+    boolean mutualTls) {
   public static final int MAX_PARTITION_COUNT = 1 << 16;
 
   public ClusterSpec {
@@ -36,9 +39,9 @@ public record ClusterSpec(
         replicationFactor);
   }
 
-  /** Uses two replicas and no fault injection. */
+  /** Uses two replicas, TLS and no fault injection. */
   public ClusterSpec(int nodeCount, int partitionCount, int coordinatorCount) {
-    this(nodeCount, partitionCount, coordinatorCount, 2, false);
+    this(nodeCount, partitionCount, coordinatorCount, 2, false, true);
   }
 
   ClusterSpec withNodeCount(int newNodeCount) {

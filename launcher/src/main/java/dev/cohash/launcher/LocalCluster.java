@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.launcher.ProcessEntry.Role;
+import dev.cohash.rpc.ChannelSecurity;
+import dev.cohash.rpc.Credentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -12,14 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -108,6 +108,13 @@ public final class LocalCluster {
         .filter(process -> process.role() == role)
         .map(ProcessEntry::id)
         .toList();
+  }
+
+  /** Returns the security that a connection to the internal port of a process requires. */
+  public ChannelSecurity createChannelSecurity() throws IOException {
+    return getSpec().mutualTls()
+        ? ProcessLauncher.getCredentials(directory).createChannelSecurity()
+        : ChannelSecurity.PLAINTEXT;
   }
 
   /** Returns the URL of each coordinator. */
@@ -362,13 +369,9 @@ public final class LocalCluster {
   /** Assigns directories and ports. A coordinator keeps its previous ports if they are free. */
   private ClusterFile planProcesses(ClusterSpec spec, List<ProcessEntry> previous)
       throws IOException {
-    Path passwordFile = ProcessLauncher.getPasswordFile(directory);
-    if (!Files.exists(passwordFile)) {
-      byte[] secret = new byte[16];
-      new SecureRandom().nextBytes(secret);
-      ClusterFile.writePrivateFile(passwordFile, HexFormat.of().formatHex(secret) + "\n");
-    }
-    String password = Files.readString(passwordFile).strip();
+    Credentials credentials = ProcessLauncher.getCredentials(directory);
+    CredentialsGenerator.createCredentials(credentials, List.of());
+    String password = Files.readString(CredentialsGenerator.getPasswordFile(credentials)).strip();
     FreePorts ports = new FreePorts();
     List<ProcessEntry> processes = new ArrayList<>();
     for (int index = 0; index < spec.coordinatorCount(); index++) {

@@ -3,6 +3,7 @@ package dev.cohash.launcher;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.cohash.rpc.Credentials;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,8 +27,8 @@ final class ProcessLauncher {
     return directory.resolve("logs").resolve(processId + ".log");
   }
 
-  static Path getPasswordFile(Path directory) {
-    return directory.resolve("admin.password");
+  static Credentials getCredentials(Path directory) {
+    return new Credentials(directory.resolve("credentials"));
   }
 
   /** Returns the pid. */
@@ -45,6 +46,9 @@ final class ProcessLauncher {
             process.getDataDirectoryOption(),
             "--id=" + process.getIndex(),
             "--coordinators=" + getCoordinatorAddresses()));
+    if (cluster.spec().mutualTls()) {
+      command.add("--credentials=" + getCredentials(directory).directory());
+    }
     command.addAll(getRoleOptions(process));
     ProcessBuilder builder =
         new ProcessBuilder(command)
@@ -65,7 +69,8 @@ final class ProcessLauncher {
           List.of(
               "--sql-port=" + SqlUrl.getPort(requireNonNull(process.sqlUrl())),
               "--http-port=" + SqlUrl.getPort(requireNonNull(process.httpUrl())),
-              "--admin-password-file=" + getPasswordFile(directory),
+              "--admin-password-file="
+                  + CredentialsGenerator.getPasswordFile(getCredentials(directory)),
               "--nodes=" + spec.nodeCount(),
               "--partitions=" + spec.partitionCount(),
               "--replication-factor=" + spec.replicationFactor());

@@ -40,7 +40,7 @@ public final class DataNode implements AutoCloseable {
   private static Address startServices(NodeConfig config, Closer resources) {
     ReplicaStore store = ReplicaStore.open(config.dataDirectory());
     resources.register(store::close);
-    Transport transport = NettyTransport.start(config.address());
+    Transport transport = new NettyTransport(config.address(), config.security());
     NodeWarmUp warmUp =
         new NodeWarmUp(transport, config.coordinators(), config.dataDirectory().resolve("warm-up"));
     resources.register(warmUp::close);

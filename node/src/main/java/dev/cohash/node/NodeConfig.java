@@ -1,6 +1,7 @@
 package dev.cohash.node;
 
 import dev.cohash.rpc.Address;
+import dev.cohash.rpc.ChannelSecurity;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -19,6 +20,7 @@ public record NodeConfig(
     Path dataDirectory,
     Address address,
     List<Address> coordinators,
+    ChannelSecurity security,
     boolean faultInjection) {
   public NodeConfig {
     coordinators = List.copyOf(coordinators);

@@ -11,6 +11,7 @@ import dev.cohash.metadata.MetadataConfig;
 import dev.cohash.node.DataNode;
 import dev.cohash.node.NodeConfig;
 import dev.cohash.rpc.Address;
+import dev.cohash.rpc.ChannelSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import javax.net.ssl.SSLContext;
 
 /**
  * One coordinator and its data nodes inside the test's JVM, with real sockets and disks. Tests that
@@ -32,12 +34,20 @@ public final class TestCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   private final Path directory;
+  private final ChannelSecurity security;
   private final List<Address> coordinatorAddresses;
   private final Coordinator coordinator;
   private final Map<Integer, DataNode> nodes = new HashMap<>();
 
-  private TestCluster(Path directory, int nodeCount, int partitionCount) throws IOException {
+  private TestCluster(
+      Path directory,
+      int nodeCount,
+      int partitionCount,
+      ChannelSecurity security,
+      SSLContext clientTls)
+      throws IOException {
     this.directory = directory;
+    this.security = security;
     coordinatorAddresses = List.of(Address.createLoopback(new FreePorts().choosePort(null)));
     coordinator =
         Coordinator.start(
@@ -50,12 +60,25 @@ public final class TestCluster implements AutoCloseable {
                     nodeCount),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                PASSWORD));
+                PASSWORD,
+                security,
+                clientTls));
   }
 
   public static TestCluster start(Path directory, int nodeCount, int partitionCount)
       throws IOException {
-    TestCluster cluster = new TestCluster(directory, nodeCount, partitionCount);
+    return start(directory, nodeCount, partitionCount, ChannelSecurity.PLAINTEXT, null);
+  }
+
+  public static TestCluster start(
+      Path directory,
+      int nodeCount,
+      int partitionCount,
+      ChannelSecurity security,
+      SSLContext clientTls)
+      throws IOException {
+    TestCluster cluster =
+        new TestCluster(directory, nodeCount, partitionCount, security, clientTls);
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       cluster.startNode(nodeId);
     }
@@ -88,6 +111,7 @@ public final class TestCluster implements AutoCloseable {
                 directory.resolve("node-" + nodeId),
                 Address.createLoopback(0),
                 coordinatorAddresses,
+                security,
                 true)));
   }
 

@@ -38,7 +38,7 @@ final class FaultInjector implements AutoCloseable {
   private final FaultLog log;
   private final SplittableRandom random;
   private final int nodeCount;
-  private final DelayInjectionClient delayClient = new DelayInjectionClient();
+  private final DelayInjectionClient delayClient;
   private final Map<Integer, Fault> downNodes = new HashMap<>();
 
   /** A returning node counts as affected until it has caught up. */
@@ -60,6 +60,7 @@ final class FaultInjector implements AutoCloseable {
     this.random = random;
     this.nodeCount = cluster.getSpec().nodeCount();
     this.status = cluster.readStatus();
+    this.delayClient = new DelayInjectionClient(cluster.createChannelSecurity());
   }
 
   /** Advances by {@link #STEP_INTERVAL}. */

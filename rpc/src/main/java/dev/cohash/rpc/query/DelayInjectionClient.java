@@ -2,6 +2,7 @@ package dev.cohash.rpc.query;
 
 import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Address;
+import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
 import java.time.Duration;
@@ -12,7 +13,11 @@ import java.util.concurrent.CompletableFuture;
 public final class DelayInjectionClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private final Transport transport = NettyTransport.start(Address.createLoopback(0));
+  private final Transport transport;
+
+  public DelayInjectionClient(ChannelSecurity security) {
+    transport = new NettyTransport(Address.createLoopback(0), security);
+  }
 
   /** Replaces the delays of {@code node}; an empty map removes them. Fails if the node is down. */
   public CompletableFuture<Acknowledgement> setDelays(

@@ -1,0 +1,125 @@
+package dev.cohash.launcher;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.net.InetAddresses;
+import com.google.common.net.InternetDomainName;
+import dev.cohash.rpc.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Creates the secrets of a cluster. It never replaces one that exists. */
+public final class CredentialsGenerator {
+  /** Protects nothing: the key store exists for a moment, in a private directory. */
+  private static final String KEY_STORE_PASSWORD = "transient";
+
+  private CredentialsGenerator() {}
+
+  public static Path getPasswordFile(Credentials credentials) {
+    return credentials.directory().resolve("admin.password");
+  }
+
+  /**
+   * Creates the admin password, the cluster's key and, unless {@code serverHosts} is empty, a
+   * server certificate for those names and addresses.
+   */
+  public static void createCredentials(Credentials credentials, List<String> serverHosts)
+      throws IOException {
+    String alternativeNames =
+        serverHosts.stream().map(CredentialsGenerator::formatAlternativeName).collect(joining(","));
+    Files.createDirectories(
+        credentials.directory(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    if (!Files.exists(getPasswordFile(credentials))) {
+      byte[] secret = new byte[16];
+      new SecureRandom().nextBytes(secret);
+      ClusterFile.writePrivateFile(
+          getPasswordFile(credentials), HexFormat.of().formatHex(secret) + "\n");
+    }
+    // Valid from long ago to far ahead, so that no wrong clock can cut a process off.
+    createCertificate(
+        credentials,
+        Credentials.CLUSTER_NAME,
+        List.of("-startdate", "1970/01/02", "-validity", "73000"));
+    if (!serverHosts.isEmpty()) {
+      createCertificate(
+          credentials,
+          Credentials.SERVER_NAME,
+          List.of("-startdate", "-1d", "-validity", "3650", "-ext", "SAN=" + alternativeNames));
+    }
+  }
+
+  private static String formatAlternativeName(String host) {
+    checkArgument(
+        InetAddresses.isInetAddress(host) || InternetDomainName.isValid(host),
+        "\"%s\" is not a host name or an IP address",
+        host);
+    return (InetAddresses.isInetAddress(host) ? "ip:" : "dns:") + host;
+  }
+
+  /** The JDK has no public API that signs a certificate, so this runs its keytool. */
+  private static void createCertificate(Credentials credentials, String name, List<String> options)
+      throws IOException {
+    if (Files.exists(credentials.getCertificateFile(name))) {
+      return;
+    }
+    Path scratchDirectory = Files.createTempDirectory(credentials.directory(), ".keytool");
+    Path storeFile = scratchDirectory.resolve("store.p12");
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                "-genkeypair",
+                "-alias",
+                name,
+                "-dname",
+                "CN=Cohash " + name,
+                "-keyalg",
+                "EC",
+                "-groupname",
+                "secp256r1",
+                "-keystore",
+                storeFile.toString(),
+                "-storepass",
+                KEY_STORE_PASSWORD));
+    command.addAll(options);
+    try {
+      Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = new String(keytool.getInputStream().readAllBytes(), UTF_8);
+      if (keytool.onExit().join().exitValue() != 0) {
+        throw new IOException("keytool failed: " + output.strip());
+      }
+      KeyStore store = KeyStore.getInstance(storeFile.toFile(), KEY_STORE_PASSWORD.toCharArray());
+      writePemFile(
+          credentials.getKeyFile(name),
+          "PRIVATE KEY",
+          store.getKey(name, KEY_STORE_PASSWORD.toCharArray()).getEncoded());
+      writePemFile(
+          credentials.getCertificateFile(name),
+          "CERTIFICATE",
+          store.getCertificate(name).getEncoded());
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot read the key that keytool generated", e);
+    } finally {
+      Files.deleteIfExists(storeFile);
+      Files.delete(scratchDirectory);
+    }
+  }
+
+  private static void writePemFile(Path path, String label, byte[] content) throws IOException {
+    String base64 = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
+    ClusterFile.writePrivateFile(
+        path, "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, base64, label));
+  }
+}
