@@ -46,6 +46,11 @@ public record ClusterSpec(
 
   ClusterSpec withNodeCount(int newNodeCount) {
     return new ClusterSpec(
-        newNodeCount, partitionCount, coordinatorCount, replicationFactor, faultInjection);
+        newNodeCount,
+        partitionCount,
+        coordinatorCount,
+        replicationFactor,
+        faultInjection,
+        mutualTls);
   }
 }
