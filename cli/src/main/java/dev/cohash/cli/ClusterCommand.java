@@ -68,8 +68,7 @@ final class ClusterCommand {
             chooseCount("--coordinators", coordinatorCount, base.coordinatorCount(), exists),
             chooseCount(
                 "--replication-factor", replicationFactor, base.replicationFactor(), exists),
-            faultInjection,
-            true);
+            faultInjection);
     LocalCluster cluster = LocalCluster.startCluster(directory.path, spec);
     getOutput()
         .printf(

@@ -39,9 +39,19 @@ public record ClusterSpec(
         replicationFactor);
   }
 
+  /** Uses TLS. */
+  public ClusterSpec(
+      int nodeCount,
+      int partitionCount,
+      int coordinatorCount,
+      int replicationFactor,
+      boolean faultInjection) {
+    this(nodeCount, partitionCount, coordinatorCount, replicationFactor, faultInjection, true);
+  }
+
   /** Uses two replicas, TLS and no fault injection. */
   public ClusterSpec(int nodeCount, int partitionCount, int coordinatorCount) {
-    this(nodeCount, partitionCount, coordinatorCount, 2, false, true);
+    this(nodeCount, partitionCount, coordinatorCount, 2, false);
   }
 
   ClusterSpec withNodeCount(int newNodeCount) {
