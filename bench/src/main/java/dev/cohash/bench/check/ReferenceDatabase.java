@@ -5,12 +5,16 @@ import dev.cohash.bench.retail.RetailGenerator;
 import dev.cohash.bench.retail.RetailSpec.OrderRange;
 import dev.cohash.bench.retail.RetailTable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Properties;
 import java.util.regex.Pattern;
 
@@ -62,6 +66,20 @@ public final class ReferenceDatabase implements AutoCloseable {
 
   public ResultTable runQuery(String sql) throws SQLException {
     return ResultTable.runQuery(connection, sql);
+  }
+
+  /** A result, and the CPU time that DuckDB needed to compute it, without reading it. */
+  public record MeasuredResult(ResultTable table, Duration cpuTime) {}
+
+  /** Counts only the calling thread, which does all the work after {@code SET threads = 1}. */
+  public MeasuredResult measureQuery(String sql) throws SQLException {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    try (Statement statement = connection.createStatement()) {
+      long startNanos = threads.getCurrentThreadCpuTime();
+      ResultSet result = statement.executeQuery(sql);
+      Duration cpuTime = Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNanos);
+      return new MeasuredResult(ResultTable.readResult(result), cpuTime);
+    }
   }
 
   @Override
