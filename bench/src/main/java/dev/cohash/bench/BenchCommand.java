@@ -1,7 +1,7 @@
 package dev.cohash.bench;
 
-import dev.cohash.bench.load.LoadBenchCommand;
 import dev.cohash.bench.depth.DepthCommand;
+import dev.cohash.bench.load.LoadBenchCommand;
 import dev.cohash.bench.peak.PeakOptions;
 import dev.cohash.bench.peak.PeakReport;
 import dev.cohash.bench.peak.PeakScenario;
