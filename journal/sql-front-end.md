@@ -84,10 +84,14 @@ not answers to recognized query texts, which change with every client release. F
 precision. Wrong guess: that the engine would ignore the marker. It computed 10⁻⁴ as a digit limit,
 and `\d t` failed. The markers are now erased from the finished plan.
 
+Savepoints were first refused, since a transaction is one load batch. SQLAlchemy 2 with psycopg 3
+then could not connect: its first type lookup runs under a savepoint. A savepoint that precedes every
+write needs no partial rollback of the batch, so those are supported.
+
 ## Comparison with PostgreSQL
 A corpus of about 250 statements, many with a dozen or more expressions, ran on PostgreSQL 15 and on
-a cluster, comparing column names, type ids, the text of every value, and SQLSTATEs. It found one
-accepted query that PostgreSQL rejects for a reason (`extract(hour FROM date)`), three result types
-that differed between string kinds, and missing bit operators. The corpus is now
+a cluster, comparing column names, type ids, the text of every value, and SQLSTATEs. Besides
+deliberate refusals and extensions, it found that `extract(hour FROM date)` was accepted, three
+result types that differed between string kinds, and missing bit operators. The corpus is now
 `system-tests/src/test/resources/sql/dialect.test`. It missed that a qualified GROUP BY key was
 looked up unqualified, which the random query generator found.

@@ -15,16 +15,18 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
     QUERY,
     /** DDL, INSERT, DELETE and COPY FROM. */
     WRITE,
-    /** SET, SHOW, RESET, BEGIN, DEALLOCATE and DISCARD. */
+    /** SET, SHOW, RESET, BEGIN, SAVEPOINT, RELEASE, DEALLOCATE and DISCARD. */
     SESSION,
-    /** COMMIT and ROLLBACK. */
+    /** COMMIT and ROLLBACK, also to a savepoint: what a failed transaction accepts. */
     TRANSACTION_END
   }
 
   public Category category() {
     return switch (command) {
       case Command.Query _, Command.Explain _, Command.CopyTo _ -> Category.QUERY;
-      case Command.Utility(Statement.Commit _), Command.Utility(Statement.Rollback _) ->
+      case Command.Utility(Statement.Commit _),
+          Command.Utility(Statement.Rollback _),
+          Command.Utility(Statement.RollbackToSavepoint _) ->
           Category.TRANSACTION_END;
       case Command.Utility _ -> Category.SESSION;
       case Command.Insert _,

@@ -58,6 +58,12 @@ public sealed interface Statement {
 
   record Rollback() implements Statement {}
 
+  record Savepoint(String name) implements Statement {}
+
+  record ReleaseSavepoint(String name) implements Statement {}
+
+  record RollbackToSavepoint(String name) implements Statement {}
+
   record Deallocate(@Nullable String name) implements Statement {}
 
   record DecommissionNode(int nodeId) implements Statement {}

@@ -72,8 +72,6 @@ final class SqlParserTest {
       strings = {
         "UPDATE orders SET total = 0",
         "TRUNCATE orders",
-        "SAVEPOINT s",
-        "ROLLBACK TO s",
         "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "CREATE INDEX ON orders (total)",
         "CREATE MATERIALIZED VIEW v AS SELECT 1",
@@ -96,6 +94,9 @@ final class SqlParserTest {
         "SELECT interval '1.5' day",
         "SELECT '{}'::json",
         "SELECT random()",
+        "SELECT sin(1)",
+        "SELECT 1 << 2",
+        "SELECT mode() WITHIN GROUP (ORDER BY total) FROM orders",
         "WITH RECURSIVE r AS (SELECT 1 UNION ALL SELECT * FROM r) SELECT * FROM r",
       })
   void reportsUnsupportedSyntaxWithHint(String sql) {

@@ -105,6 +105,17 @@ final class SessionSettings {
     }
   }
 
+  /** Returns an action that sets the transaction's values back to what they are now. */
+  Runnable saveTransactionValues() {
+    Map<Setting, String> savedUncommitted = Map.copyOf(uncommittedValues);
+    Map<Setting, String> savedLocal = Map.copyOf(localValues);
+    return () -> {
+      endTransaction(false);
+      uncommittedValues.putAll(savedUncommitted);
+      localValues.putAll(savedLocal);
+    };
+  }
+
   void endTransaction(boolean committed) {
     if (committed) {
       committedValues.putAll(uncommittedValues);

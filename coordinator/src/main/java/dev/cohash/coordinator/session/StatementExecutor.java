@@ -99,6 +99,18 @@ final class StatementExecutor {
       }
       case Statement.Commit _ -> new Command(transaction.endExplicitly(true));
       case Statement.Rollback _ -> new Command(transaction.endExplicitly(false));
+      case Statement.Savepoint(String name) -> {
+        transaction.createSavepoint(name);
+        yield new Command("SAVEPOINT");
+      }
+      case Statement.ReleaseSavepoint(String name) -> {
+        transaction.releaseSavepoint(name);
+        yield new Command("RELEASE");
+      }
+      case Statement.RollbackToSavepoint(String name) -> {
+        transaction.rollBackToSavepoint(name);
+        yield new Command("ROLLBACK");
+      }
       case Statement.Deallocate(String name) ->
           new StatementResult.Deallocate(name == null ? "DEALLOCATE ALL" : "DEALLOCATE", name);
       case Statement.DecommissionNode(int nodeId) -> {

@@ -9,6 +9,8 @@ import dev.cohash.pgwire.Notice;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.function.BiFunction;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * until it writes. While the status is IDLE, work belongs to an implicit transaction.
  */
 final class Transaction {
+  private static final int MAX_SAVEPOINT_COUNT = 1_000;
+
+  private final List<Savepoint> savepoints = new ArrayList<>();
   private final SessionSettings settings;
   private final Supplier<LoadBatch> batchFactory;
   private final BiFunction<LoadBatch, @Nullable String, LoadResult> committer;
@@ -26,6 +31,8 @@ final class Transaction {
   private @Nullable Instant startTime;
   private @Nullable LoadBatch batch;
   private boolean changedCatalog;
+
+  private record Savepoint(String name, Instant startTime, Runnable restoreSettings) {}
 
   Transaction(
       SessionSettings settings,
@@ -83,6 +90,52 @@ final class Transaction {
     status = TransactionStatus.IN_TRANSACTION;
   }
 
+  /** A savepoint precedes every write, so rolling back to it discards the whole batch. */
+  void createSavepoint(String name) {
+    if (status == TransactionStatus.IDLE) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "SAVEPOINT can only be used in transaction blocks");
+    }
+    if (batch != null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "SAVEPOINT after a write is not supported",
+          "A transaction is one load batch, which commits or fails as a whole.");
+    }
+    if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can have at most %d savepoints".formatted(MAX_SAVEPOINT_COUNT));
+    }
+    savepoints.add(new Savepoint(name, getStartTime(), settings.saveTransactionValues()));
+  }
+
+  /** Removes the latest savepoint called {@code name} and those after it, and returns it. */
+  private Savepoint removeSavepoints(String name) {
+    int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+    if (index < 0) {
+      throw new SqlException(
+          SqlState.INVALID_SAVEPOINT_SPECIFICATION,
+          "savepoint \"%s\" does not exist".formatted(name));
+    }
+    Savepoint savepoint = savepoints.get(index);
+    savepoints.subList(index, savepoints.size()).clear();
+    return savepoint;
+  }
+
+  void releaseSavepoint(String name) {
+    Savepoint _ = removeSavepoints(name);
+  }
+
+  void rollBackToSavepoint(String name) {
+    Savepoint savepoint = removeSavepoints(name);
+    savepoints.add(savepoint);
+    abortWork();
+    status = TransactionStatus.IN_TRANSACTION;
+    startTime = savepoint.startTime();
+    savepoint.restoreSettings().run();
+  }
+
   /** Executes COMMIT or ROLLBACK, and returns its command tag. */
   String endExplicitly(boolean commit) {
     if (status == TransactionStatus.IDLE) {
@@ -90,6 +143,7 @@ final class Transaction {
     }
     boolean commits = commit && status != TransactionStatus.FAILED;
     status = TransactionStatus.IDLE;
+    savepoints.clear();
     if (commits) {
       commitImplicitly();
     } else {

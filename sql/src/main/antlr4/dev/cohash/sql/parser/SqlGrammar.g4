@@ -27,7 +27,9 @@ statement
     | RESET (ALL | settingName)                                                    # reset
     | (BEGIN (WORK | TRANSACTION)? | START TRANSACTION) transactionModes?          # begin
     | (COMMIT | END) (WORK | TRANSACTION)?                                         # commit
-    | (ROLLBACK | ABORT) (WORK | TRANSACTION)?                                     # rollback
+    | (ROLLBACK | ABORT) (WORK | TRANSACTION)? (TO SAVEPOINT? name)?               # rollback
+    | SAVEPOINT name                                                               # savepoint
+    | RELEASE SAVEPOINT? name                                                      # release
     | DEALLOCATE PREPARE? (ALL | name)                                             # deallocate
     | DECOMMISSION NODE NUMBER                                                     # decommission
     | DISCARD ALL                                                                  # discard
@@ -204,16 +206,16 @@ label : name | reservedKeyword;
 unreservedKeyword
     : ABORT | ADD | ALTER | AT | BEGIN | BETWEEN | BY | CASCADE | CHAR | CHARACTER
     | CHARACTERISTICS | COLOCATE | COMMIT | COMMITTED | CONFLICT | COPY | CSV | CUBE | CURRENT
-    | DAY | DEALLOCATE | DELETE | DELIMITER | DISCARD | DISTRIBUTED | DOUBLE | DROP | ENCODING
-    | ESCAPE | EXISTS | EXPLAIN | EXTRACT | FILTER | FIRST | FOLLOWING | GROUPING | GROUPS
-    | HEADER | HOUR | IF | INSERT | INTERVAL | ISOLATION | KEY | LAST | LEVEL | LOCAL
-    | MATERIALIZED | MINUTE | MONTH | NEXT | NOTHING | NULLS | OPERATOR | ORDINALITY | OVER
-    | PARTITION | POSITION | PRECEDING | PRECISION | PREPARE | QUOTE | RANGE | READ
-    | RECURSIVE | REPEATABLE | REPLACE | REPLICATED | RESET | RESTRICT | ROLLBACK | ROLLUP
-    | ROW | ROWS | SECOND | SERIALIZABLE | SESSION | SET | SETS | SHOW | START | STDIN
-    | STDOUT | SUBSTRING | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNCOMMITTED
-    | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR
-    | ZONE | DECOMMISSION | NODE
+    | DAY | DEALLOCATE | DECOMMISSION | DELETE | DELIMITER | DISCARD | DISTRIBUTED | DOUBLE
+    | DROP | ENCODING | ESCAPE | EXISTS | EXPLAIN | EXTRACT | FILTER | FIRST | FOLLOWING
+    | GROUPING | GROUPS | HEADER | HOUR | IF | INSERT | INTERVAL | ISOLATION | KEY | LAST
+    | LEVEL | LOCAL | MATERIALIZED | MINUTE | MONTH | NEXT | NODE | NOTHING | NULLS | OPERATOR
+    | ORDINALITY | OVER | PARTITION | POSITION | PRECEDING | PRECISION | PREPARE | QUOTE
+    | RANGE | READ | RECURSIVE | RELEASE | REPEATABLE | REPLACE | REPLICATED | RESET
+    | RESTRICT | ROLLBACK | ROLLUP | ROW | ROWS | SAVEPOINT | SECOND | SERIALIZABLE | SESSION
+    | SET | SETS | SHOW | START | STDIN | STDOUT | SUBSTRING | TIME | TIMESTAMP | TRANSACTION
+    | TRIM | UNBOUNDED | UNCOMMITTED | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN
+    | WITHOUT | WORK | WRITE | YEAR | ZONE
     ;
 
 reservedKeyword

@@ -234,12 +234,15 @@ final class CallBinder {
 
   private Expression bindNullIf(List<ParsedExpression> arguments) {
     Expression condition = binder.bindExpression(new Operation("=", arguments));
-    Expression compared = ((Call) condition).arguments().getFirst();
     // A second binding gives a subquery in the value a plan of its own.
-    Expression value =
-        context
-            .getCoercer()
-            .convertValue(binder.bindExpression(arguments.getFirst()), compared.type());
+    Expression value = binder.bindExpression(arguments.getFirst());
+    // The result has the type in which the value is compared; PostgreSQL compares a real as it is.
+    if (!value.type().equals(DataType.REAL)) {
+      value =
+          context
+              .getCoercer()
+              .convertValue(value, ((Call) condition).arguments().getFirst().type());
+    }
     return createCall(
         value.type(), ScalarFunction.CASE, condition, Expressions.createNull(value.type()), value);
   }

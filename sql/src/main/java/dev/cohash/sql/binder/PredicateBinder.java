@@ -105,7 +105,9 @@ final class PredicateBinder {
           "Use = ANY or <> ALL, or compare with the rows of unnest(array).");
     }
     Expression found =
-        elements.isPresent() ? createInList(value, elements.get()) : searchArray(value, array);
+        elements.isPresent()
+            ? createInList(value, elements.get(), true)
+            : searchArray(value, array);
     return comparison.all() ? Expressions.createNot(found) : found;
   }
 
@@ -183,10 +185,21 @@ final class PredicateBinder {
               .map(candidate -> binder.bindExpression(compareRows("=", row, candidate)))
               .toList());
     }
-    return createInList(binder.bindExpression(value), binder.bindExpressions(candidates));
+    List<Expression> bound = binder.bindExpressions(candidates);
+    return createInList(
+        binder.bindExpression(value),
+        bound,
+        bound.stream()
+            .anyMatch(
+                item -> !Expressions.getVariables(item).isEmpty() && !Coercer.isUnknown(item)));
   }
 
-  private Expression createInList(Expression value, List<Expression> candidates) {
+  /**
+   * PostgreSQL converts a list of constants to real to compare it with a real. It compares columns
+   * and array elements by operator, which uses double precision for real and another number type.
+   */
+  private Expression createInList(
+      Expression value, List<Expression> candidates, boolean byOperator) {
     if (candidates.size() == 1) {
       return operators.applyOperator("=", List.of(value, candidates.getFirst()));
     }
@@ -201,6 +214,13 @@ final class PredicateBinder {
           value.type().kind() == TypeKind.CHAR
               ? operators.convertForComparison("=", value, candidate).getLast()
               : candidate);
+    }
+    if (byOperator) {
+      operands.replaceAll(
+          item ->
+              item.type().equals(DataType.REAL)
+                  ? Expressions.createCast(item, DataType.DOUBLE)
+                  : item);
     }
     List<Expression> unified = new ArrayList<>(coercer.unifyTypes("IN", operands));
     DataType type = unified.getFirst().type();

@@ -12,6 +12,7 @@ import static dev.cohash.common.type.DataType.TEXT;
 import static dev.cohash.common.type.DataType.TIMESTAMP;
 import static dev.cohash.common.type.DataType.TIMESTAMPTZ;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+import static dev.cohash.sql.type.Constants.createText;
 
 import com.google.common.collect.Sets;
 import dev.cohash.common.expression.Call;
@@ -20,8 +21,10 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.format.DateField;
+import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.type.Constants;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
@@ -58,6 +61,7 @@ final class DateFunctions {
     }
     table.addCall("date_trunc", TIMESTAMP, ScalarFunction.DATE_TRUNC, TEXT, TIMESTAMP);
     table.addZonedCall("date_trunc", TIMESTAMPTZ, ScalarFunction.DATE_TRUNC, TEXT, TIMESTAMPTZ);
+    table.addOverload("date_trunc", DateFunctions::truncateInZone, TEXT, TIMESTAMPTZ, TEXT);
     // PostgreSQL converts a date to timestamptz first. Truncating the date is equal and cheaper.
     table.addOverload(
         "date_trunc",
@@ -117,6 +121,18 @@ final class DateFunctions {
         INTERVAL,
         ScalarFunction.MAKE_INTERVAL,
         new DataType[] {INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE});
+  }
+
+  private static Expression truncateInZone(List<Expression> arguments, FunctionContext context) {
+    return Constants.requireConstant(arguments.getLast(), "a date_trunc time zone")
+            instanceof String zone
+        ? createCall(
+            TIMESTAMPTZ,
+            ScalarFunction.DATE_TRUNC,
+            arguments.getFirst(),
+            arguments.get(1),
+            createText(TextFormat.parseZone(zone).getId()))
+        : Expressions.createNull(TIMESTAMPTZ);
   }
 
   private static Expression extractNumeric(List<Expression> arguments, FunctionContext context) {

@@ -10,6 +10,7 @@ import static dev.cohash.common.type.DataType.NUMERIC;
 import static dev.cohash.common.type.DataType.TEXT;
 import static dev.cohash.common.type.DataType.TIMESTAMP;
 import static dev.cohash.common.type.DataType.TIMESTAMPTZ;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static dev.cohash.sql.type.Coercer.isUnknown;
 import static dev.cohash.sql.type.Types.describeType;
 
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Resolves operators. */
 public final class Operators {
@@ -54,6 +56,8 @@ public final class Operators {
           "~", ScalarFunction.REGEXP_LIKE,
           "~*", ScalarFunction.REGEXP_LIKE,
           "similar to", ScalarFunction.SIMILAR_TO);
+  private static final Set<String> UNSUPPORTED_SYMBOLS =
+      Set.of("#", "@", "<<", ">>", "@>", "<@", "&&", "->", "->>");
   private static final Overloads OVERLOADS = createOverloads();
 
   private final FunctionContext context;
@@ -70,6 +74,9 @@ public final class Operators {
 
   /** Applies the operator {@code symbol}; SQLSTATE 42883 if it has no such operand types. */
   public Expression applyOperator(String symbol, List<Expression> operands) {
+    if (UNSUPPORTED_SYMBOLS.contains(symbol)) {
+      throw createUnsupportedError("operator " + symbol, "docs/functions.md lists the operators.");
+    }
     return (operands.size() == 1 ? findPrefixCall(symbol, operands) : findCall(symbol, operands))
         .orElseThrow(() -> createUndefinedError(symbol, operands));
   }

@@ -13,12 +13,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Resolves calls of scalar functions. */
 public final class ScalarFunctions {
   private static final Overloads OVERLOADS = new Overloads();
   private static final Set<String> VOLATILE_NAMES =
       Set.of("random", "gen_random_uuid", "clock_timestamp", "pg_sleep", "nextval", "set_config");
+
+  /** PostgreSQL's more common functions that Cohash lacks, to tell them from misspellings. */
+  private static final Pattern UNSUPPORTED_NAME =
+      Pattern.compile(
+          "a?(sin|cos|tan)[dh]?|atan2|degrees|radians|gcd|lcm|factorial|scale|trim_scale|to_number|to_hex"
+              + "|date_bin|isfinite|justify_\\w+|make_time(stamptz)?|statement_timestamp|bit_(and|or|xor)"
+              + "|regexp_(count|instr|matches|split_to_\\w+|substr)|encode|decode|sha\\d+|num_(non)?nulls"
+              + "|(to_|row_to_)?jsonb?(_\\w+)?");
 
   static {
     NumberFunctions.addOverloads(OVERLOADS);
@@ -41,7 +50,12 @@ public final class ScalarFunctions {
         .findCall(name, arguments, context)
         .or(() -> findPolymorphicCall(name, arguments, context))
         .or(() -> ArrayFunctions.findCall(name, arguments, context))
-        .orElseThrow(() -> createUndefinedError(name, arguments));
+        .orElseThrow(
+            () ->
+                UNSUPPORTED_NAME.matcher(name).matches()
+                    ? Errors.createUnsupportedError(
+                        "function " + name, "docs/functions.md lists the functions.")
+                    : createUndefinedError(name, arguments));
   }
 
   public static SqlException createUndefinedError(String name, List<Expression> arguments) {
@@ -51,7 +65,7 @@ public final class ScalarFunctions {
         name.equals("median")
             ? "Use percentile_cont(0.5) WITHIN GROUP (ORDER BY value)."
             : "No function matches the given name and argument types. You might need to add"
-                + " explicit type casts. docs/sql.md lists the functions.");
+                + " explicit type casts. docs/functions.md lists the functions.");
   }
 
   private static Optional<Expression> findPolymorphicCall(

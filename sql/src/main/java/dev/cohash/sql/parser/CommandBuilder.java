@@ -92,7 +92,14 @@ final class CommandBuilder {
       case SqlGrammar.BeginContext begin ->
           new Statement.Begin(readReadOnly(begin.transactionModes()));
       case SqlGrammar.CommitContext _ -> new Statement.Commit();
-      case SqlGrammar.RollbackContext _ -> new Statement.Rollback();
+      case SqlGrammar.RollbackContext rollback ->
+          rollback.name() == null
+              ? new Statement.Rollback()
+              : new Statement.RollbackToSavepoint(readName(rollback.name()));
+      case SqlGrammar.SavepointContext savepoint ->
+          new Statement.Savepoint(readName(savepoint.name()));
+      case SqlGrammar.ReleaseContext release ->
+          new Statement.ReleaseSavepoint(readName(release.name()));
       case SqlGrammar.DeallocateContext deallocate ->
           new Statement.Deallocate(deallocate.ALL() != null ? null : readName(deallocate.name()));
       case SqlGrammar.DecommissionContext decommission ->

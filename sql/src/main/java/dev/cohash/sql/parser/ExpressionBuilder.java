@@ -3,6 +3,8 @@ package dev.cohash.sql.parser;
 import static dev.cohash.sql.parser.Tokens.readName;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedExpression.ArrayComparison;
@@ -87,9 +89,16 @@ final class ExpressionBuilder {
     return switch (context) {
       case SqlGrammar.ConnectiveContext connective -> buildConnective(connective);
       case SqlGrammar.NotContext not -> negateIf(true, buildExpression(not.expression()));
-      case SqlGrammar.ComparisonContext comparison ->
-          new Operation(
-              readSymbol(comparison.comparisonSymbol()), buildExpressions(comparison.expression()));
+      case SqlGrammar.ComparisonContext comparison -> {
+        String symbol = readSymbol(comparison.comparisonSymbol());
+        if (comparison.expression(0) instanceof SqlGrammar.ComparisonContext) {
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR,
+              "syntax error at or near \"" + symbol + "\"",
+              "Comparisons cannot be chained. Use AND, BETWEEN or parentheses.");
+        }
+        yield new Operation(symbol, buildExpressions(comparison.expression()));
+      }
       case SqlGrammar.BetweenContext between ->
           negateIf(between.NOT() != null, buildBetween(between));
       case SqlGrammar.InContext in -> negateIf(in.NOT() != null, buildIn(in));

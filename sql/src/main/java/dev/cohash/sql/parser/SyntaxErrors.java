@@ -21,8 +21,8 @@ final class SyntaxErrors {
   private static final Set<String> STATEMENT_WORDS =
       splitWords(
           "analyze call checkpoint close cluster comment declare do execute fetch grant import"
-              + " listen load lock merge move notify prepare reassign refresh reindex release"
-              + " revoke savepoint security truncate unlisten update vacuum");
+              + " listen load lock merge move notify prepare reassign refresh reindex"
+              + " revoke security truncate unlisten update vacuum");
 
   /** The statements of which the grammar has few forms, which their first words select. */
   private static final Set<String> DEFINITION_WORDS = splitWords("create alter drop discard");
@@ -37,7 +37,6 @@ final class SyntaxErrors {
       Map.of(
           "update", "Use INSERT ... ON CONFLICT (key) DO UPDATE, or COPY with ON_CONFLICT update.",
           "truncate", "Use DELETE, or drop the table and create it again.",
-          "savepoint", "A transaction is one load batch, which commits or fails as a whole.",
           "index", "Queries use the primary key, the join index and block statistics.",
           "tablesample", "SET cohash.sample_percent, which also gives confidence intervals.",
           "unique", "Only the primary key can be unique.",
@@ -100,8 +99,7 @@ final class SyntaxErrors {
         || (first.equals("CREATE") && TABLE_CLAUSE_WORDS.contains(last) && !words.contains("VIEW"))
         || (first.equals("CREATE") && previous.equals("DEFAULT"))
         || ((first.equals("EXPLAIN") || first.equals("WITH"))
-            && Set.of("INSERT", "UPDATE", "DELETE").contains(last))
-        || (first.equals("ROLLBACK") && last.equals("TO"))) {
+            && Set.of("INSERT", "UPDATE", "DELETE").contains(last))) {
       return previous.equals("DEFAULT") ? previous : last + " in " + first;
     }
     if (last.equals("WITH") && previous.startsWith("ROW")) {
