@@ -89,9 +89,15 @@ then could not connect: its first type lookup runs under a savepoint. A savepoin
 write needs no partial rollback of the batch, so those are supported.
 
 ## Comparison with PostgreSQL
-A corpus of about 250 statements, many with a dozen or more expressions, ran on PostgreSQL 15 and on
+A corpus of about 270 statements, many with a dozen or more expressions, ran on PostgreSQL 15 and on
 a cluster, comparing column names, type ids, the text of every value, and SQLSTATEs. Besides
 deliberate refusals and extensions, it found that `extract(hour FROM date)` was accepted, three
 result types that differed between string kinds, and missing bit operators. The corpus is now
 `system-tests/src/test/resources/sql/dialect.test`. It missed that a qualified GROUP BY key was
 looked up unqualified, which the random query generator found.
+
+Random expressions without protective parentheses test precedence and coercion together. The first
+6,000 found one wrong value (`nullif` widened a real) and that `a < b < c` was accepted. Of 10,000
+new ones after the fix, 9,395 had the same name, type and value (to 12 digits), and 434 the same
+SQLSTATE. The other 171 are errors in PostgreSQL: 85 chain `IS` predicates, which Cohash accepts
+from left to right, and 86 fail with another code.
