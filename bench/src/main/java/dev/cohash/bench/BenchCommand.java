@@ -2,16 +2,25 @@ package dev.cohash.bench;
 
 import dev.cohash.bench.depth.DepthCommand;
 import dev.cohash.bench.load.LoadBenchCommand;
+import dev.cohash.bench.peak.LocalTarget;
 import dev.cohash.bench.peak.PeakOptions;
 import dev.cohash.bench.peak.PeakReport;
 import dev.cohash.bench.peak.PeakScenario;
+import dev.cohash.bench.peak.PeakTarget;
+import dev.cohash.bench.peak.RemoteTarget;
 import dev.cohash.bench.retail.RetailGenerator;
 import dev.cohash.bench.retail.RetailOptions;
 import dev.cohash.launcher.ClusterSpec;
+import dev.cohash.rpc.ChannelSecurity;
+import dev.cohash.rpc.Credentials;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,6 +58,25 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Turns off TLS between processes, to measure its cost.")
   private boolean plaintext;
 
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      description =
+          "Repeated for each coordinator of a running cluster to use instead. It needs --fault-injection on its nodes, and the data of \"generate --url\" with the same data options.")
+  private List<String> sqlUrls = new ArrayList<>();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIRECTORY",
+      description = "The keys of that cluster.")
+  private @Nullable Path credentialsDirectory;
+
+  @Option(
+      names = "--query-log",
+      paramLabel = "FILE",
+      description = "Receives a CSV line per query.")
+  private @Nullable Path queryLogFile;
+
   @Mixin private RetailOptions data = new RetailOptions(10_000_000, 4);
   @Mixin private PeakOptions peak;
 
@@ -56,15 +84,39 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException {
     PrintWriter progress = commandSpec.commandLine().getErr();
     RetailGenerator generator = data.createGenerator();
+    if (!sqlUrls.isEmpty()) {
+      ChannelSecurity security =
+          credentialsDirectory == null
+              ? ChannelSecurity.PLAINTEXT
+              : new Credentials(credentialsDirectory).createChannelSecurity();
+      return runScenario(
+          new RemoteTarget(
+              sqlUrls,
+              security,
+              directory == null ? Path.of(System.getProperty("java.io.tmpdir")) : directory),
+          generator);
+    }
     try (TemporaryCluster cluster =
         TemporaryCluster.start(
             directory,
             new ClusterSpec(nodeCount, partitionCount, coordinatorCount, 2, true, !plaintext),
             progress)) {
       cluster.loadHistory(generator, data.getBatchCount());
+      cluster.getCluster().awaitReplication(Duration.ofMinutes(5));
+      return runScenario(new LocalTarget(cluster.getCluster()), generator);
+    }
+  }
+
+  private int runScenario(PeakTarget target, RetailGenerator generator)
+      throws IOException, SQLException {
+    try (target) {
       PeakReport report =
-          new PeakScenario(cluster.getCluster(), generator, peak, progress).runScenario();
+          new PeakScenario(target, generator, peak, commandSpec.commandLine().getErr())
+              .runScenario();
       commandSpec.commandLine().getOut().println(report.formatReport());
+      if (queryLogFile != null) {
+        Files.write(queryLogFile, report.formatQueryLog());
+      }
       return report.getViolations().isEmpty() ? 0 : 1;
     }
   }

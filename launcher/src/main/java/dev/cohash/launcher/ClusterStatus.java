@@ -1,10 +1,13 @@
 package dev.cohash.launcher;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The health of a cluster, from a coordinator's system views. {@code nodes} is keyed by id. */
@@ -23,6 +26,26 @@ public record ClusterStatus(
       boolean reachable,
       int replicaCount,
       int currentReplicaCount) {}
+
+  /** Returns the status from the first coordinator that has a quorum, or else that responds. */
+  public static ClusterStatus readBestStatus(List<String> sqlUrls) throws IOException {
+    ClusterStatus status = null;
+    IOException failure = new IOException("no coordinator is running");
+    for (String sqlUrl : sqlUrls) {
+      try (Connection connection = SqlUrl.openConnection(sqlUrl, Duration.ofSeconds(5))) {
+        status = readStatus(connection);
+        if (status.quorumAvailable()) {
+          break;
+        }
+      } catch (SQLException e) {
+        failure = new IOException(e.getMessage(), e);
+      }
+    }
+    if (status == null) {
+      throw failure;
+    }
+    return status;
+  }
 
   public static ClusterStatus readStatus(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {

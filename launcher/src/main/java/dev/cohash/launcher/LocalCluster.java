@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -35,7 +34,6 @@ public final class LocalCluster {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
 
   public enum Signal {
     STOP,
@@ -218,25 +216,13 @@ public final class LocalCluster {
     stopProcesses(getProcesses().stream().map(ProcessEntry::id).toList());
   }
 
-  /** Returns the status from the first coordinator that has a quorum, or else that responds. */
   public ClusterStatus readStatus() throws IOException {
-    ClusterStatus status = null;
-    IOException failure = new IOException("no coordinator is running");
-    for (ProcessEntry process : getProcesses()) {
-      if (process.role() == Role.COORDINATOR
-          && process.findProcess().isPresent()
-          && (status == null || !status.quorumAvailable())) {
-        try {
-          status = readStatus(process);
-        } catch (IOException e) {
-          failure = e;
-        }
-      }
-    }
-    if (status == null) {
-      throw failure;
-    }
-    return status;
+    return ClusterStatus.readBestStatus(
+        getProcesses().stream()
+            .filter(
+                process -> process.role() == Role.COORDINATOR && process.findProcess().isPresent())
+            .map(process -> requireNonNull(process.sqlUrl()))
+            .toList());
   }
 
   /** Returns when every partition has its full count of current replicas. */
@@ -259,7 +245,11 @@ public final class LocalCluster {
     awaitStatus(this::readStatus, isReady, started, timeout);
     for (ProcessEntry process : started) {
       if (process.role() == Role.COORDINATOR) {
-        awaitStatus(() -> readStatus(process), isReady, started, timeout);
+        awaitStatus(
+            () -> ClusterStatus.readBestStatus(List.of(requireNonNull(process.sqlUrl()))),
+            isReady,
+            started,
+            timeout);
       }
     }
   }
@@ -297,17 +287,6 @@ public final class LocalCluster {
                   .formatted(process.id(), ProcessLauncher.getLogFile(directory, process.id())));
         }
       }
-    }
-  }
-
-  private static ClusterStatus readStatus(ProcessEntry coordinator) throws IOException {
-    Properties properties = new Properties();
-    properties.setProperty("socketTimeout", String.valueOf(STATUS_TIMEOUT.toSeconds()));
-    try (Connection connection =
-        SqlUrl.openConnection(requireNonNull(coordinator.sqlUrl()), properties)) {
-      return ClusterStatus.readStatus(connection);
-    } catch (SQLException e) {
-      throw new IOException(coordinator.id() + ": " + e.getMessage(), e);
     }
   }
 

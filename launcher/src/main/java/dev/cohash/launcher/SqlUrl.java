@@ -7,6 +7,7 @@ import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +22,14 @@ public final class SqlUrl {
   /** A URL without a password takes it from {@code PGPASSWORD}. */
   public static Connection openConnection(String url) throws SQLException {
     return openConnection(url, new Properties());
+  }
+
+  /** The connection fails if the server is silent for {@code timeout}. */
+  public static Connection openConnection(String url, Duration timeout) throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("connectTimeout", String.valueOf(timeout.toSeconds()));
+    properties.setProperty("socketTimeout", String.valueOf(timeout.toSeconds()));
+    return openConnection(url, properties);
   }
 
   /** {@code driverProperties} are those of the PostgreSQL JDBC driver. */

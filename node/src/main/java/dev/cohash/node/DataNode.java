@@ -10,6 +10,7 @@ import dev.cohash.node.replication.ReplicationService;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.query.PauseInjection;
 import dev.cohash.storage.ReplicaStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,6 +61,9 @@ public final class DataNode implements AutoCloseable {
     resources.register(transport::close);
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     new QueryService(transport, backend, random, config.faultInjection());
+    if (config.faultInjection()) {
+      transport.registerBlockingHandler(PauseInjection.class, ProcessPauser::pauseProcess);
+    }
     return transport.getLocalAddress();
   }
 

@@ -5,10 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.cohash.bench.peak.FaultLog.Fault;
 import dev.cohash.bench.peak.FaultLog.Replica;
 import dev.cohash.launcher.ClusterStatus;
-import dev.cohash.launcher.LocalCluster;
-import dev.cohash.launcher.ProcessEntry;
 import dev.cohash.rpc.Address;
-import dev.cohash.rpc.query.DelayInjectionClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,28 +14,24 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Injects the faults of the peak scenario. Half of the down nodes are killed, which resets their
- * connections, and half are paused, which is silent. Confined to one thread.
- */
+/** Injects the faults of the peak scenario. Confined to one thread. */
 final class FaultInjector implements AutoCloseable {
   static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
 
   private static final int STEPS_PER_SLOW_SET = 5;
   private static final int STEPS_PER_DOWN_SET = 45;
 
-  private final LocalCluster cluster;
+  private final PeakTarget cluster;
   private final PeakOptions options;
   private final FaultLog log;
   private final SplittableRandom random;
-  private final int nodeCount;
-  private final DelayInjectionClient delayClient;
+
   private final Map<Integer, Fault> downNodes = new HashMap<>();
 
   /** A returning node counts as affected until it has caught up. */
@@ -50,17 +43,14 @@ final class FaultInjector implements AutoCloseable {
   private @Nullable Fault slowFault;
   private ClusterStatus status;
   private int stepCount;
-  private int failureCount;
 
-  FaultInjector(LocalCluster cluster, PeakOptions options, FaultLog log, SplittableRandom random)
+  FaultInjector(PeakTarget cluster, PeakOptions options, FaultLog log, SplittableRandom random)
       throws IOException {
     this.cluster = cluster;
     this.options = options;
     this.log = log;
     this.random = random;
-    this.nodeCount = cluster.getSpec().nodeCount();
     this.status = cluster.readStatus();
-    this.delayClient = new DelayInjectionClient(cluster.createChannelSecurity());
   }
 
   /** Advances by {@link #STEP_INTERVAL}. */
@@ -70,7 +60,7 @@ final class FaultInjector implements AutoCloseable {
     }
     if (stepCount % STEPS_PER_DOWN_SET == 0) {
       restoreNodes();
-      failNodes(drawSubset(IntStream.range(0, nodeCount).boxed().toList(), options.downPercent));
+      failNodes(drawSubset(List.copyOf(status.nodes().keySet()), options.downPercent));
     }
     if (stepCount % STEPS_PER_SLOW_SET == 0) {
       delayReplicas(drawSubset(log.listReplicas(), options.slowPercent));
@@ -80,14 +70,16 @@ final class FaultInjector implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (delayClient) {
-      restoreNodes();
-      delayReplicas(List.of());
-    }
+    restoreNodes();
+    delayReplicas(List.of());
   }
 
-  private void observeRecoveries() throws IOException {
-    status = cluster.readStatus();
+  private void observeRecoveries() {
+    try {
+      status = cluster.readStatus();
+    } catch (IOException e) {
+      return; // No coordinator responds, so the nodes still count as affected.
+    }
     recoveringNodes
         .entrySet()
         .removeIf(
@@ -109,17 +101,15 @@ final class FaultInjector implements AutoCloseable {
       Fault unfinished = recoveringNodes.remove(nodeId);
       downNodes.put(
           nodeId, unfinished != null ? unfinished : log.recordStart(Set.of(nodeId), Set.of()));
-      cluster.signalProcesses(
-          failureCount++ % 2 == 0 ? LocalCluster.Signal.KILL : LocalCluster.Signal.STOP,
-          List.of(ProcessEntry.Role.NODE.formatId(nodeId)));
+      cluster.failNode(
+          nodeId,
+          Objects.requireNonNull(status.nodes().get(nodeId)),
+          STEP_INTERVAL.multipliedBy(STEPS_PER_DOWN_SET));
     }
   }
 
   private void restoreNodes() throws IOException {
-    List<String> processIds =
-        downNodes.keySet().stream().map(ProcessEntry.Role.NODE::formatId).toList();
-    cluster.signalProcesses(LocalCluster.Signal.CONT, processIds);
-    cluster.startProcesses(processIds);
+    cluster.restoreNodes(downNodes.keySet());
     recoveringNodes.putAll(downNodes);
     downNodes.clear();
   }
@@ -142,7 +132,8 @@ final class FaultInjector implements AutoCloseable {
             delayedNodeIds.add(nodeId);
             acknowledgements.put(
                 nodeId,
-                delayClient
+                cluster
+                    .getInjectionClient()
                     .setDelays(new Address(node.host(), node.port()), delays)
                     .handle((_, failure) -> failure == null && delays.isEmpty()));
           }

@@ -17,10 +17,13 @@ final class LiveLoader {
   private final List<String> sqlUrls;
   private final RetailGenerator generator;
   private final long batchLineCount;
+  private final int earlierBatchCount;
   private final List<Duration> latencies = new CopyOnWriteArrayList<>();
   private final List<String> failures = new CopyOnWriteArrayList<>();
 
-  LiveLoader(List<String> sqlUrls, RetailGenerator generator, long batchLineCount) {
+  LiveLoader(
+      List<String> sqlUrls, RetailGenerator generator, long batchLineCount, int earlierBatchCount) {
+    this.earlierBatchCount = earlierBatchCount;
     this.sqlUrls = sqlUrls;
     this.generator = generator;
     this.batchLineCount = batchLineCount;
@@ -29,11 +32,13 @@ final class LiveLoader {
   void loadNextBatch() {
     long startNanos = System.nanoTime();
     try (Connection connection =
-        SqlUrl.openConnection(sqlUrls.get((latencies.size() + failures.size()) % sqlUrls.size()))) {
+        SqlUrl.openConnection(
+            sqlUrls.get((latencies.size() + failures.size()) % sqlUrls.size()),
+            Duration.ofMinutes(2))) {
       RetailLoader.loadBatch(
           connection,
           generator,
-          generator.getSpec().getLiveBatch(latencies.size(), batchLineCount));
+          generator.getSpec().getLiveBatch(earlierBatchCount + latencies.size(), batchLineCount));
       latencies.add(Duration.ofNanos(System.nanoTime() - startNanos));
     } catch (SQLException | IOException e) {
       failures.add(String.valueOf(e.getMessage()));

@@ -3,6 +3,7 @@ package dev.cohash.bench.peak;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.base.Joiner;
 import com.google.common.math.Quantiles;
 import dev.cohash.bench.TextTable;
 import dev.cohash.bench.check.AnswerCheck;
@@ -65,6 +66,34 @@ public final class PeakReport {
     return violations;
   }
 
+  /** Returns a CSV line per query, after a header, for relating queries to external faults. */
+  public List<String> formatQueryLog() {
+    long epochOffsetMillis = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+    List<String> lines =
+        new ArrayList<>(
+            List.of(
+                "arrival_epoch_ms,query,latency_ms,exact,useful,included_partitions,intervals,covering_intervals,sqlstate"));
+    for (Outcome outcome : outcomes) {
+      QueryRecord query = outcome.query();
+      AnswerCheck check = outcome.check();
+      lines.add(
+          Joiner.on(',')
+              .join(
+                  epochOffsetMillis + query.arrivalNanos() / 1_000_000,
+                  query.queryName(),
+                  query.latencyNanos() / 1_000_000,
+                  outcome.isExact(),
+                  outcome.isUseful(),
+                  query.answer() == null ? 0 : query.answer().includedPartitionCount(),
+                  check == null ? 0 : check.getIntervalCount(),
+                  check == null ? 0 : check.getCoveringIntervalCount(),
+                  query.error() == null
+                      ? ""
+                      : query.error().substring(0, query.error().indexOf(' '))));
+    }
+    return lines;
+  }
+
   public String formatReport() {
     List<String> sections = new ArrayList<>(List.of(formatQueries().toString()));
     addList(
@@ -123,7 +152,8 @@ public final class PeakReport {
     table.addRow("  latency p50 / p99 / max, ms", formatLatencies(healthy));
     table.addRow("Coverage of approximate answers", formatCoverage(outcomes));
     table.addRow(
-        "CPU of all processes per query, ms", cpuTime.toMillis() / Math.max(1, outcomes.size()));
+        "CPU of all processes per query, ms",
+        cpuTime.isZero() ? "-" : cpuTime.toMillis() / Math.max(1, outcomes.size()));
     table.addRow(
         "Batches acknowledged / failed",
         loader.getAcknowledgedCount() + " / " + loader.getFailures().size());

@@ -1,11 +1,10 @@
 package dev.cohash.bench.peak;
 
-
 import dev.cohash.bench.check.AnswerCheck;
 import dev.cohash.bench.check.LabeledAnswer;
 import dev.cohash.bench.check.ReferenceDatabase;
 import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.launcher.LocalCluster;
+import dev.cohash.bench.retail.RetailSpec;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -27,13 +26,13 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs the peak scenario on a cluster that holds the retail history, then checks every answer. */
 public final class PeakScenario {
-  private final LocalCluster cluster;
+  private final PeakTarget cluster;
   private final RetailGenerator generator;
   private final PeakOptions options;
   private final PrintWriter progress;
 
   public PeakScenario(
-      LocalCluster cluster, RetailGenerator generator, PeakOptions options, PrintWriter progress) {
+      PeakTarget cluster, RetailGenerator generator, PeakOptions options, PrintWriter progress) {
     this.cluster = cluster;
     this.generator = generator;
     this.options = options;
@@ -42,9 +41,11 @@ public final class PeakScenario {
 
   public PeakReport runScenario() throws IOException, SQLException {
     SplittableRandom random = new SplittableRandom(options.faultSeed);
-    long historyVersion = cluster.awaitReplication(Duration.ofMinutes(5)).loadVersion();
+    long startVersion = cluster.readStatus().loadVersion();
+    int earlierBatchCount = countLiveBatches();
     FaultLog faultLog = new FaultLog(readPlacement());
-    LiveLoader loader = new LiveLoader(cluster.getSqlUrls(), generator, options.loadLineCount);
+    LiveLoader loader =
+        new LiveLoader(cluster.getSqlUrls(), generator, options.loadLineCount, earlierBatchCount);
     try (QueryDriver driver =
         new QueryDriver(cluster.getSqlUrls(), options.connectionCount, generator.getSpec())) {
       progress.printf("Warming up for %d s%n", options.warmUpSeconds);
@@ -60,7 +61,8 @@ public final class PeakScenario {
       progress.printf("Checking %d answers against DuckDB%n", records.size());
       List<String> violations = new ArrayList<>();
       List<PeakReport.Outcome> outcomes =
-          checkAnswers(records, historyVersion, faultLog, violations);
+          checkAnswers(
+              records, startVersion, startVersion - earlierBatchCount, faultLog, violations);
       return new PeakReport(
           outcomes,
           violations,
@@ -114,10 +116,15 @@ public final class PeakScenario {
 
   /** Replays the live batches into DuckDB, and checks each answer at its own load version. */
   private List<PeakReport.Outcome> checkAnswers(
-      List<QueryRecord> records, long historyVersion, FaultLog faultLog, List<String> violations)
+      List<QueryRecord> records,
+      long startVersion,
+      long historyVersion,
+      FaultLog faultLog,
+      List<String> violations)
       throws IOException, SQLException {
     List<PeakReport.Outcome> outcomes = new ArrayList<>();
-    try (ReferenceDatabase reference = new ReferenceDatabase(cluster.getDirectory(), generator)) {
+    try (ReferenceDatabase reference =
+        new ReferenceDatabase(cluster.getScratchDirectory(), generator)) {
       reference.loadBatch(generator.getSpec().getHistoryBatch(0, 1));
       int liveBatchCount = 0;
       for (QueryRecord record :
@@ -138,7 +145,7 @@ public final class PeakScenario {
               .limit(1)
               .forEach(violation -> violations.add("%s in %s".formatted(violation, record.sql())));
           if (answer.exact()
-              && answer.loadVersion() < historyVersion + record.acknowledgedBatchCount()) {
+              && answer.loadVersion() < startVersion + record.acknowledgedBatchCount()) {
             violations.add(
                 "P4: an exact answer at load version %d omits an acknowledged batch"
                     .formatted(answer.loadVersion()));
@@ -154,6 +161,25 @@ public final class PeakScenario {
     }
     outcomes.sort(Comparator.comparingLong(outcome -> outcome.query().arrivalNanos()));
     return outcomes;
+  }
+
+  /** Returns how many live batches earlier runs have loaded. */
+  private int countLiveBatches() throws IOException, SQLException {
+    try (Connection connection = SqlUrl.openConnection(cluster.getSqlUrls().getFirst());
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET cohash.answer_mode = exact; SET cohash.deadline = '1min'");
+      try (ResultSet row = statement.executeQuery("SELECT count(*) FROM orders")) {
+        row.next();
+        RetailSpec.OrderRange first = generator.getSpec().getLiveBatch(0, options.loadLineCount);
+        long addedCount = row.getLong(1) - first.start();
+        if (addedCount < 0 || addedCount % (first.end() - first.start()) != 0) {
+          throw new IOException(
+              "the cluster has %d orders, which does not match --lines and --load-lines"
+                  .formatted(row.getLong(1)));
+        }
+        return Math.toIntExact(addedCount / (first.end() - first.start()));
+      }
+    }
   }
 
   private List<List<Integer>> readPlacement() throws IOException, SQLException {

@@ -4,13 +4,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.bench.check.LabeledAnswer;
 import dev.cohash.bench.retail.PricingQuery;
 import dev.cohash.bench.retail.RetailSpec;
-import dev.cohash.launcher.SqlUrl;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -19,18 +16,15 @@ import java.util.function.IntSupplier;
 
 /** Sends the pricing mix open-loop: arrivals follow the schedule, whatever earlier queries do. */
 final class QueryDriver implements AutoCloseable {
-  private static final String SOCKET_TIMEOUT_SECONDS = "30";
 
   private final List<PricingQuery> queries = PricingQuery.listQueries();
-  private final BlockingQueue<Connection> idleConnections = new LinkedBlockingQueue<>();
+  private final BlockingQueue<FailoverClient> idleClients = new LinkedBlockingQueue<>();
   private final RetailSpec spec;
 
   QueryDriver(List<String> sqlUrls, int connectionCount, RetailSpec spec) throws SQLException {
     this.spec = spec;
-    Properties properties = new Properties();
-    properties.setProperty("socketTimeout", SOCKET_TIMEOUT_SECONDS);
     for (int index = 0; index < connectionCount; index++) {
-      idleConnections.add(SqlUrl.openConnection(sqlUrls.get(index % sqlUrls.size()), properties));
+      idleClients.add(new FailoverClient(sqlUrls, index));
     }
   }
 
@@ -58,17 +52,17 @@ final class QueryDriver implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    for (Connection connection : idleConnections) {
-      connection.close();
+    for (FailoverClient client : idleClients) {
+      client.close();
     }
   }
 
   private QueryRecord sendQuery(
       String name, String sql, long arrivalNanos, IntSupplier acknowledgedBatchCount) {
-    Connection connection = Uninterruptibles.takeUninterruptibly(idleConnections);
+    FailoverClient client = Uninterruptibles.takeUninterruptibly(idleClients);
     int batchCount = acknowledgedBatchCount.getAsInt();
     try {
-      LabeledAnswer answer = LabeledAnswer.runQuery(connection, sql);
+      LabeledAnswer answer = client.runQuery(sql);
       return new QueryRecord(
           name, sql, arrivalNanos, System.nanoTime() - arrivalNanos, batchCount, answer, null);
     } catch (SQLException e) {
@@ -81,7 +75,7 @@ final class QueryDriver implements AutoCloseable {
           null,
           e.getSQLState() + " " + e.getMessage());
     } finally {
-      idleConnections.add(connection);
+      idleClients.add(client);
     }
   }
 }

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Makes partition replicas slow, for benchmarks and fault tests. Thread-safe. */
+/** Delays partition replicas and pauses nodes, for benchmarks and fault tests. Thread-safe. */
 public final class DelayInjectionClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -23,6 +23,12 @@ public final class DelayInjectionClient implements AutoCloseable {
   public CompletableFuture<Acknowledgement> setDelays(
       Address node, Map<Integer, Integer> delayMillisByPartition) {
     return transport.sendRequest(node, new DelayInjection(delayMillisByPartition), TIMEOUT);
+  }
+
+  /** Stops the process of {@code node} for {@code duration}. It may stop before it responds. */
+  public CompletableFuture<Acknowledgement> pauseProcess(Address node, Duration duration) {
+    return transport.sendRequest(
+        node, new PauseInjection(Math.toIntExact(duration.toSeconds())), TIMEOUT);
   }
 
   @Override
