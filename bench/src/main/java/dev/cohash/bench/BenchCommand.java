@@ -1,5 +1,7 @@
 package dev.cohash.bench;
 
+import dev.cohash.bench.coverage.CoverageCommand;
+
 import dev.cohash.bench.depth.DepthCommand;
 import dev.cohash.bench.load.LoadBenchCommand;
 import dev.cohash.bench.peak.LocalTarget;
@@ -32,7 +34,7 @@ import picocli.CommandLine.Spec;
 /** The {@code bench} command. It exits with 1 if a promise was broken. */
 @Command(
     name = "bench",
-    subcommands = {LoadBenchCommand.class, DepthCommand.class},
+    subcommands = {CoverageCommand.class, LoadBenchCommand.class, DepthCommand.class},
     description =
         "Runs the peak scenario on a new local cluster, and checks every answer against DuckDB.")
 public final class BenchCommand implements Callable<Integer> {

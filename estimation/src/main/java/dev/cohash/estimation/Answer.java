@@ -10,9 +10,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param label null if the query reads no user table
  * @param rounds one entry per fragment that ran
+ * @param relativeError the largest half-width of an interval relative to its estimate, or share of
+ *     unseen rows; 0 if exact, and infinite if a row is uncertain
  */
 public record Answer(
     List<ResultColumn> columns,
     Batch rows,
     @Nullable AnswerLabel label,
-    List<RoundStatistics> rounds) {}
+    List<RoundStatistics> rounds,
+    double relativeError) {}

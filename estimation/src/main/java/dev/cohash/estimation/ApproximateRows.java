@@ -47,6 +47,7 @@ final class ApproximateRows {
   private final BitSet outputsWithInterval = new BitSet();
   private final AnswerColumns columns;
   private boolean hasPossiblyMissingRow;
+  private double relativeError;
 
   ApproximateRows(QueryPlan plan, AnswerShape shape, Stage stage, BoundedPlan result) {
     this.plan = plan;
@@ -95,6 +96,17 @@ final class ApproximateRows {
     unseenRows.forEach(rowIndex -> appendRow(rowIndex, RowStatus.POSSIBLY_MISSING));
     appendUnseenNames(maxMissingGroups - nearMisses.size());
     return columns;
+  }
+
+  /** See {@link Answer#relativeError}; valid after {@link #collectRows}. */
+  double getRelativeError() {
+    double unseenCount =
+        result.unseenRows().stream()
+            .mapToDouble(unseen -> unseen.frequency().expectedCount())
+            .sum();
+    return rows.getRowCount() == 0
+        ? Double.POSITIVE_INFINITY
+        : Math.max(relativeError, unseenCount / rows.getRowCount());
   }
 
   /** Returns false only if hard bounds rule out that the true result has further rows. */
@@ -168,6 +180,27 @@ final class ApproximateRows {
       }
     }
     columns.finishRow(status);
+    relativeError =
+        Math.max(
+            relativeError,
+            status == RowStatus.PRESENT
+                ? computeRelativeError(rowIndex)
+                : Double.POSITIVE_INFINITY);
+  }
+
+  private double computeRelativeError(int rowIndex) {
+    double widest = 0;
+    for (int index = 0; index < outputs.size(); index++) {
+      EstimatedRows.Column column = rows.getUncertainColumn(index);
+      if (column != null && column.isCertain()[rowIndex] != 1) {
+        double halfWidth =
+            (column.highs()[rowIndex] - column.lows()[rowIndex])
+                / 2
+                / Math.abs(column.encodedEstimates()[rowIndex]);
+        widest = Double.isNaN(halfWidth) ? Double.POSITIVE_INFINITY : Math.max(widest, halfWidth);
+      }
+    }
+    return widest;
   }
 
   private boolean isProven(int rowIndex, int outputIndex, EstimatedRows.Column column) {

@@ -89,6 +89,7 @@ public final class QueryExecutor {
     BoundedPlan result = stage.computeEstimates();
     AnswerLabel label = createLabel(rounds, false);
     Batch rows;
+    double relativeError = 0;
     if (label.isExact() || !plan.readsUserTable()) {
       Batch values =
           Engine.executePlan(
@@ -108,6 +109,7 @@ public final class QueryExecutor {
       ApproximateRows approximation = new ApproximateRows(plan, shape, stage, result);
       AnswerColumns columns = approximation.collectRows(environment.maxMissingGroups());
       label = createLabel(rounds, approximation.mayMissRows());
+      relativeError = approximation.getRelativeError();
       if (columns.getRowCount() == 0) {
         columns.appendNullRow();
       }
@@ -117,7 +119,8 @@ public final class QueryExecutor {
         shape.getDescriptions(),
         rows,
         plan.readsUserTable() ? label : null,
-        rounds.stream().map(QueryExecutor::summarizeRound).toList());
+        rounds.stream().map(QueryExecutor::summarizeRound).toList(),
+        relativeError);
   }
 
   /** A partition is included only if every round counted it. */

@@ -21,6 +21,10 @@ import java.util.stream.Stream;
 
 /** The tallies of several queries at several levels of availability. */
 public final class CoverageReport {
+  /** With fewer answers, a shortfall that chance explains is not a failure. */
+  public static final int CONCLUSIVE_ANSWER_COUNT = 1000;
+
+  private static final double MIN_COVERAGE = 0.93;
   private static final double USEFUL_HALF_WIDTH = 0.05;
   private static final double MAX_WRONG_PRESENT_SHARE = 0.05;
 
@@ -32,12 +36,12 @@ public final class CoverageReport {
     return PricingQuery.listQueries("/dev/cohash/bench/coverage/constructs.sql");
   }
 
-  public CoverageTally getTally(String queryName, String level) {
+  public synchronized CoverageTally getTally(String queryName, String level) {
     return tallies.row(queryName).computeIfAbsent(level, _ -> new CoverageTally());
   }
 
-  /** Returns the broken promises, and the queries whose coverage is below {@code minCoverage}. */
-  public List<String> listFailures(double minCoverage) {
+  /** Returns the broken promises. */
+  public List<String> listFailures() {
     List<String> failures = new ArrayList<>();
     for (Table.Cell<String, String, CoverageTally> cell : tallies.cellSet()) {
       String prefix = cell.getRowKey() + " at " + cell.getColumnKey() + ": ";
@@ -45,11 +49,17 @@ public final class CoverageReport {
       tally.getViolations().stream()
           .limit(1)
           .forEach(violation -> failures.add(prefix + violation));
-      if (tally.getCoverage() < minCoverage) {
+      // Three standard errors, if the intervals of one answer all miss together.
+      double tolerance =
+          tally.getAnswerCount() >= CONCLUSIVE_ANSWER_COUNT
+              ? 0
+              : 3
+                  * Math.sqrt(
+                      MIN_COVERAGE * (1 - MIN_COVERAGE) / Math.max(1, tally.getAnswerCount()));
+      if (tally.getCoverage() < MIN_COVERAGE - tolerance) {
         failures.add(prefix + "coverage is " + formatPercent(tally.getCoverage()) + "%");
       }
-      if (tally.getWrongPresentShare()
-          > MAX_WRONG_PRESENT_SHARE + CoverageTally.MIN_COVERAGE - minCoverage) {
+      if (tally.getWrongPresentShare() > MAX_WRONG_PRESENT_SHARE + tolerance) {
         failures.add(
             prefix
                 + formatPercent(tally.getWrongPresentShare())
@@ -120,6 +130,9 @@ public final class CoverageReport {
   }
 
   private static String formatCell(CoverageTally tally) {
+    if (tally.getAnswerCount() == 0) {
+      return "";
+    }
     double halfWidth = 100 * tally.getMedianHalfWidth();
     return "%s (%s)%s"
         .formatted(

@@ -10,9 +10,6 @@ import java.util.Set;
 
 /** Accumulates the checks of the approximate answers to one query. Thread-safe. */
 public final class CoverageTally {
-  /** The coverage that the intervals promise. */
-  public static final double MIN_COVERAGE = 0.93;
-
   private final List<Double> medianHalfWidths = new ArrayList<>();
   private final Set<String> violations = new LinkedHashSet<>();
   private long intervalCount;

@@ -1,5 +1,6 @@
 package dev.cohash.bench.coverage;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
 import dev.cohash.bench.retail.PricingQuery;
@@ -7,7 +8,12 @@ import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import java.io.IOException;
+import java.io.StringReader;
 import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,6 +21,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.apache.commons.statistics.distribution.TDistribution;
+import org.postgresql.PGConnection;
 
 /**
  * Three flat tables on which textbook intervals fail. Customers have a log-normal number of sales.
@@ -73,8 +80,25 @@ public final class SkewedSales {
         .toList();
   }
 
+  /** Creates the tables, and loads each in {@code batchCount} batches. */
+  public void loadTables(Connection connection, int batchCount) throws SQLException, IOException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(String.join(";", getSchemaStatements()));
+    }
+    for (String tableName : TABLE_NAMES) {
+      for (List<String> batch : createBatches(tableName, batchCount)) {
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn(
+                "COPY %s FROM STDIN (FORMAT csv)".formatted(tableName),
+                new StringReader(String.join("\n", batch)));
+      }
+    }
+  }
+
   /** Returns the rows of a table as lines of CSV, in random order. */
-  public List<String> createLines(String tableName) {
+  public List<List<String>> createBatches(String tableName, int batchCount) {
     SplittableRandom random = new SplittableRandom(seed + tableName.hashCode());
     List<Sale> sales = new ArrayList<>(evenSales);
     if (tableName.equals("heavy_sales")) {
@@ -101,7 +125,7 @@ public final class SkewedSales {
       }
       lines.add(line);
     }
-    return lines;
+    return Lists.partition(lines, Math.ceilDiv(lines.size(), batchCount));
   }
 
   /**

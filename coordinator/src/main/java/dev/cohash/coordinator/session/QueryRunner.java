@@ -7,6 +7,7 @@ import dev.cohash.coordinator.dispatch.DispatchedQuery;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
+import dev.cohash.estimation.ErrorTarget;
 import dev.cohash.estimation.QueryEnvironment;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.estimation.RoundStatistics;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +64,7 @@ final class QueryRunner {
   /** Answers an analyst's query. */
   Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
     StateRead pinned = pinVersion(read);
-    return executePlan(
-        planQuery(query, pinned.state()),
-        pinned,
-        settings.getAnswerMode(),
-        settings.getSamplePercent(),
-        receiptNanos + settings.getDeadline().toNanos());
+    return executeWithSettings(planQuery(query, pinned.state()), pinned, receiptNanos);
   }
 
   /** Computes the rows that a write stores, which must be exact. */
@@ -92,13 +89,7 @@ final class QueryRunner {
                 plan, state.catalog(), state.manifest(), settings.getAnswerMode()));
     if (analyze) {
       long startNanos = System.nanoTime();
-      Answer answer =
-          executePlan(
-              plan,
-              pinned,
-              settings.getAnswerMode(),
-              settings.getSamplePercent(),
-              receiptNanos + settings.getDeadline().toNanos());
+      Answer answer = executeWithSettings(plan, pinned, receiptNanos);
       lines.add("Planning time: " + formatMillis(plannedNanos - receiptNanos));
       answer.rounds().forEach(round -> lines.add(formatRound(round)));
       lines.add("Execution time: " + formatMillis(System.nanoTime() - startNanos));
@@ -140,6 +131,22 @@ final class QueryRunner {
 
   private static QueryPlan planQuery(QueryPlan query, ClusterState state) {
     return Planner.planQuery(query, state.catalog(), state.manifest());
+  }
+
+  private Answer executeWithSettings(QueryPlan plan, StateRead read, long receiptNanos) {
+    AnswerMode mode = settings.getAnswerMode();
+    long deadlineNanos = receiptNanos + settings.getDeadline().toNanos();
+    ErrorTarget.SampleRunner runner =
+        (percent, sampleDeadlineNanos) ->
+            executePlan(plan, read, mode, percent, sampleDeadlineNanos);
+    OptionalDouble maxError = settings.getMaxError();
+    return maxError.isEmpty()
+        ? runner.runSample(settings.getSamplePercent(), deadlineNanos)
+        : new ErrorTarget(
+                maxError.getAsDouble(),
+                settings.getSamplePercent(),
+                read.state().catalog().partitionCount())
+            .runQuery(plan, mode, deadlineNanos, runner);
   }
 
   private Answer executePlan(

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -145,6 +146,18 @@ final class SessionSettings {
 
   AnswerMode getAnswerMode() {
     return AnswerMode.valueOf(getValue(Setting.ANSWER_MODE).toUpperCase(Locale.ROOT));
+  }
+
+  /**
+   * Returns the precision at which a query may stop sampling, as a fraction. It saves node time in
+   * proportion to the partitions that it skips, and is off by default because it makes answers
+   * approximate that could be exact. Set it for exploration; see journal/estimator.md.
+   */
+  OptionalDouble getMaxError() {
+    String value = getValue(Setting.MAX_ERROR);
+    return value.equals(SettingValues.OFF)
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(Double.parseDouble(value.replace("%", "")) / 100);
   }
 
   double getSamplePercent() {

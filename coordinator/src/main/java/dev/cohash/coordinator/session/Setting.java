@@ -16,6 +16,7 @@ enum Setting {
       "best_effort",
       SettingValues.requireChoice("best_effort", "exact", "explicit")),
   SAMPLE_PERCENT("cohash.sample_percent", "100", SettingValues::normalizeSamplePercent),
+  MAX_ERROR("cohash.max_error", SettingValues.OFF, SettingValues::normalizeMaxError),
   MAX_MISSING_GROUPS("cohash.max_missing_groups", "20", SettingValues.requireInteger(0, 100_000)),
   LOAD_VERSION("cohash.load_version", SettingValues.LATEST, SettingValues::normalizeLoadVersion),
   BATCH_ID("cohash.batch_id", "", SettingValues::normalizeBatchId),

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 
 /** The syntax of setting values. An {@link IllegalArgumentException} says what was expected. */
 final class SettingValues {
+  static final String OFF = "off";
   static final String LATEST = "latest";
 
   static final Duration MAX_DEADLINE = Duration.ofHours(1);
@@ -57,6 +58,21 @@ final class SettingValues {
     checkArgument(
         percent != null && percent >= 1 && percent <= 100, "expected a number from 1 to 100");
     return text.strip();
+  }
+
+  static String normalizeMaxError(String text) {
+    String value = text.strip();
+    if (value.equalsIgnoreCase(OFF)) {
+      return OFF;
+    }
+    Double percent =
+        value.endsWith("%")
+            ? Doubles.tryParse(value.substring(0, value.length() - 1).strip())
+            : null;
+    checkArgument(
+        percent != null && percent > 0 && percent <= 100,
+        "expected off, or a percentage such as '1%'");
+    return percent + "%";
   }
 
   static String normalizeLoadVersion(String text) {

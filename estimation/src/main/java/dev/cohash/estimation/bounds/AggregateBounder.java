@@ -331,7 +331,7 @@ public final class AggregateBounder {
     if (!input.unseenRows().isEmpty() || !weight.low().equals(weight.high())) {
       QuantileBounder bounder =
           QuantileBounder.createForUnseenRows(call, argument, input.unseenRows(), context);
-      QuantileBounder.Ranks ranks = bounder.createRanks(plainKeys, term, weight, null);
+      QuantileBounder.Ranks ranks = bounder.createRanks(plainKeys, term, weight);
       inputWindows.add(ranks::appendTo);
       Expression shifted =
           reduceTerm(

@@ -1,6 +1,7 @@
 package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -77,6 +78,16 @@ public record BoundedPlan(
         newState,
         Stream.concat(unseenRows.stream(), Stream.of(rows)).toList(),
         order);
+  }
+
+  /** Returns this relation without the claim that its rows are a sample, which only sums use. */
+  public BoundedPlan dropSample() {
+    List<UnseenRows> rows =
+        unseenRows.stream()
+            .map(unseen -> unseen.replaceFrequency(unseen.frequency().dropSample()))
+            .toList();
+    return new BoundedPlan(
+        node, values, new RowState(state.estimated(), state.certain(), ZERO), rows, order);
   }
 
   public BoundedPlan replaceOrder(List<SortKey> newOrder) {

@@ -193,7 +193,8 @@ final class JoinBounder {
               combineStates(
                   createOr(isFirst, match.estimated()), createOr(isFirst, match.certain()));
         };
-    if (!unseenRows.isEmpty()
+    if (context.canExecute()
+        && !unseenRows.isEmpty()
         && left.hasCertainRows()
         && context.isUnique(join.left(), certainKeys.stream().map(JoinKey::left).toList())) {
       double maxCount = unseenRows.stream().mapToDouble(rows -> rows.frequency().maxCount()).sum();

@@ -116,20 +116,17 @@ public final class QuantileBounder {
    * @param value a double; rows in which it is NULL are not ranked
    * @param weight the number of rows that a row stands for
    * @param clusterSquares if not null, sums within a group to the sum of its squared cluster sizes
+   * @param weightError sums within a group to the rank error that wrong weights can cause
    */
   public Ranks createRanks(
       List<Variable> keys,
       Variable value,
-      BoundedValue weight,
-      @Nullable Expression clusterSquares) {
-    Expression hasValue = createIsNotNull(value);
+      Expression weight,
+      @Nullable Expression clusterSquares,
+      Expression weightError) {
     Expression counted =
-        keepWhere(hasValue, createCoalesce(ValueEncoding.encodeExpression(weight.estimate()), ONE));
-    // The margin for rows that are missing at random covers the error of the weights too.
-    Expression weightError =
-        missing.ratio() > 0
-            ? ZERO
-            : keepWhere(hasValue, createDifference(weight.high(), weight.low()));
+        keepWhere(
+            createIsNotNull(value), createCoalesce(ValueEncoding.encodeExpression(weight), ONE));
     return new Ranks(
         keys,
         value,
@@ -142,6 +139,16 @@ public final class QuantileBounder {
                     : clusterSquares,
                 WindowFrames.WHOLE_PARTITION),
             createSumCall(weightError, WindowFrames.WHOLE_PARTITION)));
+  }
+
+  /** Like the other overload, for estimated weights. */
+  Ranks createRanks(List<Variable> keys, Variable value, BoundedValue weight) {
+    // The margin for rows that are missing at random covers the error of the weights too.
+    Expression error =
+        missing.ratio() > 0
+            ? ZERO
+            : keepWhere(createIsNotNull(value), createDifference(weight.high(), weight.low()));
+    return createRanks(keys, value, weight.estimate(), null, error);
   }
 
   /** Returns a term whose MIN is the lower bound, or NULL if no row is likely to be missing. */

@@ -35,7 +35,8 @@ record NodePlan(BoundedPlan rows, List<Batch> inputs, Map<Expression, Range> ran
       BoundedPlan result = requireNonNull(results.get(broadcast));
       PlanNode.Values values = (PlanNode.Values) result.node();
       sources.put(
-          broadcast, result.replaceNode(new PlanNode.Input(inputs.size(), values.outputs())));
+          broadcast,
+          result.dropSample().replaceNode(new PlanNode.Input(inputs.size(), values.outputs())));
       inputs.add(values.rows());
     }
     PlanBounder bounder =

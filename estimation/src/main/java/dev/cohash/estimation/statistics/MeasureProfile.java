@@ -56,8 +56,12 @@ record MeasureProfile(
       Range excess =
           new Range(
               Math.min(0, total.low() + ordinaryTotal), Math.max(0, total.high() - ordinaryTotal));
+      boolean hasOneSign = total.low() == 0 || total.high() == 0;
       outlierRange =
-          outlierRange.addRange(rangeOfRows.apply(outlier, Extent.FAMILY).spanRange(excess));
+          outlierRange.addRange(
+              rangeOfRows
+                  .apply(outlier, Extent.FAMILY)
+                  .spanRange(hasOneSign ? excess : Range.ZERO));
     }
     // A count that ignores some rows is a sum of zeros and ones.
     boolean skipsRows =

@@ -55,6 +55,7 @@ public final class PartitionSample {
 
   private final RowSource source;
   private final BitSet outliers;
+  private final boolean groupsFamilies;
   private final BitSet regular;
   private final BitSet missing = new BitSet();
   private final BitSet cutOff;
@@ -77,6 +78,7 @@ public final class PartitionSample {
       RowSource source, FragmentResult result, BitSet outliers, boolean groupsFamilies) {
     this.source = source;
     this.outliers = outliers;
+    this.groupsFamilies = groupsFamilies;
     Manifest manifest = source.getManifest();
     namedKeyCounts = NamedPartitions.countNamedKeys(source).orElse(null);
     for (int partition = 0; partition < manifest.partitions().size(); partition++) {
@@ -118,6 +120,10 @@ public final class PartitionSample {
   /** Returns whether the included partitions say anything about the missing ones. */
   boolean isRepresentative() {
     return namedKeyCounts == null && getWeights(source.getRowCovariate()).sum() > 0;
+  }
+
+  boolean groupsFamilies() {
+    return groupsFamilies;
   }
 
   boolean hasCutOffPartitions() {

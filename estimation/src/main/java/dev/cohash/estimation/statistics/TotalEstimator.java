@@ -13,6 +13,9 @@ final class TotalEstimator {
   /** A missing family this many times the typical largest one is allowed for by itself. */
   private static final double LARGE_FAMILY_FACTOR = 5;
 
+  /** This many contributions to a group show how large one can be. */
+  private static final double CONCLUSIVE_CONTRIBUTION_COUNT = 50;
+
   /** Below this share of unexplained squares, the covariate nearly determines the total. */
   private static final double NEGLIGIBLE_RESIDUAL_SHARE = 0.01;
 
@@ -255,16 +258,24 @@ final class TotalEstimator {
   }
 
   /**
-   * Widens margins that one missing family could exceed. It counts in full for a group that has
-   * been seen to take whole families, and hardly for one that takes single rows.
+   * Widens margins that one missing family could exceed. It counts in full unless many
+   * contributions show that the group takes only a small part of each family.
    */
   private Range allowForLargeFamily(int group, Range margins, ScoreInterval interval) {
     double typical = profile.typicalFamily().getMagnitude();
-    if (interval.isRare(weights.ratio() / (1 + weights.ratio()))
+    if (!sample.groupsFamilies()
+        || interval.isRare(weights.ratio() / (1 + weights.ratio()))
         || !(profile.largestFamily().getMagnitude() > LARGE_FAMILY_FACTOR * typical)) {
       return margins;
     }
-    Range family = profile.largestFamily().scaleRange(Math.min(1, maxMagnitudes[group] / typical));
-    return margins.spanRange(family.addRange(margins.scaleRange(0.75)));
+    double uncertainty =
+        Math.max(1, CONCLUSIVE_CONTRIBUTION_COUNT / Math.max(1, getEffectiveCount(group)));
+    Range family =
+        profile
+            .largestFamily()
+            .scaleRange(Math.min(1, uncertainty * maxMagnitudes[group] / typical));
+    // The family adds to the ordinary error, of which one side then needs less than its margin.
+    return margins.spanRange(
+        family.intersectRange(largestContribution).addRange(margins.scaleRange(0.75)));
   }
 }

@@ -1,6 +1,9 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.expression.Expressions.createBigint;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static java.util.Objects.requireNonNull;
@@ -14,7 +17,6 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.estimation.bounds.BoundedValue;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.QuantileBounder;
 import dev.cohash.estimation.bounds.Range;
@@ -67,13 +69,22 @@ final class ValueSetEstimator {
       } else if (set != null && QuantileBounder.findFraction(call).isPresent()) {
         QuantileBounder bounder = new QuantileBounder(call, describeMissingRows(call), context);
         Variable value = context.createVariable("value", DataType.DOUBLE);
-        BoundedValue weight = BoundedValue.createCertain(decomposition.getValueWeight());
+        Measure rowMeasure = getRowMeasure(set);
+        // The rows of an included outlier are not scaled, so they weigh too much among the seen
+        // rows.
+        Expression weightError =
+            rowMeasure.outlierTotal() == null || interval == null
+                ? ZERO
+                : createProduct(
+                    decomposition.getPartial(rowMeasure.outlierTotal()),
+                    createDouble(sample.getRowRatio() / (1 + sample.getRowRatio()) / 2));
         QuantileBounder.Ranks ranks =
             bounder.createRanks(
                 decomposition.getAggregate().keys(),
                 value,
-                weight,
-                decomposition.getPartial(getRowMeasure(set).squares()));
+                decomposition.getValueWeight(),
+                decomposition.getPartial(rowMeasure.squares()),
+                weightError);
         rows =
             ranks.appendTo(
                 Plans.appendAssignments(

@@ -128,8 +128,8 @@ final class InProcessWarehouse implements AutoCloseable {
     InProcessWarehouse warehouse =
         new InProcessWarehouse(directory, partitionCount, SkewedSales.getSchemaStatements());
     for (String table : SkewedSales.TABLE_NAMES) {
-      List<String> lines = sales.createLines(table);
-      Lists.partition(lines, Math.ceilDiv(lines.size(), batchCount))
+      sales
+          .createBatches(table, batchCount)
           .forEach(batch -> warehouse.loadBatch(Map.of(table, batch)));
     }
     return warehouse;
