@@ -1,7 +1,6 @@
 package dev.cohash.bench;
 
 import dev.cohash.bench.coverage.CoverageCommand;
-
 import dev.cohash.bench.depth.DepthCommand;
 import dev.cohash.bench.load.LoadBenchCommand;
 import dev.cohash.bench.peak.LocalTarget;
