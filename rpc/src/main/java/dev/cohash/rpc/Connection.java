@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * and avoids TCP's retransmission backoff after a network partition heals.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+  /** The peer's listening address, and the kind of traffic. */
+  record Route(Address destination, boolean isBulk) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(3);
   private static final int MAX_SILENT_CHECK_COUNT = 5;
@@ -30,7 +33,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final BiConsumer<Connection, Frame> receiver;
   private final AtomicLong queuedBytes = new AtomicLong();
-  private volatile @Nullable Address peer;
+  private volatile @Nullable Route route;
 
   // Confined to the channel's thread.
   private final List<Runnable> writesBeforeConnect = new ArrayList<>();
@@ -54,13 +57,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return channel;
   }
 
-  /** Returns the peer's listening address, or null before its {@code HELLO}. */
-  @Nullable Address getPeer() {
-    return peer;
+  /** Returns null before the peer's {@code HELLO}. */
+  @Nullable Route getRoute() {
+    return route;
   }
 
-  void setPeer(Address peer) {
-    this.peer = peer;
+  void setRoute(Route route) {
+    this.route = route;
   }
 
   /** Queues {@code frame} from any thread; returns false if the write queue is full. */

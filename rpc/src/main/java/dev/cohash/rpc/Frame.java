@@ -59,11 +59,12 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
 
   @SuppressWarnings("EnumOrdinal") // PROTOCOL_VERSION covers the order of Kind.
   ByteBuf toBuffer() {
-    return Unpooled.buffer(Integer.BYTES + HEADER_BYTES + payload.length)
-        .writeInt(HEADER_BYTES + payload.length)
-        .writeByte(kind.ordinal())
-        .writeLong(typeId)
-        .writeLong(requestId)
-        .writeBytes(payload);
+    ByteBuf header =
+        Unpooled.buffer(Integer.BYTES + HEADER_BYTES)
+            .writeInt(HEADER_BYTES + payload.length)
+            .writeByte(kind.ordinal())
+            .writeLong(typeId)
+            .writeLong(requestId);
+    return Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(payload));
   }
 }

@@ -1,10 +1,12 @@
 package dev.cohash.rpc;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.Connection.Route;
 import dev.cohash.rpc.Frame.Hello;
 import dev.cohash.rpc.Frame.Kind;
 import dev.cohash.rpc.HandlerRegistry.Handler;
@@ -37,13 +39,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The TCP transport. Two peers share one connection, in both directions, for control traffic, and
- * open another for {@link Bulk} traffic. One thread serves each kind.
+ * open another for {@link Bulk} traffic. A second thread decodes bulk frames.
  */
 public final class NettyTransport implements Transport {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
-
-  private record Route(Address destination, boolean isBulk) {}
 
   private record PendingRequest<R>(
       Connection connection, Class<R> responseType, CompletableFuture<R> future) {}
@@ -51,6 +51,7 @@ public final class NettyTransport implements Transport {
   private final EventLoopGroup controlGroup = createGroup("rpc-control");
   private final EventLoopGroup bulkGroup = createGroup("rpc-bulk");
   private final EventLoop eventLoop = new NettyEventLoop(controlGroup.next());
+  private final EventLoop bulkLoop = new NettyEventLoop(bulkGroup.next());
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final Map<Route, Connection> connections = new ConcurrentHashMap<>();
   private final Map<Long, PendingRequest<?>> pendingRequests = new ConcurrentHashMap<>();
@@ -212,7 +213,7 @@ public final class NettyTransport implements Transport {
       channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
       (route.isBulk() ? bulkGroup : controlGroup).register(channel);
       Connection connection = createConnection(channel, true);
-      connection.setPeer(route.destination());
+      connection.setRoute(route);
       Hello hello = new Hello(Frame.PROTOCOL_VERSION, localAddress, route.isBulk());
       connection.writeFrame(Frame.encodeFrame(Kind.HELLO, 0, hello));
       connections.put(route, connection);
@@ -236,13 +237,12 @@ public final class NettyTransport implements Transport {
   }
 
   private void handleClose(Connection connection) {
-    Address peer = connection.getPeer();
-    if (peer == null) {
+    Route route = connection.getRoute();
+    if (route == null) {
       return;
     }
-    connections.remove(new Route(peer, true), connection);
-    if (connections.remove(new Route(peer, false), connection)) {
-      disconnectListeners.forEach(listener -> listener.accept(peer));
+    if (connections.remove(route, connection) && !route.isBulk()) {
+      disconnectListeners.forEach(listener -> listener.accept(route.destination()));
     }
     for (PendingRequest<?> pending : pendingRequests.values()) {
       if (pending.connection() == connection) {
@@ -252,19 +252,19 @@ public final class NettyTransport implements Transport {
   }
 
   private static void failRequest(PendingRequest<?> pending, String reason) {
-    Address peer = pending.connection().getPeer();
-    if (peer != null) {
-      pending.future().completeExceptionally(new TransportException(peer, reason));
-    }
+    Address peer = requireNonNull(pending.connection().getRoute()).destination();
+    pending.future().completeExceptionally(new TransportException(peer, reason));
   }
 
-  /** Decodes {@code frame} on its connection's thread, and handles it on the event loop. */
+  /** Decodes {@code frame} on the thread of its kind of traffic. */
   private void receiveFrame(Connection connection, Frame frame) {
-    Address peer = connection.getPeer();
-    if (peer == null) {
+    Route route = connection.getRoute();
+    if (route == null) {
       acceptHello(connection, frame);
+    } else if (route.isBulk() && !bulkGroup.next().inEventLoop()) {
+      bulkLoop.execute(() -> receiveFrame(connection, frame));
     } else if (frame.kind() == Kind.MESSAGE || frame.kind() == Kind.REQUEST) {
-      receiveCall(connection, peer, frame);
+      receiveCall(connection, route.destination(), frame);
     } else {
       PendingRequest<?> pending = pendingRequests.get(frame.requestId());
       if (pending != null && pending.connection() == connection) {
@@ -273,7 +273,6 @@ public final class NettyTransport implements Transport {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   private void acceptHello(Connection connection, Frame frame) {
     checkState(frame.kind() == Kind.HELLO, "the first frame is %s, not HELLO", frame.kind());
     Hello hello = Cbor.decodeValue(frame.payload(), Hello.class);
@@ -282,12 +281,8 @@ public final class NettyTransport implements Transport {
         "the peer's protocol version is %s, not %s",
         hello.protocolVersion(),
         Frame.PROTOCOL_VERSION);
-    connection.setPeer(hello.address());
-    Channel channel = connection.getChannel();
-    if (hello.isBulk()) {
-      // Only now is it known that this accepted channel belongs on the bulk thread.
-      channel.deregister().addListener(_ -> bulkGroup.register(channel));
-    } else {
+    connection.setRoute(new Route(hello.address(), hello.isBulk()));
+    if (!hello.isBulk()) {
       // The newest connection wins, because an older one may lead to a previous incarnation.
       connections.put(new Route(hello.address(), false), connection);
     }
