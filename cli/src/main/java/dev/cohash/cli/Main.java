@@ -2,6 +2,8 @@ package dev.cohash.cli;
 
 import dev.cohash.bench.BenchCommand;
 import dev.cohash.bench.GenerateCommand;
+import dev.cohash.cli.load.LoadCommand;
+import dev.cohash.cli.shell.SqlCommand;
 import dev.cohash.common.error.SqlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +28,8 @@ import picocli.CommandLine.ScopeType;
       CoordinatorCommand.class,
       NodeCommand.class,
       CredentialsCommand.class,
+      SqlCommand.class,
+      LoadCommand.class,
       GenerateCommand.class,
       BenchCommand.class
     })
@@ -50,11 +54,9 @@ public final class Main {
     String message =
         switch (failure) {
           case FileSystemException _ -> failure.toString();
-          case IOException _,
-              UncheckedIOException _,
-              SQLException _,
-              SqlException _,
-              IllegalArgumentException _ ->
+          case SqlException error ->
+              error.getMessage() + (error.getHint() == null ? "" : "\n  Hint: " + error.getHint());
+          case IOException _, UncheckedIOException _, SQLException _, IllegalArgumentException _ ->
               failure.getMessage();
           default -> throw failure;
         };

@@ -89,6 +89,18 @@ public enum PgType {
             : type.precision());
   }
 
+  /** Reverses {@link #getTypeOid} and {@link #getTypeModifier}. */
+  public static DataType decodeType(int oid, int typeModifier) {
+    DataType type = findDataType(oid).orElseThrow();
+    int modifier = typeModifier - VARLENA_HEADER_BYTES;
+    if (modifier < 0) {
+      return type;
+    }
+    return type.kind() == TypeKind.NUMERIC
+        ? DataType.createNumeric(modifier >>> 16, modifier & 0xFFFF)
+        : new DataType(type.kind(), modifier, 0, null);
+  }
+
   public static Optional<DataType> findDataType(int oid) {
     for (PgType candidate : values()) {
       if (candidate.oid == oid) {

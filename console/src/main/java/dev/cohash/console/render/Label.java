@@ -56,6 +56,15 @@ public record Label(
         loadVersion);
   }
 
+  /** Returns what a reader must know of an approximate answer; empty for an exact one. */
+  @JsonProperty("explanation")
+  public String formatExplanation() {
+    return isExact()
+        ? ""
+        : "Values are estimates, with 95% confidence intervals."
+            + (groupsPossiblyMissing ? " The true result may have further rows." : "");
+  }
+
   public boolean isExact() {
     return answer.equals("exact");
   }

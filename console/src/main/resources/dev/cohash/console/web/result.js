@@ -35,13 +35,10 @@ function createLabelBanner(result, runExactly) {
   if (label.answer === "exact") {
     return createBanner("good", "Exact", summary, [], exportButton);
   }
-  const detail =
-    "Values are estimates, with 95% confidence intervals." +
-    (label.groups_possibly_missing ? " The true result may have further rows." : "");
   const exactButton =
     runExactly &&
     createElement("button", { className: "run-exactly", onclick: runExactly }, "Run again exactly");
-  return createBanner("warning", "Approximate", summary, [detail], exactButton, exportButton);
+  return createBanner("warning", "Approximate", summary, [label.explanation], exactButton, exportButton);
 }
 
 function createCell(column, text, values, columnIndex) {

@@ -12,9 +12,12 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Splits the UTF-8 input of COPY FROM into chunks of fields. */
 public final class CopyParser {
@@ -35,18 +38,19 @@ public final class CopyParser {
       CopyOptions options,
       Consumer<FieldChunk> chunkConsumer)
       throws IOException {
-    List<String> columnNames =
-        columnIndexes.stream().map(index -> table.columns().get(index).name()).toList();
-    RecordBuffer records = new RecordBuffer(table, columnIndexes, chunkConsumer);
-    BufferedReader reader = new BufferedReader(new InputStreamReader(input, UTF_8.newDecoder()));
+    RecordBuffer records =
+        new RecordBuffer(
+            table,
+            columnIndexes,
+            chunkConsumer,
+            error -> {
+              throw error;
+            });
     try {
-      reader.mark(1);
-      if (reader.read() != BYTE_ORDER_MARK) {
-        reader.reset();
-      }
-      FileHeader header = FileHeader.findHeader(reader, options, columnNames);
+      BufferedReader reader = openReader(input, UTF_8);
+      FileHeader header = FileHeader.findHeader(reader, options, records.getColumnNames());
       switch (options.format()) {
-        case CSV -> new CsvSplitter(options, header, columnNames, records).splitRecords(reader);
+        case CSV -> new CsvSplitter(options, header, records, true).splitRecords(reader);
         case TEXT -> new TextSplitter(options.nullString(), header, records).splitRecords(reader);
       }
     } catch (UncheckedIOException e) {
@@ -55,6 +59,45 @@ public final class CopyParser {
       throw explainFailure(table, e);
     }
     return records.finishInput();
+  }
+
+  /**
+   * Splits a CSV file, which has a field for each column of {@code layout} and no end marker.
+   *
+   * @param errorListener receives the error of each record with another field count, in line order
+   *     with the chunks; parsing continues if it returns
+   */
+  public static void parseCsvFile(
+      BufferedReader reader,
+      FileHeader header,
+      Table layout,
+      String nullString,
+      Consumer<FieldChunk> chunkConsumer,
+      Consumer<SqlException> errorListener) {
+    List<Integer> columnIndexes = IntStream.range(0, layout.columns().size()).boxed().toList();
+    RecordBuffer records = new RecordBuffer(layout, columnIndexes, chunkConsumer, errorListener);
+    CopyOptions options =
+        new CopyOptions(
+            CopyOptions.Format.CSV,
+            CopyOptions.Header.PRESENT,
+            header.delimiter(),
+            nullString,
+            '"',
+            '"',
+            Set.of(),
+            Set.of());
+    new CsvSplitter(options, header, records, false).splitRecords(reader);
+    records.finishInput();
+  }
+
+  /** Returns a reader that skips a byte order mark, and fails on malformed input. */
+  public static BufferedReader openReader(InputStream input, Charset charset) throws IOException {
+    BufferedReader reader = new BufferedReader(new InputStreamReader(input, charset.newDecoder()));
+    reader.mark(1);
+    if (reader.read() != BYTE_ORDER_MARK) {
+      reader.reset();
+    }
+    return reader;
   }
 
   static SqlException createFieldLengthError(long lineNumber) {

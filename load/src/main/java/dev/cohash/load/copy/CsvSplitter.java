@@ -17,13 +17,16 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
   private final CopyOptions options;
   private final FileHeader header;
   private final RecordBuffer records;
+  private final boolean acceptsEndMarker;
   private final boolean[] forceNull;
   private final boolean[] forceNotNull;
   private long lineNumber;
   private boolean endMarker;
 
   CsvSplitter(
-      CopyOptions options, FileHeader header, List<String> columnNames, RecordBuffer records) {
+      CopyOptions options, FileHeader header, RecordBuffer records, boolean acceptsEndMarker) {
+    List<String> columnNames = records.getColumnNames();
+    this.acceptsEndMarker = acceptsEndMarker;
     this.options = options;
     this.header = header;
     this.records = records;
@@ -82,7 +85,8 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
     }
     String field = new String(buffer, offset, length);
     int fieldIndex = records.getFieldCount();
-    endMarker = fieldIndex == 0 && !quoted && field.equals(CopyParser.END_MARKER);
+    endMarker =
+        acceptsEndMarker && fieldIndex == 0 && !quoted && field.equals(CopyParser.END_MARKER);
     boolean nullable =
         fieldIndex < forceNull.length
             && (quoted ? forceNull[fieldIndex] : !forceNotNull[fieldIndex]);

@@ -17,6 +17,8 @@ final class RecordBuffer {
   private final List<Integer> columnIndexes;
   private final boolean hasRequiredColumn;
   private final Consumer<FieldChunk> chunkConsumer;
+  private final Consumer<SqlException> errorListener;
+
   private @Nullable String[] fields;
   private long[] lineNumbers = new long[1];
   private int rowCount;
@@ -27,13 +29,22 @@ final class RecordBuffer {
   private @Nullable String firstField;
   private long totalRowCount;
 
-  RecordBuffer(Table table, List<Integer> columnIndexes, Consumer<FieldChunk> chunkConsumer) {
+  RecordBuffer(
+      Table table,
+      List<Integer> columnIndexes,
+      Consumer<FieldChunk> chunkConsumer,
+      Consumer<SqlException> errorListener) {
+    this.errorListener = errorListener;
     this.table = table;
     this.columnIndexes = columnIndexes;
     this.hasRequiredColumn =
         columnIndexes.stream().anyMatch(index -> !table.columns().get(index).nullable());
     this.chunkConsumer = chunkConsumer;
     this.fields = new String[columnIndexes.size()];
+  }
+
+  List<String> getColumnNames() {
+    return columnIndexes.stream().map(index -> table.columns().get(index).name()).toList();
   }
 
   int getFieldCount() {
@@ -59,8 +70,10 @@ final class RecordBuffer {
   void finishRecord(long lineNumber) {
     boolean skipped =
         nonEmptyFieldCount == 0 && (hasRequiredColumn || fieldCount != columnIndexes.size());
-    if (!skipped) {
-      checkFieldCount(lineNumber);
+    if (!skipped && fieldCount != columnIndexes.size()) {
+      flushChunk();
+      errorListener.accept(createFieldCountError(lineNumber));
+    } else if (!skipped) {
       lineNumbers[rowCount++] = lineNumber;
       totalRowCount++;
     }
@@ -77,13 +90,14 @@ final class RecordBuffer {
 
   /** Passes on the remaining rows, and returns the number of all rows. */
   long finishInput() {
-    if (rowCount > 0) {
-      flushChunk();
-    }
+    flushChunk();
     return totalRowCount;
   }
 
   private void flushChunk() {
+    if (rowCount == 0) {
+      return;
+    }
     chunkConsumer.accept(
         new FieldChunk(table, columnIndexes, fields, Arrays.copyOf(lineNumbers, rowCount)));
     fields = new String[fields.length];
@@ -91,10 +105,7 @@ final class RecordBuffer {
     charCount = 0;
   }
 
-  private void checkFieldCount(long lineNumber) {
-    if (fieldCount == columnIndexes.size()) {
-      return;
-    }
+  private SqlException createFieldCountError(long lineNumber) {
     String problem =
         hasExtraData
             ? "extra data after the last expected column"
@@ -108,7 +119,7 @@ final class RecordBuffer {
                     .anyMatch(character -> FileHeader.COMMON_DELIMITERS.indexOf(character) >= 0)
             ? "The line seems to use another delimiter. Set FORMAT and DELIMITER."
             : "Quote values that contain the delimiter, or list the file's columns after the table name.";
-    throw new SqlException(
+    return new SqlException(
         SqlState.BAD_COPY_FILE_FORMAT,
         "table \"%s\", line %d: %s (%d fields, expected %d)"
             .formatted(table.name(), lineNumber, problem, fieldCount, columnIndexes.size()),

@@ -32,7 +32,7 @@ public final class RowLocation {
     return describeValue(table, lineNumber, columnIndexes, values);
   }
 
-  static String describeValue(
+  public static String describeValue(
       Table table, long lineNumber, List<Integer> columnIndexes, String value) {
     String columnNames =
         columnIndexes.stream()

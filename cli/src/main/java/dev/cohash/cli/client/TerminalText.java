@@ -1,0 +1,33 @@
+package dev.cohash.cli.client;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Keeps data from acting on a terminal. */
+public final class TerminalText {
+  private static final Pattern CONTROL_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\u202A-\\u202E\\u2066-\\u2069]");
+
+  private TerminalText() {}
+
+  /** Writes control characters, line breaks included, as escape sequences. */
+  public static String escapeText(String text) {
+    return CONTROL_CHARACTER
+        .matcher(text)
+        .replaceAll(match -> Matcher.quoteReplacement(escapeCharacter(match.group().charAt(0))));
+  }
+
+  /** As {@link #escapeText}, but keeps line breaks. */
+  public static String escapeLines(String text) {
+    return String.join("\n", text.lines().map(TerminalText::escapeText).toList());
+  }
+
+  private static String escapeCharacter(char character) {
+    return switch (character) {
+      case '\n' -> "\\n";
+      case '\r' -> "\\r";
+      case '\t' -> "\\t";
+      default -> "\\u%04X".formatted((int) character);
+    };
+  }
+}

@@ -1,0 +1,100 @@
+package dev.cohash.cli.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one load batch.
+ *
+ * @param name the batch id, or if {@code identifiedByContent} the part before the fingerprint
+ */
+record BatchFiles(String name, boolean identifiedByContent, List<TableFile> files) {
+  /** What a batch directory may hold besides data. Any other file is loaded, or is an error. */
+  private static final Pattern AUXILIARY_NAME = Pattern.compile("[._].*|.*\\.(sql|md)");
+
+  /** Sorts batch-9 before batch-10. */
+  private static final Comparator<Path> NUMERIC_ORDER =
+      Comparator.comparing(
+          path ->
+              Pattern.compile("\\d+")
+                  .matcher(path.toString())
+                  .replaceAll(
+                      digits -> "%03d%s".formatted(digits.group().length(), digits.group())));
+
+  record TableFile(String tableName, Path path, long byteCount) {}
+
+  /** Returns the batches that the command's arguments name, in the order in which to load them. */
+  static List<BatchFiles> resolveArguments(List<String> arguments, @Nullable String batchId)
+      throws IOException {
+    List<TableFile> files = new ArrayList<>();
+    List<BatchFiles> batches = new ArrayList<>();
+    for (String argument : arguments) {
+      Path path = Path.of(argument);
+      int equalsIndex = argument.indexOf('=');
+      if (Files.isDirectory(path)) {
+        addDirectory(batches, path, batchId == null ? "" : batchId + "/");
+      } else if (equalsIndex > 0 && !Files.exists(path)) {
+        files.add(
+            createFile(
+                argument.substring(0, equalsIndex), Path.of(argument.substring(equalsIndex + 1))));
+      } else {
+        files.add(createFile(null, path));
+      }
+    }
+    checkArgument(files.isEmpty() || batches.isEmpty(), "name files or directories, not both");
+    if (!files.isEmpty()) {
+      String name = Objects.requireNonNullElse(batchId, "load-" + UUID.randomUUID());
+      return List.of(new BatchFiles(name, false, files));
+    }
+    checkArgument(!batches.isEmpty(), "%s holds no data files", String.join(", ", arguments));
+    return batches;
+  }
+
+  long getByteCount() {
+    return files.stream().mapToLong(TableFile::byteCount).sum();
+  }
+
+  private static void addDirectory(List<BatchFiles> batches, Path directory, String prefix)
+      throws IOException {
+    List<Path> entries;
+    try (Stream<Path> listing = Files.list(directory)) {
+      entries =
+          listing
+              .filter(path -> !AUXILIARY_NAME.matcher(path.getFileName().toString()).matches())
+              .sorted(NUMERIC_ORDER)
+              .toList();
+    }
+    List<TableFile> files = new ArrayList<>();
+    for (Path entry : entries) {
+      if (!Files.isDirectory(entry)) {
+        files.add(createFile(null, entry));
+      }
+    }
+    if (!files.isEmpty()) {
+      batches.add(new BatchFiles(prefix + directory.toRealPath().getFileName(), true, files));
+    }
+    for (Path entry : entries) {
+      if (Files.isDirectory(entry)) {
+        addDirectory(batches, entry, prefix);
+      }
+    }
+  }
+
+  private static TableFile createFile(@Nullable String tableName, Path path) throws IOException {
+    checkArgument(Files.exists(path), "%s does not exist", path);
+    checkArgument(Files.isRegularFile(path), "%s is not a regular file, which a retry needs", path);
+    String fileStem = path.getFileName().toString().split("\\.", 2)[0];
+    return new TableFile(Objects.requireNonNullElse(tableName, fileStem), path, Files.size(path));
+  }
+}

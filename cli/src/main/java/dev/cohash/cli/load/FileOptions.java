@@ -1,0 +1,86 @@
+package dev.cohash.cli.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.format.TextFormat;
+import java.nio.charset.Charset;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help;
+import picocli.CommandLine.Option;
+
+/** The options that state what a file leaves open. */
+final class FileOptions {
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "Of CSV files, such as windows-1252 or UTF-16.")
+  Charset encoding = UTF_8;
+
+  @Option(
+      names = "--decimal-separator",
+      paramLabel = ".|,",
+      description =
+          "Of numbers in CSV files. The other character, a space or an apostrophe may then separate thousands.")
+  @Nullable Character decimalSeparator;
+
+  @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "Of dates like 01/02/2024.")
+  private @Nullable DateOrder dateOrder;
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "Of timestamptz values that have no offset.")
+  String timeZoneName = "UTC";
+
+  @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      showDefaultValue = Help.Visibility.NEVER,
+      description = "The unquoted CSV field that means NULL. The default is an empty field.")
+  String nullString = "";
+
+  @Option(
+      names = "--round",
+      description =
+          "Rounds numbers to their column's scale and timestamps down to a date column's day.")
+  boolean round;
+
+  @Option(
+      names = "--ignore-column",
+      paramLabel = "NAME",
+      showDefaultValue = Help.Visibility.NEVER,
+      description = "A column of the files that is not loaded. May be repeated.")
+  private List<String> ignoredColumnNames = new ArrayList<>();
+
+  @Option(
+      names = "--no-header",
+      description = "CSV files have no header, but the table's columns in order, between commas.")
+  boolean noHeader;
+
+  void checkValues() {
+    checkArgument(
+        decimalSeparator == null || decimalSeparator == '.' || decimalSeparator == ',',
+        "--decimal-separator is \"%s\", not \".\" or \",\"",
+        decimalSeparator);
+    var _ = getTimeZone();
+  }
+
+  boolean isIgnored(String fieldName) {
+    return ignoredColumnNames.stream()
+        .anyMatch(name -> name.strip().equalsIgnoreCase(fieldName.strip()));
+  }
+
+  DateOrder getDateOrder() {
+    return Objects.requireNonNullElse(dateOrder, DateOrder.UNSPECIFIED);
+  }
+
+  ZoneId getTimeZone() {
+    return TextFormat.parseZone(timeZoneName);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.cohash.cli.load;
+
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.type.DataType;
+import dev.cohash.load.copy.FileHeader;
+import dev.cohash.load.copy.RowLocation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A file's records as valid rows of a table: fields matched to columns by name, and checked. */
+final class FileRows {
+  private final RowSource source;
+  private final Table table;
+
+  /** For each field its table column or, if it is not loaded, a text column of its name. */
+  private final Table layout;
+
+  private final List<Integer> loadedFieldIndexes = new ArrayList<>();
+  private final List<Integer> unnamedFieldIndexes = new ArrayList<>();
+  private final ValueReader valueReader;
+
+  /** Spaces around the names show that the file pads its fields. */
+  private final boolean isPadded;
+
+  private long rowCount;
+
+  FileRows(RowSource source, Table table, FileOptions options) {
+    this.source = source;
+    this.table = table;
+    valueReader = new ValueReader(options, source.getNumberStyle());
+    List<String> names = source.getFieldNames();
+    isPadded =
+        source.getNumberStyle() != RowSource.NumberStyle.TYPED
+            && names.size() > 1
+            && names.stream().skip(1).allMatch(name -> !name.equals(name.strip()));
+    List<Column> columns = new ArrayList<>();
+    for (String name : names) {
+      if (name.isBlank() || options.isIgnored(name)) {
+        if (!options.isIgnored(name)) {
+          unnamedFieldIndexes.add(columns.size());
+        }
+        columns.add(new Column(name, DataType.TEXT, true));
+      } else {
+        loadedFieldIndexes.add(columns.size());
+        columns.add(findColumn(name, columns));
+      }
+    }
+    layout = TargetCatalog.createTable(table.id(), table.name(), columns);
+    List<String> requiredNames =
+        listAbsentColumns().stream()
+            .filter(column -> !column.nullable())
+            .map(Column::name)
+            .toList();
+    if (!requiredNames.isEmpty() || loadedFieldIndexes.isEmpty()) {
+      throw BadRows.createFormatError(
+          "the header %s lacks the required columns %s of table \"%s\""
+              .formatted(names, requiredNames, table.name()),
+          null);
+    }
+  }
+
+  String getTableName() {
+    return table.name();
+  }
+
+  /** Returns the columns of the rows that {@link #readRows} passes on. */
+  List<Column> listColumns() {
+    return loadedFieldIndexes.stream().map(layout.columns()::get).toList();
+  }
+
+  List<Column> listAbsentColumns() {
+    List<Column> loadedColumns = listColumns();
+    return table.columns().stream().filter(column -> !loadedColumns.contains(column)).toList();
+  }
+
+  /** Passes on each record as a row or as errors, and returns the number of rows. */
+  long readRows(RowSource.RowListener listener, Consumer<SqlException> errorListener)
+      throws IOException {
+    @Nullable String[] values = new String[loadedFieldIndexes.size()];
+    source.readRows(
+        layout,
+        (lineNumber, fields) -> {
+          if (convertFields(lineNumber, fields, values, errorListener)) {
+            rowCount++;
+            listener.acceptRow(lineNumber, values);
+          }
+        },
+        errorListener);
+    return rowCount;
+  }
+
+  private boolean convertFields(
+      long lineNumber,
+      @Nullable String[] fields,
+      @Nullable String[] values,
+      Consumer<SqlException> errorListener) {
+    if (isRepeatedHeader(fields)) {
+      errorListener.accept(
+          BadRows.createFormatError("line %d repeats the header".formatted(lineNumber), null));
+      return false;
+    }
+    boolean valid = true;
+    for (int fieldIndex : unnamedFieldIndexes) {
+      String field = fields[fieldIndex];
+      if (field != null && !field.isBlank()) {
+        valid = false;
+        errorListener.accept(
+            BadRows.createFormatError(
+                "line %d has a value in field %d, which the header does not name"
+                    .formatted(lineNumber, fieldIndex + 1),
+                "Name the column, or pass --ignore-column ''."));
+      }
+    }
+    for (int index = 0; index < values.length; index++) {
+      int fieldIndex = loadedFieldIndexes.get(index);
+      String field = fields[fieldIndex];
+      try {
+        values[index] =
+            valueReader.readValue(
+                layout.columns().get(fieldIndex), isPadded ? removePadding(field) : field);
+      } catch (SqlException e) {
+        valid = false;
+        String location =
+            RowLocation.describeValue(
+                layout, lineNumber, List.of(fieldIndex), field == null ? "NULL" : field);
+        errorListener.accept(
+            new SqlException(e.getSqlState(), location + ": " + e.getMessage(), e.getHint()));
+      }
+    }
+    return valid;
+  }
+
+  private boolean isRepeatedHeader(@Nullable String[] fields) {
+    List<String> names = source.getFieldNames();
+    return fields.length > 1
+        && names.getLast().equals(fields[fields.length - 1])
+        && IntStream.range(1, fields.length)
+            .allMatch(index -> names.get(index).equals(fields[index]))
+        && fields[0] != null
+        && fields[0].endsWith(names.getFirst()); // It may have a byte order mark.
+  }
+
+  private static @Nullable String removePadding(@Nullable String field) {
+    if (field == null || field.isBlank()) {
+      return null;
+    }
+    if (!field.equals(field.strip()) && field.strip().startsWith("\"")) {
+      throw BadRows.createFormatError(
+          "a space precedes the opening quote", "Remove the spaces around the delimiters.");
+    }
+    return field.strip();
+  }
+
+  private Column findColumn(String name, List<Column> earlierColumns) {
+    List<Column> matches =
+        table.columns().stream().filter(column -> column.name().equals(name)).toList();
+    if (matches.isEmpty()) {
+      matches =
+          table.columns().stream()
+              .filter(
+                  column ->
+                      FileHeader.normalizeName(column.name())
+                          .equals(FileHeader.normalizeName(name)))
+              .toList();
+    }
+    if (matches.size() != 1) {
+      throw BadRows.createFormatError(
+          "the header's column \"%s\" is not one of the columns %s of table \"%s\""
+              .formatted(name, table.columns().stream().map(Column::name).toList(), table.name()),
+          "Rename it, or pass --ignore-column.");
+    }
+    if (earlierColumns.contains(matches.getFirst())) {
+      throw BadRows.createFormatError(
+          "the header names column \"%s\" twice".formatted(matches.getFirst().name()), null);
+    }
+    return matches.getFirst();
+  }
+}

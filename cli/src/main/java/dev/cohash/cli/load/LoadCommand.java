@@ -1,0 +1,96 @@
+package dev.cohash.cli.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cohash.cli.client.ConnectionOptions;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code load} command. */
+@Command(name = "load", description = "Loads CSV, gzipped CSV and Parquet files.")
+public final class LoadCommand implements Callable<Integer> {
+  private static final int MAX_JOB_COUNT = 256;
+
+  @Spec private CommandSpec commandSpec;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "[TABLE=]FILE|DIRECTORY",
+      description =
+          "Files form one batch; a file's table is by default its name up to the first dot. Each directory of such files is a batch.")
+  private List<String> paths;
+
+  @Mixin private ConnectionOptions connection;
+
+  @Option(
+      names = "--batch-id",
+      paramLabel = "ID",
+      description =
+          "A repeated id commits once. The default is random for files. For a directory the id is derived from its content, and this is a prefix.")
+  private @Nullable String batchId;
+
+  @Option(names = "--check", description = "Lists bad rows, checks keys, and loads nothing.")
+  private boolean check;
+
+  @Option(
+      names = "--max-errors",
+      paramLabel = "COUNT",
+      description = "How many bad rows --check lists.")
+  private int maxErrorCount = 100;
+
+  @Option(names = "--upsert", description = "Replaces the rows whose primary key exists.")
+  private boolean upsert;
+
+  @Option(names = "--jobs", paramLabel = "COUNT", description = "Batches to load at a time.")
+  private int jobCount = 1;
+
+  @Option(
+      names = "--retries",
+      paramLabel = "COUNT",
+      description = "Retries of a batch after a transient failure, each on the next coordinator.")
+  private int retryCount = 8;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for a commit before retrying.")
+  private int timeoutSeconds = 1800;
+
+  @Mixin private FileOptions fileOptions;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    checkArgument(
+        jobCount >= 1 && jobCount <= MAX_JOB_COUNT,
+        "--jobs is %s, not 1 to %s",
+        jobCount,
+        MAX_JOB_COUNT);
+    fileOptions.checkValues();
+    List<BatchFiles> batches = BatchFiles.resolveArguments(paths, batchId);
+    try (Progress progress =
+        new Progress(
+            commandSpec.commandLine().getOut(), commandSpec.commandLine().getErr(), batches)) {
+      Coordinators coordinators =
+          new Coordinators(connection, retryCount, timeoutSeconds, progress);
+      TargetCatalog catalog = coordinators.runWithRetries("catalog", TargetCatalog::readCatalog);
+      BatchSender sender = new BatchSender(catalog, fileOptions, upsert, progress);
+      boolean succeeded =
+          check
+              ? new BatchChecker(coordinators, sender, maxErrorCount, progress)
+                  .checkBatches(batches)
+              : new LoadScheduler(coordinators, sender, upsert, progress)
+                  .loadBatches(batches, jobCount);
+      return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+}

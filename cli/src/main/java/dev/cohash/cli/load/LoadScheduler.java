@@ -1,0 +1,120 @@
+package dev.cohash.cli.load;
+
+import com.google.common.base.Throwables;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Loads batches in parallel. Commits overlap until a batch turns out to reference rows of an
+ * unfinished earlier one; from then on, and always for upserts, batches upload in parallel and
+ * commit in order. After a failure no further batch starts.
+ */
+final class LoadScheduler {
+  private final Coordinators coordinators;
+  private final BatchSender sender;
+  private final Progress progress;
+  private final AtomicInteger finishedBatchCount = new AtomicInteger();
+  private final AtomicLong rowCount = new AtomicLong();
+  private volatile boolean commitsInOrder;
+  private volatile boolean hasFailed;
+
+  LoadScheduler(Coordinators coordinators, BatchSender sender, boolean upsert, Progress progress) {
+    this.coordinators = coordinators;
+    this.sender = sender;
+    this.commitsInOrder = upsert;
+    this.progress = progress;
+  }
+
+  /** Returns whether every batch is committed. */
+  boolean loadBatches(List<BatchFiles> batches, int jobCount) {
+    try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
+      // True once every batch before the next one is committed; false if one is not.
+      CompletableFuture<Boolean> prefix = CompletableFuture.completedFuture(true);
+      for (BatchFiles batch : batches) {
+        CompletableFuture<Boolean> predecessors = prefix;
+        prefix =
+            CompletableFuture.supplyAsync(() -> tryBatch(batch, predecessors), executor)
+                .exceptionally(
+                    defect -> reportFailure(batch, Throwables.getStackTraceAsString(defect)))
+                .thenCombine(predecessors, Boolean::logicalAnd);
+      }
+      prefix.join();
+    }
+    if (batches.size() > 1) {
+      progress.printResult(
+          String.format(
+              Locale.ROOT,
+              "%,d of %,d batches are committed; this run loaded %,d rows in %.1f s.%s",
+              finishedBatchCount.get(),
+              batches.size(),
+              rowCount.get(),
+              progress.getElapsedSeconds(),
+              hasFailed ? " Repeat the command to resume." : ""));
+    }
+    return finishedBatchCount.get() == batches.size();
+  }
+
+  private boolean tryBatch(BatchFiles batch, CompletableFuture<Boolean> predecessors) {
+    try {
+      return !hasFailed && loadBatch(batch, predecessors);
+    } catch (SQLException e) {
+      return reportFailure(
+          batch,
+          e.getMessage()
+              + (Coordinators.isTransient(e) && !batch.identifiedByContent()
+                  ? "\nThe batch may have committed. To load it exactly once, repeat the command with --batch-id "
+                      + batch.name()
+                  : ""));
+    } catch (IOException e) {
+      return reportFailure(batch, e.toString());
+    } catch (SqlException e) {
+      return reportFailure(batch, BadRows.formatError(e));
+    }
+  }
+
+  private boolean loadBatch(BatchFiles batch, CompletableFuture<Boolean> predecessors)
+      throws IOException, SQLException {
+    String batchId = sender.computeBatchId(batch);
+    if (sender.skipIfCommitted(batch, batchId)) {
+      finishedBatchCount.incrementAndGet();
+      return true;
+    }
+    return coordinators.runWithRetries(
+        batch.name(),
+        connection -> {
+          while (true) {
+            BatchSender.Upload upload = sender.uploadBatch(connection, batch, batchId);
+            if (commitsInOrder && !predecessors.join()) {
+              return false;
+            }
+            boolean isInOrder = predecessors.isDone();
+            try {
+              rowCount.addAndGet(sender.commitBatch(connection, upload));
+              finishedBatchCount.incrementAndGet();
+              return true;
+            } catch (SQLException e) {
+              if (isInOrder || !SqlState.FOREIGN_KEY_VIOLATION.getCode().equals(e.getSQLState())) {
+                throw e;
+              }
+              commitsInOrder = true;
+            }
+          }
+        });
+  }
+
+  private boolean reportFailure(BatchFiles batch, String message) {
+    hasFailed = true;
+    progress.printWarning(
+        "cohash: " + (batch.identifiedByContent() ? batch.name() + ": " : "") + message);
+    return false;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.cohash.cli.load;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.type.DataType;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites a number as SQL spells it, unless that needs a guess or loses digits. */
+final class NumberReader {
+  private static final String SEPARATOR_HINT =
+      "Pass --decimal-separator . or --decimal-separator , to say how the file writes numbers.";
+  private static final String SPACES = " \u00A0\u202F'\u2019";
+  private static final Pattern PLAIN =
+      Pattern.compile("[-+]?(?:\\d++\\.?\\d*+|\\.\\d++)(?<exponent>[eE][-+]?\\d{1,3})?");
+  private static final Pattern POINT_OR_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
+  private static final Pattern WITH_SEPARATORS =
+      Pattern.compile("[-+]?[\\d.," + SPACES + "]++(?:[eE][-+]?\\d++)?");
+
+  private final @Nullable Character decimalSeparator;
+  private final @Nullable Pattern localizedForm;
+  private final RowSource.NumberStyle style;
+  private final boolean rounds;
+
+  NumberReader(FileOptions options, RowSource.NumberStyle style) {
+    this.style = style;
+    decimalSeparator = style == RowSource.NumberStyle.TYPED ? null : options.decimalSeparator;
+    localizedForm = decimalSeparator == null ? null : compileLocalizedForm(decimalSeparator);
+    rounds = options.round;
+  }
+
+  /** Returns text that is not a number as it is, for the type's parser to accept or refuse. */
+  String readNumber(DataType type, String field) {
+    if (isSimple(type, field)) {
+      return field;
+    }
+    String text = removeSeparators(field.replace('\u2212', '-'));
+    Matcher plain = PLAIN.matcher(text);
+    if (!plain.matches() || !type.hasLongEncoding()) {
+      return text;
+    }
+    BigDecimal number = new BigDecimal(text);
+    if (number.scale() < 0 && style != RowSource.NumberStyle.TYPED && !rounds) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the exponent hides the last digits of the number",
+          "A spreadsheet abbreviates long numbers. Save the column in full, or pass --round.");
+    }
+    BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
+    if (rounded.compareTo(number) != 0 && !rounds) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "type %s would round the value to %s".formatted(type, rounded.toPlainString()),
+          "Pass --round to allow that, or --decimal-separator , if the point separates thousands.");
+    }
+    return rounded.toPlainString();
+  }
+
+  /** Recognizes, without a regular expression, the usual numbers that need no rewriting. */
+  private boolean isSimple(DataType type, String text) {
+    int pointIndex = -1;
+    for (int index = text.startsWith("-") ? 1 : 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character == '.' && pointIndex < 0) {
+        pointIndex = index;
+      } else if (character < '0' || character > '9') {
+        return false;
+      }
+    }
+    int scale = text.length() - pointIndex - 1;
+    return pointIndex < 0
+        || (decimalSeparator == null && scale > 0 && scale != 3 && scale <= type.scale());
+  }
+
+  private String removeSeparators(String text) {
+    if (!WITH_SEPARATORS.matcher(text).matches()) {
+      return text;
+    }
+    if (localizedForm != null) {
+      Matcher parts = localizedForm.matcher(text);
+      if (!parts.matches()) {
+        throw createSeparatorError(
+            "the number does not fit --decimal-separator " + decimalSeparator);
+      }
+      return parts.group("whole").replaceAll("[.," + SPACES + "]", "")
+          + parts.group("rest").replace(',', '.');
+    }
+    if (!PLAIN.matcher(text).matches()) {
+      throw createSeparatorError("the number has a decimal comma or thousands separators");
+    }
+    if (style == RowSource.NumberStyle.UNKNOWN && POINT_OR_THOUSANDS.matcher(text).matches()) {
+      throw createSeparatorError(
+          "the number is ambiguous: it may be %s or %s".formatted(text, text.replace(".", "")));
+    }
+    return text;
+  }
+
+  /** Groups have three digits, or two before the last three as in India. */
+  private static Pattern compileLocalizedForm(char decimalSeparator) {
+    return Pattern.compile(
+        ("(?<whole>[-+]?(?:\\d*|[1-9]\\d{0,2}(?<mark>[%s%s])(?:\\d{2,3}\\k<mark>){0,12}\\d{3}))"
+                + "(?<rest>(?:[%s]\\d*+)?(?:[eE][-+]?\\d++)?)")
+            .formatted(decimalSeparator == '.' ? ',' : '.', SPACES, decimalSeparator));
+  }
+
+  private static SqlException createSeparatorError(String message) {
+    return new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, message, SEPARATOR_HINT);
+  }
+}

@@ -1,0 +1,173 @@
+package dev.cohash.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.DataType;
+import dev.hardwood.HardwoodContext;
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.SchemaNode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A Parquet file. Ignored columns are not read, so they may have any type. */
+final class ParquetSource implements RowSource {
+  private static final int DECODER_THREAD_COUNT = 2;
+  private static final int ROWS_PER_PROGRESS_REPORT = 1 << 14;
+
+  private final long byteCount;
+  private final LongConsumer positionListener;
+  private final HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
+  private final ParquetFileReader file;
+  private final List<String> fieldNames;
+
+  ParquetSource(Path path, FileOptions options, LongConsumer positionListener) throws IOException {
+    this.byteCount = Files.size(path);
+    this.positionListener = positionListener;
+    try {
+      file = ParquetFileReader.open(InputFile.of(path), context);
+    } catch (IOException | RuntimeException e) {
+      context.close();
+      throw createReadError(e);
+    }
+    fieldNames =
+        file.getFileSchema().getRootNode().children().stream()
+            .map(SchemaNode::name)
+            .filter(name -> !options.isIgnored(name))
+            .toList();
+  }
+
+  @Override
+  public List<String> getFieldNames() {
+    return fieldNames;
+  }
+
+  @Override
+  public NumberStyle getNumberStyle() {
+    return NumberStyle.TYPED;
+  }
+
+  @Override
+  public void readRows(Table layout, RowListener listener, Consumer<SqlException> errorListener) {
+    List<ColumnSchema> columns = fieldNames.stream().map(this::getFlatColumn).toList();
+    @Nullable String[] fields = new String[columns.size()];
+    long rowCount = file.getFileMetaData().numRows();
+    long rowNumber = 0;
+    try (RowReader rows = openRows()) {
+      while (readRow(rows, columns, fields)) {
+        listener.acceptRow(++rowNumber, fields);
+        if (rowNumber % ROWS_PER_PROGRESS_REPORT == 0) {
+          positionListener.accept((long) ((double) rowNumber / rowCount * byteCount));
+        }
+      }
+    }
+    if (rowNumber != rowCount) {
+      throw BadRows.createFormatError(
+          "the file declares %d rows, but %d were read".formatted(rowCount, rowNumber), null);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (context) {
+      file.close();
+    }
+  }
+
+  private ColumnSchema getFlatColumn(String name) {
+    if (file.getFileSchema().getField(name) instanceof SchemaNode.PrimitiveNode node) {
+      ColumnSchema column = file.getFileSchema().getColumn(node.columnIndex());
+      if (column.maxRepetitionLevel() == 0) {
+        return column;
+      }
+    }
+    throw createTypeError(name, "a list, map or struct");
+  }
+
+  private RowReader openRows() {
+    try {
+      return file.buildRowReader()
+          .projection(ColumnProjection.columns(fieldNames.toArray(String[]::new)))
+          .build();
+    } catch (RuntimeException e) {
+      throw createReadError(e);
+    }
+  }
+
+  /** Fills {@code fields}; returns false at the end of the file. */
+  private static boolean readRow(
+      RowReader rows, List<ColumnSchema> columns, @Nullable String[] fields) {
+    try {
+      if (!rows.hasNext()) {
+        return false;
+      }
+      rows.next();
+      for (int index = 0; index < fields.length; index++) {
+        fields[index] = rows.isNull(index) ? null : formatValue(rows, index, columns.get(index));
+      }
+      return true;
+    } catch (SqlException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw createReadError(e);
+    }
+  }
+
+  private static String formatValue(RowReader rows, int index, ColumnSchema column) {
+    if (column.logicalType() instanceof LogicalType.IntType type && !type.isSigned()) {
+      return column.type() == PhysicalType.INT64
+          ? Long.toUnsignedString(rows.getLong(index))
+          : Integer.toUnsignedString(rows.getInt(index));
+    }
+    Object value = rows.getValue(index);
+    return switch (value) {
+      case BigDecimal decimal -> decimal.toPlainString();
+      case String _, Number _, Boolean _, UUID _ -> value.toString();
+      case LocalDate _ -> TextFormat.formatValue(DataType.DATE, value, ZoneOffset.UTC);
+      case LocalDateTime _ -> TextFormat.formatValue(DataType.TIMESTAMP, value, ZoneOffset.UTC);
+      case Instant _ -> TextFormat.formatValue(DataType.TIMESTAMPTZ, value, ZoneOffset.UTC);
+      case byte[] bytes when column.logicalType() == null -> decodeText(column, bytes);
+      default -> throw createTypeError(column.name(), "of type " + column.logicalType());
+    };
+  }
+
+  /** Some writers do not annotate their strings. */
+  private static String decodeText(ColumnSchema column, byte[] bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw createTypeError(column.name(), "binary data");
+    }
+  }
+
+  private static SqlException createTypeError(String columnName, String description) {
+    return BadRows.createFormatError(
+        "column \"%s\" is %s, which no table column can hold".formatted(columnName, description),
+        "Convert it, or pass --ignore-column.");
+  }
+
+  private static SqlException createReadError(Exception cause) {
+    return BadRows.createFormatError("the Parquet data is unreadable: " + cause.getMessage(), null);
+  }
+}

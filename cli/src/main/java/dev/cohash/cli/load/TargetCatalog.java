@@ -1,0 +1,84 @@
+package dev.cohash.cli.load;
+
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.type.PgType;
+import dev.cohash.load.copy.FileHeader;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What the loader reads from the cluster before it starts.
+ *
+ * @param tables their columns, with the OID as the id; keys are the server's concern
+ * @param committedVersions the load version of each recent batch id
+ */
+record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersions) {
+  private static final String COLUMNS_QUERY =
+      """
+      SELECT c.oid, relname, attname, atttypid, atttypmod, attnotnull
+      FROM pg_catalog.pg_class c
+        JOIN pg_catalog.pg_attribute ON attrelid = c.oid
+        JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+      WHERE nspname = 'public' AND relkind = 'r' AND attnum > 0 ORDER BY c.oid, attnum""";
+  private static final String BATCHES_QUERY =
+      "SELECT batch_id, load_version FROM cohash.batches WHERE state = 'committed'";
+
+  static TargetCatalog readCatalog(Connection connection) throws SQLException {
+    TargetCatalog catalog = new TargetCatalog(new TreeMap<>(), new HashMap<>());
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET cohash.deadline = '1min'");
+      for (ResultSet row = statement.executeQuery(COLUMNS_QUERY); row.next(); ) {
+        int oid = row.getInt(1);
+        catalog
+            .tables
+            .computeIfAbsent(row.getString(2), name -> createTable(oid, name, new ArrayList<>()))
+            .columns()
+            .add(
+                new Column(
+                    row.getString(3),
+                    PgType.decodeType(row.getInt(4), row.getInt(5)),
+                    !row.getBoolean(6)));
+      }
+      for (ResultSet row = statement.executeQuery(BATCHES_QUERY); row.next(); ) {
+        catalog.committedVersions.put(row.getString(1), row.getLong(2));
+      }
+    }
+    return catalog;
+  }
+
+  static Table createTable(int id, String name, List<Column> columns) {
+    return new Table(id, name, columns, List.of(), List.of(), new Distribution.Replicated());
+  }
+
+  /** Returns the table of that name, or the only one that differs just in case and punctuation. */
+  Table getTable(String name) {
+    Table table = tables.get(name);
+    if (table != null) {
+      return table;
+    }
+    List<Table> similarTables =
+        tables.values().stream()
+            .filter(
+                other ->
+                    FileHeader.normalizeName(other.name()).equals(FileHeader.normalizeName(name)))
+            .toList();
+    if (similarTables.size() != 1) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE,
+          "table \"%s\" does not exist; the tables are %s".formatted(name, tables.keySet()),
+          "Create it, or name the file's table as TABLE=FILE.");
+    }
+    return similarTables.getFirst();
+  }
+}

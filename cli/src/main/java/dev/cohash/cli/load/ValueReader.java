@@ -1,0 +1,115 @@
+package dev.cohash.cli.load;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a field against its column, and returns the text to send. It is stricter than COPY, which
+ * follows PostgreSQL in dropping digits, times of day and offsets without a word.
+ */
+final class ValueReader {
+  private static final int ISO_DATE_CHARS = "2024-01-31".length();
+  private static final int ISO_TIMESTAMP_CHARS = "2024-01-31 23:59:59".length();
+
+  private final NumberReader numberReader;
+  private final ZoneId timeZone;
+  private final DateOrder dateOrder;
+  private final boolean rounds;
+
+  ValueReader(FileOptions options, RowSource.NumberStyle numberStyle) {
+    numberReader = new NumberReader(options, numberStyle);
+    timeZone = options.getTimeZone();
+    dateOrder = options.getDateOrder();
+    rounds = options.round;
+  }
+
+  @Nullable String readValue(Column column, @Nullable String field) {
+    DataType type = column.type();
+    String text =
+        field == null || type.kind().isText()
+            ? field
+            : Strings.emptyToNull(CharMatcher.whitespace().trimFrom(field));
+    if (text == null) {
+      if (!column.nullable()) {
+        throw new SqlException(SqlState.NOT_NULL_VIOLATION, "the column is NOT NULL");
+      }
+      return null;
+    }
+    if (type.kind().isNumber()) {
+      text = numberReader.readNumber(type, text);
+    }
+    Object value = parseValue(type, text);
+    if (type.kind() == TypeKind.DATE && text.length() > ISO_DATE_CHARS && !rounds) {
+      checkMidnight(text);
+    } else if (type.kind() == TypeKind.TIMESTAMP && hasZoneSyntax(text)) {
+      checkOffset(text, (LocalDateTime) value);
+    }
+    return text;
+  }
+
+  private Object parseValue(DataType type, String text) {
+    try {
+      return TextFormat.parseValue(type, text, timeZone, dateOrder);
+    } catch (SqlException e) {
+      throw new SqlException(e.getSqlState(), e.getMessage(), chooseHint(type, text, e));
+    }
+  }
+
+  private static @Nullable String chooseHint(DataType type, String text, SqlException error) {
+    if (text.matches("(?i)null|n/?a|none|nan|-|\\\\N|#.*")) {
+      return "If this text means NULL, pass it as --null.";
+    }
+    if (type.kind().isNumber()) {
+      return error.getSqlState() == SqlState.INVALID_TEXT_REPRESENTATION
+          ? "Save the column as plain numbers, without currency or percent signs."
+          : null;
+    }
+    if (!type.kind().isTemporal()) {
+      return error.getHint();
+    }
+    return text.matches("\\d{5}([.,]\\d+)?")
+        ? "This looks like a spreadsheet's day number. Format the column as YYYY-MM-DD."
+        : "Write dates as YYYY-MM-DD. For 01/02/2024, pass --date-order dmy or mdy.";
+  }
+
+  private void checkMidnight(String text) {
+    if (!((LocalDateTime) parseValue(DataType.TIMESTAMP, text))
+        .toLocalTime()
+        .equals(LocalTime.MIDNIGHT)) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "a date column would lose the time of day",
+          "Pass --round to keep only the date.");
+    }
+  }
+
+  /** Returns false for the usual spelling, which needs no second parse. */
+  private static boolean hasZoneSyntax(String text) {
+    return text.length() < ISO_TIMESTAMP_CHARS
+        || text.charAt(ISO_TIMESTAMP_CHARS - 3) != ':'
+        || !CharMatcher.anyOf(".0123456789").matchesAllOf(text.substring(ISO_TIMESTAMP_CHARS - 2));
+  }
+
+  private void checkOffset(String text, LocalDateTime value) {
+    Object assumed =
+        parseValue(
+            DataType.TIMESTAMPTZ, TextFormat.formatValue(DataType.TIMESTAMP, value, timeZone));
+    if (!parseValue(DataType.TIMESTAMPTZ, text).equals(assumed)) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "a timestamp column would lose the offset, which is not that of " + timeZone,
+          "Use a timestamptz column, or pass the values' zone as --time-zone.");
+    }
+  }
+}

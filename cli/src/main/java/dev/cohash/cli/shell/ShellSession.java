@@ -1,0 +1,189 @@
+package dev.cohash.cli.shell;
+
+import com.google.common.base.Enums;
+import dev.cohash.cli.client.ConnectionOptions;
+import dev.cohash.cli.client.ServerNotices;
+import dev.cohash.console.render.Label;
+import dev.cohash.console.render.TextResult;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+
+/** Runs statements and backslash commands on one connection, and prints their results. */
+final class ShellSession implements AutoCloseable {
+  private static final String HELP =
+      """
+      \\d            list tables and views
+      \\d NAME       list the columns of a table or view
+      \\format NAME  print results as compact, full or csv
+      \\?            show this help
+      \\q            quit
+      End a statement with a semicolon. Tab completes names; Ctrl-C cancels; Ctrl-R searches history.""";
+  private static final String RELATIONS_QUERY =
+      """
+      SELECT table_schema AS "schema", table_name AS "name", lower(table_type) AS "kind"
+      FROM information_schema.tables WHERE table_schema NOT IN ('pg_catalog', 'information_schema')
+      ORDER BY 1 DESC, 2""";
+  private static final String COLUMNS_QUERY =
+      """
+      SELECT attname AS "column", format_type(atttypid, atttypmod) AS "type",
+        CASE WHEN attnotnull THEN 'not null' ELSE '' END AS "constraint"
+      FROM pg_catalog.pg_attribute WHERE attrelid = '%s'::regclass AND attnum > 0 ORDER BY attnum""";
+  private static final String NAMES_QUERY =
+      """
+      SELECT DISTINCT CASE table_schema WHEN 'cohash' THEN 'cohash.' ELSE '' END || quote_ident(table_name),
+        quote_ident(column_name)
+      FROM information_schema.columns WHERE table_schema NOT IN ('pg_catalog', 'information_schema')""";
+  private static final Pattern COPY =
+      Pattern.compile("copy\\b.*", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+  private static final Set<Integer> NUMERIC_TYPES =
+      Set.of(Types.SMALLINT, Types.INTEGER, Types.BIGINT, Types.NUMERIC, Types.REAL, Types.DOUBLE);
+
+  private final Connection connection;
+  private final ResultPrinter printer;
+  private volatile boolean running;
+  private boolean quit;
+
+  ShellSession(ConnectionOptions options, ResultPrinter printer) throws IOException, SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("ApplicationName", "cohash sql");
+    connection = options.openConnection(0, properties);
+    this.printer = printer;
+  }
+
+  /** Runs {@code script} up to its first error, and returns whether it had none. */
+  boolean runScript(String script) throws IOException {
+    for (String text : ScriptSplitter.splitScript(script).texts()) {
+      try {
+        running = !quit;
+        if (running && text.startsWith("\\")) {
+          runCommand(text.replaceFirst(";$", "").split("\\s+", 2));
+        } else if (running) {
+          runStatement(text);
+        }
+      } catch (SQLException e) {
+        printer.printMessage(e.getMessage() + " (SQLSTATE " + e.getSQLState() + ")");
+        return false;
+      } finally {
+        running = false;
+      }
+    }
+    return true;
+  }
+
+  boolean hasQuit() {
+    return quit;
+  }
+
+  /** The settings and the transaction are lost with the connection, so it is not reopened. */
+  boolean isDisconnected() throws SQLException {
+    return connection.isClosed();
+  }
+
+  /** May be called from any thread. */
+  void cancelStatement() {
+    try {
+      if (running) {
+        connection.unwrap(PGConnection.class).cancelQuery();
+      }
+    } catch (SQLException e) {
+      printer.printMessage("Cancelling failed: " + e.getMessage());
+    }
+  }
+
+  /** Returns the names of tables and columns; none while a failed transaction is open. */
+  List<String> listNames() {
+    try (Statement statement = connection.createStatement()) {
+      return readResult(statement.executeQuery(NAMES_QUERY), null).rows().stream()
+          .flatMap(List::stream)
+          .map(String::valueOf)
+          .distinct()
+          .toList();
+    } catch (SQLException _) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+
+  private void runCommand(String[] words) throws IOException, SQLException {
+    switch (words[0]) {
+      case "\\q" -> quit = true;
+      case "\\?" -> printer.printMessage(HELP);
+      case "\\d", "\\dt" ->
+          runStatement(
+              words.length == 1
+                  ? RELATIONS_QUERY
+                  : COLUMNS_QUERY.formatted(words[1].replace("'", "''")));
+      case "\\format" -> {
+        String name = words[words.length - 1].toUpperCase(Locale.ROOT);
+        printer.setFormat(
+            Enums.getIfPresent(ResultPrinter.Format.class, name)
+                .toJavaUtil()
+                .orElseThrow(
+                    () -> new SQLException("\\format takes compact, full or csv", "22023")));
+      }
+      default ->
+          throw new SQLException("unknown command %s; \\? lists them".formatted(words[0]), "42601");
+    }
+  }
+
+  private void runStatement(String sql) throws IOException, SQLException {
+    if (COPY.matcher(sql).matches()) {
+      throw new SQLException(
+          "the shell does not run COPY; use cohash load, or --format csv for an export", "0A000");
+    }
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      long startNanos = System.nanoTime();
+      boolean hasRows = statement.execute(sql);
+      Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
+      List<String> notices = ServerNotices.listMessages(statement.getWarnings());
+      Label label = Label.findLabel(notices);
+      notices.stream()
+          .filter(notice -> Label.findLabel(List.of(notice)) == null)
+          .forEach(printer::printMessage);
+      if (hasRows) {
+        printer.printResult(readResult(statement.getResultSet(), label), elapsedTime);
+      } else {
+        printer.printCompletion(statement.getLargeUpdateCount());
+      }
+    }
+  }
+
+  private static TextResult readResult(ResultSet result, @Nullable Label label)
+      throws SQLException {
+    ResultSetMetaData metadata = result.getMetaData();
+    List<TextResult.Column> columns = new ArrayList<>();
+    for (int position = 1; position <= metadata.getColumnCount(); position++) {
+      columns.add(
+          new TextResult.Column(
+              metadata.getColumnLabel(position),
+              NUMERIC_TYPES.contains(metadata.getColumnType(position))));
+    }
+    List<List<@Nullable String>> rows = new ArrayList<>();
+    while (result.next()) {
+      rows.add(new ArrayList<>());
+      for (int position = 1; position <= columns.size(); position++) {
+        rows.getLast().add(result.getString(position));
+      }
+    }
+    return new TextResult(columns, rows, label);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.cohash.cli.shell;
+
+import dev.cohash.cli.client.ConnectionOptions;
+import java.io.Console;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code sql} command. */
+@Command(
+    name = "sql",
+    description = "Runs SQL interactively, or from -c, -f or standard input until the first error.")
+public final class SqlCommand implements Callable<Integer> {
+  static final class Script {
+    @Option(
+        names = {"-c", "--command"},
+        paramLabel = "SQL")
+    @Nullable String text;
+
+    @Option(
+        names = {"-f", "--file"},
+        paramLabel = "FILE")
+    @Nullable Path file;
+  }
+
+  @Spec private CommandSpec commandSpec;
+
+  @Mixin private ConnectionOptions connection;
+
+  @ArgGroup(multiplicity = "0..*")
+  private List<Script> scripts = new ArrayList<>();
+
+  @Option(
+      names = "--format",
+      paramLabel = "compact|full|csv",
+      description = "compact folds bounds into the values; full and csv keep every column.")
+  private ResultPrinter.Format format = ResultPrinter.Format.COMPACT;
+
+  @Option(
+      names = "--history-file",
+      paramLabel = "FILE",
+      defaultValue = "${sys:user.home}/.cohash_history")
+  private Path historyFile;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    ResultPrinter printer =
+        new ResultPrinter(
+            commandSpec.commandLine().getOut(), commandSpec.commandLine().getErr(), format);
+    try (ShellSession session = new ShellSession(connection, printer)) {
+      Console console = System.console();
+      if (scripts.isEmpty() && console != null && console.isTerminal()) {
+        new InteractiveShell(session, historyFile).runShell();
+        return ExitCode.OK;
+      }
+      // Ctrl-C ends a script, and the server should not go on with its statement.
+      Thread canceller = new Thread(session::cancelStatement);
+      Runtime.getRuntime().addShutdownHook(canceller);
+      for (String script : readScripts()) {
+        if (!session.runScript(script)) {
+          return ExitCode.SOFTWARE;
+        }
+      }
+      return ExitCode.OK;
+    }
+  }
+
+  private List<String> readScripts() throws IOException {
+    if (scripts.isEmpty()) {
+      return List.of(new String(System.in.readAllBytes(), StandardCharsets.UTF_8));
+    }
+    List<String> texts = new ArrayList<>();
+    for (Script script : scripts) {
+      texts.add(script.file == null ? String.valueOf(script.text) : Files.readString(script.file));
+    }
+    return texts;
+  }
+}

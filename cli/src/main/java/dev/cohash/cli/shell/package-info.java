@@ -1,0 +1,5 @@
+/** The SQL shell. */
+@NullMarked
+package dev.cohash.cli.shell;
+
+import org.jspecify.annotations.NullMarked;
