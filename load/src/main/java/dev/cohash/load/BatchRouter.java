@@ -36,6 +36,10 @@ import java.util.stream.IntStream;
  * table itself.
  */
 final class BatchRouter implements AutoCloseable {
+  /** A larger key index is a mapped file, whose page faults and write-back cost more. */
+  private static final long MAX_ANONYMOUS_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+
   /**
    * The outcome of routing.
    *
@@ -134,7 +138,12 @@ final class BatchRouter implements AutoCloseable {
   }
 
   private KeyIndex createIndex(long keyCount) {
-    return new KeyIndex(keyCount, byteCount -> scratchSpool.mapZeroes(byteCount, arena));
+    return new KeyIndex(
+        keyCount,
+        byteCount ->
+            byteCount <= MAX_ANONYMOUS_BYTES
+                ? arena.allocate(byteCount)
+                : scratchSpool.mapZeroes(byteCount, arena));
   }
 
   /** The first pass. Returns the spooled partitions of each chunk. */
@@ -237,6 +246,9 @@ final class BatchRouter implements AutoCloseable {
     for (int rowIndex = 0;
         !routed.chunk().table().primaryKey().isEmpty() && rowIndex < partitions.length;
         rowIndex++) {
+      if (rowIndex % KeyIndex.PREFETCH_COUNT == 0) {
+        index.prefetchSlots(routed.keys(), rowIndex);
+      }
       if (partitions[rowIndex] != ABSENT
           && index.putIfAbsent(routed.keys(), rowIndex, partitions[rowIndex]) != ABSENT) {
         resolveConflict(routed.chunk(), partitions, rowIndex, "it occurs earlier in this batch");

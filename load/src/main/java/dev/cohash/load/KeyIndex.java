@@ -13,11 +13,16 @@ import java.util.function.LongFunction;
 final class KeyIndex {
   static final int ABSENT = -2;
 
+  static final int PREFETCH_COUNT = 256;
+
   private static final int SLOT_BYTES = 16;
   private static final long VALUE_MASK = (1 << 24) - 1;
 
   private final MemorySegment slots;
   private final long slotCount;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
+  private long prefetchChecksum;
 
   /** {@code allocator} returns a zeroed segment of the given size. */
   KeyIndex(long maxKeyCount, LongFunction<MemorySegment> allocator) {
@@ -42,6 +47,23 @@ final class KeyIndex {
           (keys.second()[rowIndex] & ~VALUE_MASK) | (value - ABSENT));
     }
     return previous;
+  }
+
+  /**
+   * Loads the slots of keys {@code [start, start + PREFETCH_COUNT)} into the cache. These loads
+   * overlap, whereas those of insertions wait for each other.
+   */
+  void prefetchSlots(KeyFingerprints keys, int start) {
+    long checksum = 0;
+    for (int rowIndex = start;
+        rowIndex < Math.min(start + PREFETCH_COUNT, keys.first().length);
+        rowIndex++) {
+      checksum +=
+          slots.get(
+              JAVA_LONG_UNALIGNED,
+              Math.unsignedMultiplyHigh(keys.first()[rowIndex], slotCount) * SLOT_BYTES);
+    }
+    prefetchChecksum += checksum;
   }
 
   private long findSlot(KeyFingerprints keys, int rowIndex) {

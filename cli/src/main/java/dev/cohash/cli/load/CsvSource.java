@@ -63,7 +63,7 @@ final class CsvSource implements RowSource {
         nullString,
         chunk -> {
           for (int rowIndex = 0; rowIndex < chunk.lineNumbers().length; rowIndex++) {
-            System.arraycopy(chunk.fields(), rowIndex * fields.length, fields, 0, fields.length);
+            for (int fieldIndex = 0; fieldIndex < fields.length; fieldIndex++) { fields[fieldIndex] = chunk.getField(rowIndex, fieldIndex); }
             listener.acceptRow(chunk.lineNumbers()[rowIndex], fields);
           }
           positionListener.accept(input.getCount());

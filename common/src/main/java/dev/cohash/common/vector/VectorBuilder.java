@@ -49,13 +49,11 @@ public final class VectorBuilder {
 
   public void appendNull() {
     reserveRows(1);
-    if (nulls == null) {
-      nulls = new boolean[capacity];
-    }
+
     if (encoding == Encoding.TEXT) {
       textOffsets[rowCount + 1] = textOffsets[rowCount];
     }
-    nulls[rowCount++] = true;
+    openNulls()[rowCount++] = true;
   }
 
   /** Appends a long-encoded value. */
@@ -125,6 +123,17 @@ public final class VectorBuilder {
   /** Appends rows {@code [start, end)} of {@code source}, which has this builder's type. */
   public void appendRows(Vector source, int start, int end) {
     reserveRows(end - start);
+    if (source instanceof LongVector vector && encoding == Encoding.LONG) {
+      boolean[] sourceNulls = vector.nulls();
+      System.arraycopy(vector.values(), start, longs, rowCount, end - start);
+      for (int rowIndex = start; sourceNulls != null && rowIndex < end; rowIndex++) {
+        if (sourceNulls[rowIndex]) {
+          openNulls()[rowCount + rowIndex - start] = true;
+        }
+      }
+      commitLongs(end - start);
+      return;
+    }
     for (int rowIndex = start; rowIndex < end; rowIndex++) {
       appendRow(source, rowIndex);
     }
@@ -133,6 +142,21 @@ public final class VectorBuilder {
   /** Appends the rows of {@code source} at {@code rowIndexes[start, end)}. */
   public void appendSelectedRows(Vector source, int[] rowIndexes, int start, int end) {
     reserveRows(end - start);
+    if (source instanceof LongVector vector && encoding == Encoding.LONG) {
+      long[] sourceValues = vector.values();
+      boolean[] sourceNulls = vector.nulls();
+      int offset = rowCount - start;
+      for (int position = start; position < end; position++) {
+        longs[offset + position] = sourceValues[rowIndexes[position]];
+      }
+      for (int position = start; sourceNulls != null && position < end; position++) {
+        if (sourceNulls[rowIndexes[position]]) {
+          openNulls()[offset + position] = true;
+        }
+      }
+      commitLongs(end - start);
+      return;
+    }
     for (int position = start; position < end; position++) {
       appendRow(source, rowIndexes[position]);
     }
@@ -151,6 +175,28 @@ public final class VectorBuilder {
         yield new TextVector(codes, nulls, new TextDictionary(textBytes, textOffsets, rowCount));
       }
     };
+  }
+
+  /** Counts the longs that were stored after the last row, and widens the bounds by them. */
+  private void commitLongs(int addedRowCount) {
+    long newMin = min;
+    long newMax = max;
+    for (int rowIndex = rowCount; rowIndex < rowCount + addedRowCount; rowIndex++) {
+      if (nulls == null || !nulls[rowIndex]) {
+        newMin = Math.min(newMin, longs[rowIndex]);
+        newMax = Math.max(newMax, longs[rowIndex]);
+      }
+    }
+    min = newMin;
+    max = newMax;
+    rowCount += addedRowCount;
+  }
+
+  private boolean[] openNulls() {
+    if (nulls == null) {
+      nulls = new boolean[capacity];
+    }
+    return nulls;
   }
 
   private void switchToObjects() {

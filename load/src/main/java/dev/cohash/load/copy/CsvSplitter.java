@@ -83,15 +83,26 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
     if (lineNumber <= header.lineCount()) {
       return;
     }
-    String field = new String(buffer, offset, length);
-    int fieldIndex = records.getFieldCount();
+int fieldIndex = records.getFieldCount();
     endMarker =
-        acceptsEndMarker && fieldIndex == 0 && !quoted && field.equals(CopyParser.END_MARKER);
+acceptsEndMarker && fieldIndex == 0 && !quoted && matchesText(buffer, offset, length, CopyParser.END_MARKER);
     boolean nullable =
         fieldIndex < forceNull.length
             && (quoted ? forceNull[fieldIndex] : !forceNotNull[fieldIndex]);
-    records.addField(
-        nullable && field.equals(options.nullString()) ? null : field, !quoted && field.isBlank());
+    boolean isNull = nullable && matchesText(buffer, offset, length, options.nullString());
+    boolean isBlank =
+        !quoted
+            && (length == 0
+                || (Character.isWhitespace(buffer[offset])
+                    && new String(buffer, offset, length).isBlank()));
+    records.addField(buffer, offset, length, isNull, isBlank);
+  }
+
+  private static boolean matchesText(char[] buffer, int offset, int length, String text) {
+    return length == text.length()
+        && (length == 0
+            || (buffer[offset] == text.charAt(0)
+                && text.equals(new String(buffer, offset, length))));
   }
 
   @Override

@@ -15,11 +15,12 @@ import org.jspecify.annotations.Nullable;
  * Records that are split into fields but not yet converted.
  *
  * @param columnIndexes the table column of each field of a record
- * @param fields in row-major order; null for NULL
+ * @param text all fields, in row-major order
+ * @param fieldEnds the end of each field in {@code text}; its complement for NULL
  * @param lineNumbers the line of the input on which each record starts
  */
 public record FieldChunk(
-    Table table, List<Integer> columnIndexes, @Nullable String[] fields, long[] lineNumbers) {
+    Table table, List<Integer> columnIndexes, char[] text, int[] fieldEnds, long[] lineNumbers) {
   /** Returns the rows with all columns of the table; those without a field are NULL. */
   public Batch convertFields(ZoneId timeZone, DateOrder dateOrder) {
     Column[] columns = table.columns().toArray(Column[]::new);
@@ -32,7 +33,8 @@ public record FieldChunk(
     for (int rowIndex = 0; rowIndex < lineNumbers.length; rowIndex++) {
       for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
         int fieldIndex = fieldIndexes[columnIndex];
-        String field = fieldIndex < 0 ? null : fields[rowIndex * columnIndexes.size() + fieldIndex];
+        String field =
+            fieldIndex < 0 ? null : getField(rowIndex, fieldIndex);
         if (field == null) {
           builders[columnIndex].appendNull();
           continue;
@@ -51,5 +53,12 @@ public record FieldChunk(
         table.getColumnTypes(),
         List.of(builders).stream().map(VectorBuilder::build).toList(),
         lineNumbers.length);
+  }
+
+  public @Nullable String getField(int rowIndex, int fieldIndex) {
+int index = rowIndex * columnIndexes.size() + fieldIndex;
+    int previousEnd = index == 0 ? 0 : fieldEnds[index - 1];
+    int start = previousEnd < 0 ? ~previousEnd : previousEnd;
+    return fieldEnds[index] < 0 ? null : new String(text, start, fieldEnds[index] - start);
   }
 }

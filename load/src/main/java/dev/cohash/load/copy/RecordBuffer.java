@@ -19,14 +19,15 @@ final class RecordBuffer {
   private final Consumer<FieldChunk> chunkConsumer;
   private final Consumer<SqlException> errorListener;
 
-  private @Nullable String[] fields;
+  private char[] text = new char[256];
+  private int[] fieldEnds;
   private long[] lineNumbers = new long[1];
   private int rowCount;
   private int charCount;
   private int fieldCount;
   private int nonEmptyFieldCount;
   private boolean hasExtraData;
-  private @Nullable String firstField;
+  private int recordStart;
   private long totalRowCount;
 
   RecordBuffer(
@@ -40,7 +41,7 @@ final class RecordBuffer {
     this.hasRequiredColumn =
         columnIndexes.stream().anyMatch(index -> !table.columns().get(index).nullable());
     this.chunkConsumer = chunkConsumer;
-    this.fields = new String[columnIndexes.size()];
+    this.fieldEnds = new int[columnIndexes.size()];
   }
 
   List<String> getColumnNames() {
@@ -53,14 +54,21 @@ final class RecordBuffer {
 
   /** Adds a field to the current record. {@code blank} means that the file has no text for it. */
   void addField(@Nullable String field, boolean blank) {
-    if (fieldCount == 0) {
-      firstField = field;
-    }
-    if (fieldCount < columnIndexes.size()) {
-      fields[rowCount * columnIndexes.size() + fieldCount] = field;
-      charCount += field == null ? 0 : field.length();
-    } else {
+    char[] characters = field == null ? new char[0] : field.toCharArray();
+    addField(characters, 0, characters.length, field == null, blank);
+  }
+
+  /** Only copies the field, since one thread splits the input and many convert it. */
+  void addField(char[] buffer, int offset, int length, boolean isNull, boolean blank) {
+    if (fieldCount >= columnIndexes.size()) {
       hasExtraData = true;
+    } else {
+      if (charCount + length > text.length) {
+        text = Arrays.copyOf(text, 2 * (charCount + length));
+      }
+      System.arraycopy(buffer, offset, text, charCount, length);
+      charCount += length;
+      fieldEnds[rowCount * columnIndexes.size() + fieldCount] = isNull ? ~charCount : charCount;
     }
     nonEmptyFieldCount += blank ? 0 : 1;
     fieldCount++;
@@ -71,12 +79,15 @@ final class RecordBuffer {
     boolean skipped =
         nonEmptyFieldCount == 0 && (hasRequiredColumn || fieldCount != columnIndexes.size());
     if (!skipped && fieldCount != columnIndexes.size()) {
-      flushChunk();
-      errorListener.accept(createFieldCountError(lineNumber));
+      SqlException error = createFieldCountError(lineNumber);
+flushChunk();
+errorListener.accept(error);
     } else if (!skipped) {
       lineNumbers[rowCount++] = lineNumber;
       totalRowCount++;
+      recordStart = charCount;
     }
+    charCount = recordStart;
     fieldCount = 0;
     nonEmptyFieldCount = 0;
     hasExtraData = false;
@@ -84,7 +95,7 @@ final class RecordBuffer {
       flushChunk();
     } else if (rowCount == lineNumbers.length) {
       lineNumbers = Arrays.copyOf(lineNumbers, rowCount * 2);
-      fields = Arrays.copyOf(fields, lineNumbers.length * columnIndexes.size());
+      fieldEnds = Arrays.copyOf(fieldEnds, lineNumbers.length * columnIndexes.size());
     }
   }
 
@@ -99,8 +110,13 @@ final class RecordBuffer {
       return;
     }
     chunkConsumer.accept(
-        new FieldChunk(table, columnIndexes, fields, Arrays.copyOf(lineNumbers, rowCount)));
-    fields = new String[fields.length];
+        new FieldChunk(
+            table,
+            columnIndexes,
+            Arrays.copyOf(text, charCount),
+            Arrays.copyOf(fieldEnds, rowCount * columnIndexes.size()),
+            Arrays.copyOf(lineNumbers, rowCount)));
+    recordStart = 0;
     rowCount = 0;
     charCount = 0;
   }
@@ -113,8 +129,7 @@ final class RecordBuffer {
                 .formatted(table.columns().get(columnIndexes.get(fieldCount)).name());
     String hint =
         fieldCount == 1
-                && firstField != null
-                && firstField
+                && new String(text, recordStart, charCount - recordStart)
                     .chars()
                     .anyMatch(character -> FileHeader.COMMON_DELIMITERS.indexOf(character) >= 0)
             ? "The line seems to use another delimiter. Set FORMAT and DELIMITER."
