@@ -63,7 +63,9 @@ final class CsvSource implements RowSource {
         nullString,
         chunk -> {
           for (int rowIndex = 0; rowIndex < chunk.lineNumbers().length; rowIndex++) {
-            for (int fieldIndex = 0; fieldIndex < fields.length; fieldIndex++) { fields[fieldIndex] = chunk.getField(rowIndex, fieldIndex); }
+            for (int fieldIndex = 0; fieldIndex < fields.length; fieldIndex++) {
+              fields[fieldIndex] = chunk.getField(rowIndex, fieldIndex);
+            }
             listener.acceptRow(chunk.lineNumbers()[rowIndex], fields);
           }
           positionListener.accept(input.getCount());

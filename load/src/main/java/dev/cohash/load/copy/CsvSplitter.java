@@ -83,9 +83,12 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
     if (lineNumber <= header.lineCount()) {
       return;
     }
-int fieldIndex = records.getFieldCount();
+    int fieldIndex = records.getFieldCount();
     endMarker =
-acceptsEndMarker && fieldIndex == 0 && !quoted && matchesText(buffer, offset, length, CopyParser.END_MARKER);
+        acceptsEndMarker
+            && fieldIndex == 0
+            && !quoted
+            && matchesText(buffer, offset, length, CopyParser.END_MARKER);
     boolean nullable =
         fieldIndex < forceNull.length
             && (quoted ? forceNull[fieldIndex] : !forceNotNull[fieldIndex]);

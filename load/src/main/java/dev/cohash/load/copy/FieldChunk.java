@@ -33,8 +33,7 @@ public record FieldChunk(
     for (int rowIndex = 0; rowIndex < lineNumbers.length; rowIndex++) {
       for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
         int fieldIndex = fieldIndexes[columnIndex];
-        String field =
-            fieldIndex < 0 ? null : getField(rowIndex, fieldIndex);
+        String field = fieldIndex < 0 ? null : getField(rowIndex, fieldIndex);
         if (field == null) {
           builders[columnIndex].appendNull();
           continue;
@@ -56,7 +55,7 @@ public record FieldChunk(
   }
 
   public @Nullable String getField(int rowIndex, int fieldIndex) {
-int index = rowIndex * columnIndexes.size() + fieldIndex;
+    int index = rowIndex * columnIndexes.size() + fieldIndex;
     int previousEnd = index == 0 ? 0 : fieldEnds[index - 1];
     int start = previousEnd < 0 ? ~previousEnd : previousEnd;
     return fieldEnds[index] < 0 ? null : new String(text, start, fieldEnds[index] - start);

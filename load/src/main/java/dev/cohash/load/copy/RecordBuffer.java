@@ -80,8 +80,8 @@ final class RecordBuffer {
         nonEmptyFieldCount == 0 && (hasRequiredColumn || fieldCount != columnIndexes.size());
     if (!skipped && fieldCount != columnIndexes.size()) {
       SqlException error = createFieldCountError(lineNumber);
-flushChunk();
-errorListener.accept(error);
+      flushChunk();
+      errorListener.accept(error);
     } else if (!skipped) {
       lineNumbers[rowCount++] = lineNumber;
       totalRowCount++;
