@@ -11,6 +11,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.rewrite.ColumnPruner;
+import dev.cohash.engine.rewrite.DependentKeyRewriter;
 import dev.cohash.engine.rewrite.OrdinalRewriter;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.List;
@@ -37,10 +38,10 @@ public final class Engine {
       Fragment fragment, PartitionSnapshot replicated, ExecutionContext context) {
     Map<Integer, Table> tablesById =
         fragment.tables().stream().distinct().collect(toMap(Table::id, table -> table));
-    PlanNode plan =
-        ColumnPruner.prunePlan(OrdinalRewriter.rewritePlan(fragment.plan(), tablesById));
-    return new PreparedFragment(
-        plan, new SharedState(tablesById, fragment.inputs(), replicated, context));
+    SharedState shared = new SharedState(tablesById, fragment.inputs(), replicated, context);
+    PlanNode plan = DependentKeyRewriter.rewritePlan(fragment.plan(), shared::getTable);
+    plan = OrdinalRewriter.rewritePlan(plan, shared::getTable);
+    return new PreparedFragment(ColumnPruner.prunePlan(plan), shared);
   }
 
   /** Combines partial results of disjoint sets of partitions into one with the same columns. */

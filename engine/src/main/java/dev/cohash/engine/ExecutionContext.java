@@ -15,12 +15,26 @@ import java.util.function.BooleanSupplier;
  * @param executor runs additional workers. The calling thread works too and never waits for a task
  *     that has not started, so the executor may be busy, and may be the one that runs the caller.
  * @param parallelism the maximum number of workers of one call, including the calling thread
+ * @param minRowsPerWorker a scan gets a further worker for each such number of rows
  */
 public record ExecutionContext(
-    BooleanSupplier cancellation, long memoryLimitBytes, Executor executor, int parallelism) {
+    BooleanSupplier cancellation,
+    long memoryLimitBytes,
+    Executor executor,
+    int parallelism,
+    int minRowsPerWorker) {
+  /** About 20 ms of work, against the few that a worker's own tables and their merging cost. */
+  private static final int DEFAULT_MIN_ROWS_PER_WORKER = 4 << 20;
+
+  public ExecutionContext(
+      BooleanSupplier cancellation, long memoryLimitBytes, Executor executor, int parallelism) {
+    this(cancellation, memoryLimitBytes, executor, parallelism, DEFAULT_MIN_ROWS_PER_WORKER);
+  }
+
   public ExecutionContext {
     checkArgument(memoryLimitBytes > 0, "memoryLimitBytes is %s", memoryLimitBytes);
     checkArgument(parallelism > 0, "parallelism is %s", parallelism);
+    checkArgument(minRowsPerWorker > 0, "minRowsPerWorker is %s", minRowsPerWorker);
   }
 
   /** Returns a context that uses only the calling thread. */

@@ -88,7 +88,7 @@ final class OperatorCompiler {
     if (morsels.isPresent()) {
       MorselCursor morsel = new MorselCursor(createQueue(morsels.get()));
       return new MorselLoopOperator(
-          enterMorselScope(morsels.get(), morsel).compilePlan(node), morsel, true);
+          enterMorselScope(morsels.get(), morsel).compilePlan(node), morsel);
     }
     return Pipelines.findScan(node)
         .filter(filter -> shared.readsPartition(filter.scan()) || !Pipelines.isStreaming(node))
@@ -276,8 +276,9 @@ final class OperatorCompiler {
           OperatorCompiler body = enterMorselScope(plan, morsel);
           return new ParallelSink.Worker<>(
               sinkFactory.apply(
-                  new MorselLoopOperator(body.compilePlan(input), morsel, false),
+                  body.compilePlan(input),
                   call -> plan.hasLocalArguments(call) ? morsel::getSequenceNumber : null),
+              morsel,
               () -> body.partitionTables.forEach(ScopedJoinTable::refreshTable));
         };
     return createBatchOperator(

@@ -3,6 +3,7 @@ package dev.cohash.engine;
 import com.google.common.base.Throwables;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.operator.Sink;
+import dev.cohash.engine.scan.MorselCursor;
 import dev.cohash.engine.scan.MorselQueue;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,20 +11,31 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an aggregation or a sort on several workers. Each has its own operators and state and takes
- * morsels from one queue; the calling thread merges the states at the end.
+ * morsels from one queue; the calling thread merges the states at the end. A worker whose state
+ * outgrows its share of the memory merges it into a common one, so the total does not multiply with
+ * the worker count.
  */
 final class ParallelSink<S extends Sink<S>> {
-  /** {@code sharedTableBuilder} builds the join tables that all workers read. */
-  record Worker<S>(S sink, Runnable sharedTableBuilder) {}
+  /** A generous estimate of the state of a group, since workers share the memory limit. */
+  private static final int BYTES_PER_GROUP = 512;
+
+  /**
+   * @param sink reads the morsel at {@code cursor}
+   * @param sharedTableBuilder builds the join tables that all workers read
+   */
+  record Worker<S>(S sink, MorselCursor cursor, Runnable sharedTableBuilder) {}
 
   private final Supplier<Worker<S>> workerFactory;
   private final MorselQueue morsels;
   private final ExecutionContext context;
   private final List<Worker<S>> workers = new ArrayList<>();
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
+  private @Nullable S commonSink;
+  private boolean usesCommonSink;
 
   ParallelSink(Supplier<Worker<S>> workerFactory, MorselQueue morsels, ExecutionContext context) {
     this.workerFactory = workerFactory;
@@ -35,35 +47,69 @@ final class ParallelSink<S extends Sink<S>> {
   /** Consumes all morsels, and returns the result, valid until the next run. */
   Batch computeRows() {
     morsels.resetQueue();
-    S primary = workers.getFirst().sink();
-    int workerCount = Math.min(context.parallelism(), morsels.getUsefulWorkerCount());
+    Worker<S> primary = workers.getFirst();
+    int workerCount =
+        Math.min(context.parallelism(), morsels.getUsefulWorkerCount(context.minRowsPerWorker()));
     if (workerCount == 1) {
-      return primary.computeRows();
+      consumeMorsels(primary, Long.MAX_VALUE);
+      return primary.sink().computeResult();
     }
-    workers.getFirst().sharedTableBuilder().run();
-    List<Task> tasks = new ArrayList<>();
-    for (int workerIndex = 1; workerIndex < workerCount; workerIndex++) {
-      if (workerIndex == workers.size()) {
-        workers.add(workerFactory.get());
-      }
-      tasks.add(new Task(workers.get(workerIndex).sink()));
+    primary.sharedTableBuilder().run();
+    usesCommonSink = false;
+    List<S> sinks = runWorkers(workerCount);
+    S target = usesCommonSink ? getCommonSink() : sinks.removeFirst();
+    sinks.forEach(target::mergeState);
+    return target.computeResult();
+  }
+
+  /** Returns the sinks of the workers that took part. */
+  private List<S> runWorkers(int workerCount) {
+    long maxRowCount = context.memoryLimitBytes() / BYTES_PER_GROUP / workerCount;
+    while (workers.size() < workerCount) {
+      workers.add(workerFactory.get());
     }
-    runWorker(
-        () -> {
-          tasks.forEach(context.executor()::execute);
-          primary.consumeInput();
-        });
-    List<Task> startedTasks = tasks.stream().filter(Task::awaitIfStarted).toList();
+    List<Task> tasks =
+        workers.stream().limit(workerCount).map(worker -> new Task(worker, maxRowCount)).toList();
+    recordFailure(() -> tasks.stream().skip(1).forEach(context.executor()::execute));
+    tasks.getFirst().run();
+    List<S> sinks = new ArrayList<>();
+    tasks.stream().filter(Task::awaitIfStarted).forEach(task -> sinks.add(task.worker.sink()));
     Throwable error = failure.getAndSet(null);
     if (error != null) {
       Throwables.throwIfUnchecked(error);
       throw new IllegalStateException(error);
     }
-    startedTasks.forEach(task -> primary.mergeState(task.sink));
-    return primary.computeResult();
+    return sinks;
   }
 
-  private void runWorker(Runnable work) {
+  private void consumeMorsels(Worker<S> worker, long maxRowCount) {
+    S sink = worker.sink();
+    sink.clearState();
+    while (morsels.takeMorsel(worker.cursor())) {
+      sink.consumeInput();
+      if (sink.getMergeableRowCount() > maxRowCount) {
+        mergeIntoCommonSink(sink);
+        sink.clearState();
+      }
+    }
+  }
+
+  private synchronized void mergeIntoCommonSink(S sink) {
+    if (!usesCommonSink) {
+      getCommonSink().clearState();
+      usesCommonSink = true;
+    }
+    getCommonSink().mergeState(sink);
+  }
+
+  private S getCommonSink() {
+    if (commonSink == null) {
+      commonSink = workerFactory.get().sink();
+    }
+    return commonSink;
+  }
+
+  private void recordFailure(Runnable work) {
     try {
       work.run();
     } catch (RuntimeException | Error e) {
@@ -73,18 +119,20 @@ final class ParallelSink<S extends Sink<S>> {
   }
 
   private final class Task implements Runnable {
-    private final S sink;
+    private final Worker<S> worker;
+    private final long maxRowCount;
     private final AtomicBoolean isClaimed = new AtomicBoolean();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
-    Task(S sink) {
-      this.sink = sink;
+    Task(Worker<S> worker, long maxRowCount) {
+      this.worker = worker;
+      this.maxRowCount = maxRowCount;
     }
 
     @Override
     public void run() {
       if (isClaimed.compareAndSet(false, true)) {
-        runWorker(sink::consumeInput);
+        recordFailure(() -> consumeMorsels(worker, maxRowCount));
         completion.complete(true);
       }
     }

@@ -89,6 +89,7 @@ final class SharedState {
   private JoinTable buildTable(PlanNode.Join join) {
     JoinTable table = new JoinTable(join, limits);
     table.buildTable(compileInvariantPlan(join.right()));
+    table.enableNarrowColumns();
     return table;
   }
 

@@ -139,7 +139,7 @@ class RandomPlanTest {
         new Fragment(
             new PlanNode.ForEachPartition(plan, List.of()), null, TestDatabase.TABLES, List.of());
     ExecutionContext context =
-        new ExecutionContext(() -> false, 1L << 30, ForkJoinPool.commonPool(), 3);
+        new ExecutionContext(() -> false, 1L << 30, ForkJoinPool.commonPool(), 3, 1000);
     return Engine.prepareFragment(
             fragment, database.getSnapshot(REPLICATED_PARTITION_INDEX), context)
         .execute(partitions.stream().map(database::getSnapshot).toList())

@@ -31,7 +31,7 @@ final class DistinctAccumulator implements Accumulator {
     this.delegate = delegate;
     this.epochCounter = epochCounter;
     adapter = new TupleAdapter(argumentTypes);
-    tuples = new GroupTable(adapter.getTupleTypes(), limits);
+    tuples = GroupTable.createSet(adapter.getTupleTypes(), limits);
   }
 
   @Override
@@ -66,6 +66,10 @@ final class DistinctAccumulator implements Accumulator {
   public void clearGroups(int groupCount) {
     tuples.clearGroups();
     delegate.clearGroups(groupCount);
+  }
+
+  int getTupleCount() {
+    return tuples.getGroupCount();
   }
 
   private void flushTuples(int groupCount) {

@@ -94,6 +94,16 @@ final class GroupedCalls {
     }
   }
 
+  /** Returns how many tuples the DISTINCT calls hold. */
+  int getDistinctRowCount() {
+    int rowCount = 0;
+    for (Accumulator accumulator : accumulators) {
+      rowCount +=
+          accumulator instanceof DistinctAccumulator distinct ? distinct.getTupleCount() : 0;
+    }
+    return rowCount;
+  }
+
   void clearGroups() {
     for (Accumulator accumulator : accumulators) {
       accumulator.clearGroups(groupCount);

@@ -43,15 +43,24 @@ public final class HashAggregation implements Sink<HashAggregation> {
     outputTypes = Layouts.getTypes(aggregate.getOutputs());
     hasKeys = !keyTypes.isEmpty();
     keys = keyIndex -> input.getColumn(keyColumnIndexes[keyIndex]);
-    table = new GroupTable(keyTypes, limits);
+    table = GroupTable.createTable(keyTypes, limits);
     calls = new GroupedCalls(aggregate.calls(), layout, distinctScope, limits);
     mergedKeys = new GatheredColumns(keyTypes);
   }
 
   @Override
-  public void consumeInput() {
+  public void clearState() {
     table.clearGroups();
     calls.clearGroups();
+  }
+
+  @Override
+  public int getMergeableRowCount() {
+    return table.getGroupCount() + calls.getDistinctRowCount();
+  }
+
+  @Override
+  public void consumeInput() {
     input.openCursor();
     for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
       // Without keys every group id stays 0, and one row suffices to create that group.

@@ -50,6 +50,16 @@ public final class GatherBuffer {
     return gatherValues(source, clampedRows, rowCount, output);
   }
 
+  /** Like {@link #gatherRows}, but reads {@code narrow}, the narrow form of {@code source}. */
+  public Vector gatherNarrowRows(Vector source, NarrowColumn narrow, int[] rows, int rowCount) {
+    narrow.gatherRows(rows, rowCount, reserveCodes(rowCount));
+    if (source instanceof LongVector vector) {
+      Kernels.getCurrent().widenInts(codes, vector.min(), rowCount, reserveLongs(rowCount));
+      return new LongVector(longs, null, vector.min(), vector.max());
+    }
+    return new TextVector(codes, null, ((TextVector) source).dictionary());
+  }
+
   /** Returns rows {@code [start, start + rowCount)} of {@code source}. */
   public Vector copyRange(Vector source, int start, int rowCount) {
     if (start == 0) {

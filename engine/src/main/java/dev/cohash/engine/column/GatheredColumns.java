@@ -66,7 +66,10 @@ public final class GatheredColumns implements ColumnSource {
       column =
           switch (mode) {
             case RANGE -> buffer.copyRange(source.getColumn(columnIndex), start, rowCount);
-            case ROWS -> buffer.gatherRows(source.getColumn(columnIndex), rows, rowCount);
+            case ROWS ->
+                source instanceof GatherSource gatherSource
+                    ? gatherSource.gatherColumn(columnIndex, rows, rowCount, buffer)
+                    : buffer.gatherRows(source.getColumn(columnIndex), rows, rowCount);
             case OPTIONAL_ROWS ->
                 buffer.gatherOptionalRows(source.getColumn(columnIndex), rows, rowCount);
             case NULLS -> getNullColumn(columnIndex);

@@ -36,10 +36,14 @@ public final class LongValues {
   public static LongVector encodeDoubles(DoubleVector vector, int rowCount, long[] output) {
     double[] values = vector.values();
     for (int row = 0; row < rowCount; row++) {
-      long bits = Double.doubleToLongBits(values[row] + 0.0);
-      output[row] = bits ^ (bits >> 63 >>> 1);
+      output[row] = encodeDouble(values[row]);
     }
     return new LongVector(output, vector.nulls());
+  }
+
+  public static long encodeDouble(double value) {
+    long bits = Double.doubleToLongBits(value + 0.0);
+    return bits ^ (bits >> 63 >>> 1);
   }
 
   /** Inverts {@link #encodeDoubles}. */

@@ -7,6 +7,7 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.ColumnSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,14 +28,26 @@ public final class GroupTable {
   private final boolean[][] unpackedNulls;
   private KeyLayout layout;
 
-  public GroupTable(List<DataType> keyTypes, ExecutionLimits limits) {
+  public static GroupTable createTable(List<DataType> keyTypes, ExecutionLimits limits) {
+    return new GroupTable(keyTypes, true, limits);
+  }
+
+  /**
+   * Returns a smaller table that reports no groups: only, by a lookup's sign, whether a key is
+   * present.
+   */
+  public static GroupTable createSet(List<DataType> keyTypes, ExecutionLimits limits) {
+    return new GroupTable(keyTypes, false, limits);
+  }
+
+  private GroupTable(List<DataType> keyTypes, boolean assignsIds, ExecutionLimits limits) {
     this.keyTypes = keyTypes;
     this.limits = limits;
     dictionaries =
         keyTypes.stream()
             .map(type -> new KeyDictionary(type, limits))
             .toArray(KeyDictionary[]::new);
-    index = new PackedKeyIndex(limits);
+    index = new PackedKeyIndex(assignsIds, limits);
     layout = KeyLayout.createEmpty(keyTypes.size());
     insertEncoder = new ChunkEncoder(true);
     unpackedCodes = new long[keyTypes.size()][0];
@@ -60,11 +73,11 @@ public final class GroupTable {
   /** Writes the group of each row of a chunk to {@code groups}, adding the absent keys. */
   public void insertKeys(ColumnSource keys, int rowCount, int[] groups) {
     LongVector[] codes = insertEncoder.encodeKeys(keys, rowCount);
-    KeyLayout extended = layout.extendRanges(codes, rowCount, getGroupCount() > 0);
+    KeyLayout extended = layout.extendRanges(codes, rowCount, this::computeStoredBounds);
     if (!extended.equals(layout)) {
       changeLayout(extended);
     }
-    if (layout.isSingleRange() && index.isSmallAndStable()) {
+    if (layout.isSingleRange() && index.prefersSlots()) {
       layout.packNarrowKeys(codes[0], rowCount, 0, insertEncoder.buffers.slots());
       index.insertSlots(insertEncoder.buffers.slots(), rowCount, groups);
     } else {
@@ -86,7 +99,7 @@ public final class GroupTable {
     ChunkEncoder encoder = new ChunkEncoder(false);
     return (keys, rowCount, groups) -> {
       LongVector[] codes = encoder.encodeKeys(keys, rowCount);
-      if (layout.isSingleRange() && index.isDirect()) {
+      if (layout.isSingleRange() && index.usesSlots()) {
         layout.packNarrowKeys(codes[0], rowCount, index.getEmptySlot(), groups);
         index.findSlots(groups, rowCount, groups);
       } else {
@@ -116,6 +129,10 @@ public final class GroupTable {
         unpackedNulls[keyIndex]);
   }
 
+  private LongVector computeStoredBounds(int keyIndex) {
+    return LongValues.tightenBounds(unpackKey(keyIndex), getGroupCount());
+  }
+
   private void changeLayout(KeyLayout extended) {
     LongVector[] storedCodes = new LongVector[dictionaries.length];
     Arrays.setAll(storedCodes, this::unpackKey);
@@ -131,7 +148,7 @@ public final class GroupTable {
     private final KeyDictionary.Encoder[] encoders = new KeyDictionary.Encoder[dictionaries.length];
     private final LongVector[] codes = new LongVector[dictionaries.length];
     private long[][] words = {};
-    private final PackedKeyIndex.Buffers buffers = new PackedKeyIndex.Buffers();
+    private final KeyBuffers buffers = new KeyBuffers();
 
     ChunkEncoder(boolean insertsAbsent) {
       Arrays.setAll(encoders, keyIndex -> dictionaries[keyIndex].new Encoder(insertsAbsent));

@@ -122,7 +122,7 @@ final class KeyDictionary {
 
     private LongVector encodeText(TextVector text, int rowCount) {
       Kernels.getCurrent()
-          .widenInts(translator.translateCodes(text, rowCount, textIds), rowCount, codes);
+          .widenInts(translator.translateCodes(text, rowCount, textIds), 0, rowCount, codes);
       long maxId = Math.max(0, interner.getEntryCount() - 1);
       return new LongVector(codes, text.nulls(), insertsAbsent ? 0 : -1, maxId);
     }

@@ -4,7 +4,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 
 /**
  * Packs the codes of a composite key into as few longs ("words") as their ranges allow. Each key
@@ -15,34 +15,21 @@ final class KeyLayout {
   /** Declared bounds up to this wide are adopted, rather than computing the actual ones. */
   private static final long MAX_ADOPTED_SPAN = 1 << 8;
 
-  /** The codes that a column can hold; {@code min > max} if it holds none. */
-  private record Range(long min, long max, boolean isNullable) {
-    static final Range EMPTY = new Range(Long.MAX_VALUE, Long.MIN_VALUE, false);
-
-    int getBitCount() {
-      return min > max ? 0 : Long.SIZE - Long.numberOfLeadingZeros(max - min);
-    }
-
-    boolean containsBounds(LongVector codes) {
-      return codes.min() >= min && codes.max() <= max;
-    }
-  }
-
   private record Field(int wordIndex, int shift) {}
 
-  private final Range[] ranges;
+  private final KeyRange[] ranges;
   private final Field[] valueFields;
   private final Field[] nullFields;
   private int wordCount = 1;
   private int lastWordBitCount;
 
   static KeyLayout createEmpty(int keyCount) {
-    Range[] ranges = new Range[keyCount];
-    Arrays.fill(ranges, Range.EMPTY);
+    KeyRange[] ranges = new KeyRange[keyCount];
+    Arrays.fill(ranges, KeyRange.EMPTY);
     return new KeyLayout(ranges);
   }
 
-  private KeyLayout(Range[] ranges) {
+  private KeyLayout(KeyRange[] ranges) {
     this.ranges = ranges;
     valueFields = new Field[ranges.length];
     nullFields = new Field[ranges.length];
@@ -62,14 +49,25 @@ final class KeyLayout {
   }
 
   /**
-   * Returns this layout if it can pack {@code keys}, and otherwise another one. That one can also
-   * pack what this one can, if {@code hasStoredKeys}.
+   * Returns this layout if it can pack {@code keys}, and otherwise one that can pack both those and
+   * the stored keys, whose tight bounds {@code storedBounds} returns by column.
    */
-  KeyLayout extendRanges(LongVector[] keys, int rowCount, boolean hasStoredKeys) {
-    Range[] extended = null;
+  KeyLayout extendRanges(LongVector[] keys, int rowCount, IntFunction<LongVector> storedBounds) {
+    KeyRange[] extended = null;
     for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-      Range range = extendRange(ranges[keyIndex], keys[keyIndex], rowCount, hasStoredKeys);
-      if (range != null) {
+      KeyRange range = ranges[keyIndex];
+      LongVector codes = keys[keyIndex];
+      if (!range.containsBounds(codes)
+          && Long.compareUnsigned(codes.max() - codes.min(), MAX_ADOPTED_SPAN) > 0) {
+        codes = LongValues.tightenBounds(codes, rowCount);
+      }
+      if (!range.containsBounds(codes)) {
+        range = range.includeBounds(storedBounds.apply(keyIndex), codes);
+      }
+      if (codes.nulls() != null && !range.isNullable()) {
+        range = new KeyRange(range.min(), range.max(), true);
+      }
+      if (!range.equals(ranges[keyIndex])) {
         extended = extended == null ? ranges.clone() : extended;
         extended[keyIndex] = range;
       }
@@ -125,13 +123,13 @@ final class KeyLayout {
 
   /** Returns whether there is one column, which has values but no NULL. */
   boolean isSingleRange() {
-    return ranges.length == 1 && !ranges[0].isNullable() && ranges[0].min() <= ranges[0].max();
+    return ranges.length == 1 && !ranges[0].isNullable() && !ranges[0].isEmpty();
   }
 
   /** Sets {@code groups[row]} to -1 for each row that this layout cannot hold. */
   void rejectOutliers(LongVector[] keys, int rowCount, int[] groups) {
     for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
-      Range range = ranges[keyIndex];
+      KeyRange range = ranges[keyIndex];
       LongVector codes = keys[keyIndex];
       if (range.containsBounds(codes) && (range.isNullable() || codes.nulls() == null)) {
         continue;
@@ -151,11 +149,11 @@ final class KeyLayout {
 
   /** Extracts a column from {@code words}; {@code nulls} is written only if it is nullable. */
   LongVector unpackKey(int keyIndex, long[][] words, int rowCount, long[] codes, boolean[] nulls) {
-    Range range = ranges[keyIndex];
+    KeyRange range = ranges[keyIndex];
     long[] input = words[valueFields[keyIndex].wordIndex()];
     int shift = valueFields[keyIndex].shift();
     long mask = range.getBitCount() == 0 ? 0 : -1L >>> -range.getBitCount();
-    long min = range.min() > range.max() ? 0 : range.min();
+    long min = range.isEmpty() ? 0 : range.min();
     for (int row = 0; row < rowCount; row++) {
       codes[row] = (input[row] >>> shift & mask) + min;
     }
@@ -177,42 +175,5 @@ final class KeyLayout {
     }
     lastWordBitCount += bitCount;
     return new Field(wordCount - 1, lastWordBitCount - bitCount);
-  }
-
-  /** Returns a range that holds {@code range} and {@code codes}, or null if {@code range} does. */
-  private static @Nullable Range extendRange(
-      Range range, LongVector codes, int rowCount, boolean hasStoredKeys) {
-    boolean isNullable = range.isNullable() || codes.nulls() != null;
-    LongVector bounded = codes;
-    if (!range.containsBounds(codes)
-        && Long.compareUnsigned(codes.max() - codes.min(), MAX_ADOPTED_SPAN) > 0) {
-      bounded = LongValues.tightenBounds(codes, rowCount);
-    }
-    if (range.containsBounds(bounded)) {
-      return isNullable == range.isNullable() ? null : new Range(range.min(), range.max(), true);
-    }
-    if (!hasStoredKeys && range.min() <= range.max()) {
-      // Successive morsels have ranges of the same width, so the range moves rather than grows.
-      long mask = range.max() - range.min();
-      if ((bounded.min() & ~mask) == (bounded.max() & ~mask) && mask != -1) {
-        return new Range(bounded.min() & ~mask, bounded.min() | mask, isNullable);
-      }
-    }
-    long min = Math.min(range.min(), bounded.min());
-    long max = Math.max(range.max(), bounded.max());
-    // The range fills its bit field, so each extension at least doubles it.
-    long span = min == max ? 0 : -1L >>> Long.numberOfLeadingZeros(max - min);
-    long slack = span - (max - min);
-    long lowSlack = range.min() <= range.max() && min < range.min() ? slack : 0;
-    if (min >= 0 && min <= slack) {
-      lowSlack = min;
-    }
-    lowSlack = minUnsigned(lowSlack, min - Long.MIN_VALUE);
-    long highSlack = minUnsigned(slack - lowSlack, Long.MAX_VALUE - max);
-    return new Range(min - (slack - highSlack), max + highSlack, isNullable);
-  }
-
-  private static long minUnsigned(long left, long right) {
-    return Long.compareUnsigned(left, right) < 0 ? left : right;
   }
 }

@@ -1,16 +1,16 @@
 package dev.cohash.engine.join;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
-import static dev.cohash.engine.column.Chunks.NO_ROW;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
-import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.NarrowColumn;
 import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.group.GroupTable;
@@ -19,32 +19,46 @@ import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The right input of a hash join, indexed by its keys. Once built, any thread may read it. */
 public final class JoinTable {
+  /** Shorter columns fit the cache as they are. */
+  private static final int MIN_NARROWED_ROW_COUNT = 1 << 14;
+
   private final ExecutionLimits limits;
   private final int[] keyColumnIndexes;
+  private final boolean hasIntegerKey;
   private final GroupTable keys;
   private final RowAppender appender;
   private final boolean needsRows;
   private final int[] chunkGroups = new int[CHUNK_SIZE];
   private Batch rows;
   private boolean isUnique;
+  private List<Supplier<Optional<NarrowColumn>>> narrowColumns = List.of();
+
+  /** While this is not null, it describes all keys, and {@link #keys} is empty. */
   private Kernels.@Nullable Bounds consecutiveKeys;
 
-  /** By group, its first row; by row, the next one of its group. Unused if keys are unique. */
-  private int[] firstRows = {};
+  /** If keys repeat, group {@code g} has the rows at positions {@code groupStarts[g, g + 1)}. */
+  private int[] groupStarts = {};
 
-  private int[] nextRows = {};
+  private int[] rowsByPosition = {};
+  private int[] groupsByRow = {};
 
   public JoinTable(PlanNode.Join join, ExecutionLimits limits) {
     this.limits = limits;
     List<Variable> layout = join.right().getOutputs();
     List<Variable> keyVariables = join.keys().stream().map(JoinKey::right).toList();
     keyColumnIndexes = Layouts.getColumnIndexes(keyVariables, layout);
-    keys = new GroupTable(Layouts.getTypes(keyVariables), limits);
+    hasIntegerKey = keyVariables.size() == 1 && keyVariables.getFirst().type().kind().isInteger();
     needsRows = !testsExistenceOnly(join);
+    keys =
+        needsRows
+            ? GroupTable.createTable(Layouts.getTypes(keyVariables), limits)
+            : GroupTable.createSet(Layouts.getTypes(keyVariables), limits);
     appender = new RowAppender(needsRows ? Layouts.getTypes(layout) : List.of(), limits);
     rows = appender.getBatch();
   }
@@ -61,21 +75,44 @@ public final class JoinTable {
     appender.clearRows();
     isUnique = true;
     consecutiveKeys = null;
-    boolean isConsecutive = keyColumnIndexes.length == 1;
     ColumnSource keyColumns = keyIndex -> input.getColumn(keyColumnIndexes[keyIndex]);
     input.openCursor();
     for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
-      isConsecutive = isConsecutive && extendConsecutiveKeys(keyColumns.getColumn(0), rowCount);
-      keys.insertKeys(keyColumns, rowCount, chunkGroups);
-      if (needsRows) {
-        recordGroups(appender.getRowCount(), rowCount);
-        appender.appendRows(input, rowCount);
+      if (!hasIntegerKey
+          || keys.getGroupCount() > 0
+          || !extendConsecutiveKeys((LongVector) keyColumns.getColumn(0), rowCount)) {
+        insertConsecutiveKeys();
+        keys.insertKeys(keyColumns, rowCount, chunkGroups);
+        if (needsRows) {
+          recordGroups(appender.getRowCount(), rowCount);
+        }
       }
+      appender.appendRows(input, rowCount);
     }
     rows = appender.getBatch();
     if (!isUnique) {
-      linkRows();
+      sortRowsByGroup();
     }
+  }
+
+  /** Adds narrow copies of the columns. For a table that is built once and probed for long. */
+  public void enableNarrowColumns() {
+    if (rows.rowCount() >= MIN_NARROWED_ROW_COUNT) {
+      narrowColumns =
+          rows.columns().stream()
+              .<Supplier<Optional<NarrowColumn>>>map(
+                  column ->
+                      Suppliers.memoize(
+                          () ->
+                              Optional.ofNullable(
+                                  NarrowColumn.narrowColumn(column, rows.rowCount(), limits))))
+              .toList();
+    }
+  }
+
+  /** Returns the narrow copy of a column, which is made on first use. */
+  Optional<NarrowColumn> findNarrowColumn(int columnIndex) {
+    return narrowColumns.isEmpty() ? Optional.empty() : narrowColumns.get(columnIndex).get();
   }
 
   /** Returns whether a left row has at most one match, whose row index is then its group. */
@@ -93,7 +130,7 @@ public final class JoinTable {
   }
 
   boolean isEmpty() {
-    return keys.getGroupCount() == 0;
+    return keys.getGroupCount() == 0 && consecutiveKeys == null;
   }
 
   Batch getRows() {
@@ -104,54 +141,72 @@ public final class JoinTable {
     return keys.createFinder();
   }
 
-  int getFirstRow(int group) {
-    return isUnique || group == NO_ROW ? group : firstRows[group];
+  /** Returns the position of a group's first row; that of the next group is its end. */
+  int getGroupStart(int group) {
+    return isUnique ? group : groupStarts[group];
   }
 
-  int getNextRow(int row) {
-    return isUnique ? NO_ROW : nextRows[row];
+  int getRow(int position) {
+    return isUnique ? position : rowsByPosition[position];
   }
 
-  private boolean extendConsecutiveKeys(Vector column, int rowCount) {
-    Kernels.Bounds previous = consecutiveKeys;
-    consecutiveKeys = null;
-    if (!(column instanceof LongVector longs) || column.nulls() != null) {
+  private boolean extendConsecutiveKeys(LongVector column, int rowCount) {
+    long[] values = column.values();
+    long min = consecutiveKeys == null ? values[0] : consecutiveKeys.min();
+    long first = consecutiveKeys == null ? min : consecutiveKeys.max() + 1;
+    if (column.nulls() != null || values[rowCount - 1] < min) {
       return false;
     }
-    long[] values = longs.values();
-    long first = previous == null ? values[0] : previous.max() + 1;
     for (int row = 0; row < rowCount; row++) {
       if (values[row] != first + row) {
         return false;
       }
     }
-    long min = previous == null ? first : previous.min();
-    if (min <= values[rowCount - 1]) {
-      consecutiveKeys = new Kernels.Bounds(min, values[rowCount - 1]);
-    }
-    return consecutiveKeys != null;
+    consecutiveKeys = new Kernels.Bounds(min, values[rowCount - 1]);
+    return true;
   }
 
-  /** From the first duplicate key on, keeps the group of each row in {@link #nextRows}. */
+  private void insertConsecutiveKeys() {
+    Kernels.Bounds range = consecutiveKeys;
+    consecutiveKeys = null;
+    for (long offset = 0;
+        range != null && offset <= range.max() - range.min();
+        offset += CHUNK_SIZE) {
+      long first = range.min() + offset;
+      long[] values = new long[(int) Math.min(CHUNK_SIZE, range.max() - first + 1)];
+      Arrays.setAll(values, row -> first + row);
+      keys.insertKeys(_ -> new LongVector(values, null), values.length, chunkGroups);
+    }
+  }
+
+  /** From the first duplicate key on, keeps the group of each row. */
   private void recordGroups(int offset, int rowCount) {
     if (isUnique && keys.getGroupCount() == offset + rowCount) {
       return;
     }
-    nextRows = limits.growArray(nextRows, (long) offset + rowCount);
+    groupsByRow = limits.growArray(groupsByRow, (long) offset + rowCount);
     for (int row = 0; isUnique && row < offset; row++) {
-      nextRows[row] = row;
+      groupsByRow[row] = row;
     }
     isUnique = false;
-    System.arraycopy(chunkGroups, 0, nextRows, offset, rowCount);
+    System.arraycopy(chunkGroups, 0, groupsByRow, offset, rowCount);
   }
 
-  private void linkRows() {
-    firstRows = limits.growArray(firstRows, keys.getGroupCount());
-    Arrays.fill(firstRows, 0, keys.getGroupCount(), NO_ROW);
-    for (int row = rows.rowCount() - 1; row >= 0; row--) {
-      int group = nextRows[row];
-      nextRows[row] = firstRows[group];
-      firstRows[group] = row;
+  /** A counting sort. Unlike following a chain per key, reading its result misses no cache. */
+  private void sortRowsByGroup() {
+    int groupCount = keys.getGroupCount();
+    int rowCount = rows.rowCount();
+    groupStarts = limits.growArray(groupStarts, groupCount + 1L);
+    rowsByPosition = limits.growArray(rowsByPosition, rowCount);
+    Arrays.fill(groupStarts, 0, groupCount + 1, 0);
+    for (int row = 0; row < rowCount; row++) {
+      groupStarts[groupsByRow[row]]++;
+    }
+    for (int group = 0; group < groupCount; group++) {
+      groupStarts[group + 1] += groupStarts[group];
+    }
+    for (int row = rowCount - 1; row >= 0; row--) {
+      rowsByPosition[--groupStarts[groupsByRow[row]]] = row;
     }
   }
 }

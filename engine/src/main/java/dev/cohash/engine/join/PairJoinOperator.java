@@ -39,8 +39,10 @@ final class PairJoinOperator implements Operator {
   private final int[] rightRows = new int[CHUNK_SIZE];
   private final int[] selection = new int[CHUNK_SIZE];
 
-  /** By left row: the next right row to pair it with. */
-  private final int[] pendingRows = new int[CHUNK_SIZE];
+  /** By left row: the positions in the table of the right rows that remain to be paired with it. */
+  private final int[] pendingStarts = new int[CHUNK_SIZE];
+
+  private final int[] pendingEnds = new int[CHUNK_SIZE];
 
   private final boolean[] isLeftMatched = new boolean[CHUNK_SIZE];
   private boolean[] isRightMatched = {};
@@ -125,9 +127,11 @@ final class PairJoinOperator implements Operator {
       state = type == JoinType.FULL ? State.HAS_UNMATCHED_RIGHT_ROWS : State.FINISHED;
       return;
     }
-    lookup.findMatches(left, leftRowCount, pendingRows);
+    lookup.findMatches(left, leftRowCount, pendingStarts);
     for (int row = 0; row < leftRowCount; row++) {
-      pendingRows[row] = table.getFirstRow(pendingRows[row]);
+      int group = pendingStarts[row];
+      pendingStarts[row] = table.getGroupStart(Math.max(group, 0));
+      pendingEnds[row] = table.getGroupStart(group + 1);
     }
     Arrays.fill(isLeftMatched, 0, leftRowCount, false);
     state = State.HAS_PAIRS;
@@ -137,14 +141,18 @@ final class PairJoinOperator implements Operator {
   private int listMatchingPairs() {
     int pairCount = 0;
     while (pairCount < CHUNK_SIZE && leftRow < leftRowCount) {
-      int candidate = pendingRows[leftRow];
-      if (candidate == NO_ROW || (isLeftMatched[leftRow] && !outputsPairs())) {
-        leftRow++;
-      } else {
+      int start = pendingStarts[leftRow];
+      boolean isDecided = isLeftMatched[leftRow] && !outputsPairs();
+      int end =
+          isDecided
+              ? start
+              : Math.min(pendingEnds[leftRow] - start, CHUNK_SIZE - pairCount) + start;
+      for (int position = start; position < end; position++) {
         leftRows[pairCount] = leftRow;
-        rightRows[pairCount++] = candidate;
-        pendingRows[leftRow] = table.getNextRow(candidate);
+        rightRows[pairCount++] = table.getRow(position);
       }
+      pendingStarts[leftRow] = end;
+      leftRow += isDecided || end == pendingEnds[leftRow] ? 1 : 0;
     }
     if (condition != null) {
       pairCount = condition.selectPairs(left, leftRows, lookup, rightRows, pairCount, selection);

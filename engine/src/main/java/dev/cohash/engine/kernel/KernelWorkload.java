@@ -54,7 +54,7 @@ final class KernelWorkload {
     Kernels.Bounds bounds = kernels.computeBounds(longs, rowCount);
     kernels.widenFlags(flags, rowCount, longOutput);
     observer.observeResult(bounds.min(), intOutput, 0, longOutput, rowCount);
-    kernels.widenInts(indexes, rowCount, longOutput);
+    kernels.widenInts(indexes, min, rowCount, longOutput);
     kernels.computeOffsets(longs, nulls, min, max, -1, rowCount, intOutput);
     kernels.packField(longs, nulls, min, 9, 1 << 8, 0xF, rowCount, longOutput);
     observer.observeResult(bounds.max(), intOutput, rowCount, longOutput, rowCount);

@@ -34,7 +34,8 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
 
   Bounds computeBounds(long[] values, int rowCount);
 
-  void widenInts(int[] values, int rowCount, long[] output);
+  /** Outputs {@code base + value}. */
+  void widenInts(int[] values, long base, int rowCount, long[] output);
 
   /** Outputs 1 for true and 0 for false. */
   void widenFlags(boolean[] flags, int rowCount, long[] output);

@@ -85,13 +85,13 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
-  public void widenInts(int[] values, int rowCount, long[] output) {
-    widenInts(values, 0, rowCount, output);
+  public void widenInts(int[] values, long base, int rowCount, long[] output) {
+    widenInts(values, base, 0, rowCount, output);
   }
 
-  static void widenInts(int[] values, int start, int end, long[] output) {
+  static void widenInts(int[] values, long base, int start, int end, long[] output) {
     for (int row = start; row < end; row++) {
-      output[row] = values[row];
+      output[row] = base + values[row];
     }
   }
 

@@ -164,12 +164,12 @@ final class SimdKernels implements Kernels {
   }
 
   @Override
-  public void widenInts(int[] values, int rowCount, long[] output) {
+  public void widenInts(int[] values, long base, int rowCount, long[] output) {
     int row = 0;
     for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
-      loadInts(values, row).intoArray(output, row);
+      loadInts(values, row).add(base).intoArray(output, row);
     }
-    ScalarKernels.widenInts(values, row, rowCount, output);
+    ScalarKernels.widenInts(values, base, row, rowCount, output);
   }
 
   @Override

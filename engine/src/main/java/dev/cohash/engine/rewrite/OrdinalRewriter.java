@@ -1,7 +1,5 @@
 package dev.cohash.engine.rewrite;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
@@ -14,11 +12,12 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.PropertyDeriver;
 import dev.cohash.common.type.DataType;
 import dev.cohash.engine.scan.VirtualColumns;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -39,18 +38,18 @@ public final class OrdinalRewriter {
 
   private record Result(PlanNode node, List<KeyOrdinal> ordinals) {}
 
-  private final Map<Integer, Table> tablesById;
+  private final IntFunction<Table> tables;
 
   /** Negative, so that it differs from the ids of the query's own variables. */
   private int nextVariableId = -1;
 
-  private OrdinalRewriter(Map<Integer, Table> tablesById) {
-    this.tablesById = tablesById;
+  private OrdinalRewriter(IntFunction<Table> tables) {
+    this.tables = tables;
   }
 
   /** Returns an equivalent plan with the same outputs. */
-  public static PlanNode rewritePlan(PlanNode plan, Map<Integer, Table> tablesById) {
-    return new OrdinalRewriter(tablesById).rewriteKeepingOutputs(plan);
+  public static PlanNode rewritePlan(PlanNode plan, IntFunction<Table> tables) {
+    return new OrdinalRewriter(tables).rewriteKeepingOutputs(plan);
   }
 
   private PlanNode rewriteKeepingOutputs(PlanNode node) {
@@ -73,7 +72,7 @@ public final class OrdinalRewriter {
   }
 
   private Result rewriteScan(PlanNode.Scan scan) {
-    Table table = requireNonNull(tablesById.get(scan.tableId()), "the fragment lacks a table");
+    Table table = tables.apply(scan.tableId());
     Result result = new Result(scan, List.of());
     if (!table.isReplicated() && !table.primaryKey().isEmpty()) {
       ForeignKey ownKey = new ForeignKey(table.primaryKey(), table.id());
@@ -92,13 +91,11 @@ public final class OrdinalRewriter {
   private Result addOrdinal(
       Result input, int virtualColumn, ForeignKey key, boolean identifiesKey) {
     PlanNode.Scan scan = (PlanNode.Scan) input.node();
-    if (!scan.columnIndexes().containsAll(key.columnIndexes())) {
+    List<Variable> keyVariables =
+        PropertyDeriver.findScanVariables(scan, key.columnIndexes()).orElse(null);
+    if (keyVariables == null) {
       return input;
     }
-    List<Variable> keyVariables =
-        key.columnIndexes().stream()
-            .map(columnIndex -> scan.outputs().get(scan.columnIndexes().indexOf(columnIndex)))
-            .toList();
     Variable ordinal = new Variable(nextVariableId--, "ordinal", DataType.INTEGER);
     return new Result(
         new PlanNode.Scan(

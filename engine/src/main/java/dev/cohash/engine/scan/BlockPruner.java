@@ -21,6 +21,7 @@ public final class BlockPruner {
   private final List<ColumnReader> readers;
   private final @Nullable BlockPruner parent;
   private final ParentReader parentReader = new ParentReader();
+  private @Nullable TableSnapshot table;
 
   /** If {@code parent} is not null, only rows whose parent it accepts are needed. */
   public BlockPruner(ScanFilter filter, @Nullable BlockPruner parent) {
@@ -37,12 +38,18 @@ public final class BlockPruner {
             .toList();
   }
 
+  void openPartition(PartitionSnapshot partition) {
+    table = partition.getTable(tableId);
+    if (parent != null) {
+      parent.openPartition(partition);
+    }
+  }
+
   /** Returns true only if none of the rows {@code [start, start + count)} is needed. */
-  boolean excludesRows(PartitionSnapshot partition, int start, int count) {
-    if (!canPrune()) {
+  boolean excludesRows(int start, int count) {
+    if (table == null || !canPrune()) {
       return false;
     }
-    TableSnapshot table = partition.getTable(tableId);
     for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
       ValueBounds bounds = readers.get(rangeIndex).readBounds(table, start, count);
       if (ranges.get(rangeIndex).acceptsNone(bounds)) {
@@ -57,8 +64,7 @@ public final class BlockPruner {
       return true;
     }
     long span = parents.max() - parents.min() + 1;
-    return span <= MAX_PARENT_SPAN
-        && parent.excludesRows(partition, (int) parents.min(), (int) span);
+    return span <= MAX_PARENT_SPAN && parent.excludesRows((int) parents.min(), (int) span);
   }
 
   private boolean canPrune() {

@@ -1,6 +1,6 @@
 package dev.cohash.engine.scan;
 
-/** The morsel that the scans below one {@link MorselLoopOperator} read. */
+/** The morsel that the scans of one worker read. */
 public final class MorselCursor {
   /** The start of the first morsel, which therefore holds the children without a parent. */
   static final int UNBOUNDED_START = -1;

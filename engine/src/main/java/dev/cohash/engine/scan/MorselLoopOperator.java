@@ -3,25 +3,21 @@ package dev.cohash.engine.scan;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.operator.Operator;
 
-/** Reopens its input for each morsel that it takes from a queue. */
+/** Reopens its input for each morsel of a queue that is its own. */
 public final class MorselLoopOperator implements Operator {
   private final Operator input;
   private final MorselCursor cursor;
-  private final boolean ownsQueue;
+
   private int rowCount;
 
-  /** Unless this operator {@code ownsQueue}, another refills the queue before it is opened. */
-  public MorselLoopOperator(Operator input, MorselCursor cursor, boolean ownsQueue) {
+  public MorselLoopOperator(Operator input, MorselCursor cursor) {
     this.input = input;
     this.cursor = cursor;
-    this.ownsQueue = ownsQueue;
   }
 
   @Override
   public void openCursor() {
-    if (ownsQueue) {
-      cursor.getQueue().resetQueue();
-    }
+    cursor.getQueue().resetQueue();
     rowCount = 0;
   }
 

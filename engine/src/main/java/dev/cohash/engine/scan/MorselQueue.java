@@ -2,6 +2,7 @@ package dev.cohash.engine.scan;
 
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.TableSnapshot;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -16,14 +17,13 @@ public final class MorselQueue {
   /** With children, the tables of one morsel's joins and groupings should fit the L2 cache. */
   private static final int PARENT_MORSEL_ROW_COUNT = 4 * Chunks.CHUNK_SIZE;
 
-  private static final int MIN_MORSELS_PER_WORKER = 2;
-
   private final int tableId;
   private final Set<Integer> childTableIds;
   private final Supplier<PartitionSnapshot> partitions;
   private final AtomicInteger nextMorselIndex = new AtomicInteger();
   private int morselRowCount;
   private int morselCount;
+  private long rowCount;
 
   /** {@code partitions} returns the current partition. */
   public MorselQueue(
@@ -37,10 +37,12 @@ public final class MorselQueue {
   public void resetQueue() {
     PartitionSnapshot partition = partitions.get();
     morselRowCount = childTableIds.isEmpty() ? MORSEL_ROW_COUNT : PARENT_MORSEL_ROW_COUNT;
-    morselCount =
-        Math.max(1, Math.ceilDiv(partition.getTable(tableId).getOrdinalCount(), morselRowCount));
+    int ordinalCount = partition.getTable(tableId).getOrdinalCount();
+    rowCount = ordinalCount;
+    morselCount = Math.max(1, Math.ceilDiv(ordinalCount, morselRowCount));
     for (int childTableId : childTableIds) {
-      var child = partition.getTable(childTableId);
+      TableSnapshot child = partition.getTable(childTableId);
+      rowCount += child.getOrdinalCount();
       if (child.getOrdinalCount() > 0 && !child.isSortedByParent()) {
         morselCount = 1;
       }
@@ -52,8 +54,8 @@ public final class MorselQueue {
     nextMorselIndex.set(morselCount);
   }
 
-  public int getUsefulWorkerCount() {
-    return Math.max(1, morselCount / MIN_MORSELS_PER_WORKER);
+  public int getUsefulWorkerCount(int minRowsPerWorker) {
+    return Math.clamp(rowCount / minRowsPerWorker, 1, morselCount);
   }
 
   int getTableId() {
@@ -61,7 +63,7 @@ public final class MorselQueue {
   }
 
   /** Moves {@code cursor} to the next morsel; returns false if there is none. */
-  boolean takeMorsel(MorselCursor cursor) {
+  public boolean takeMorsel(MorselCursor cursor) {
     int morselIndex = nextMorselIndex.getAndIncrement();
     if (morselIndex >= morselCount) {
       return false;

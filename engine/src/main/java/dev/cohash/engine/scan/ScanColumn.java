@@ -45,13 +45,13 @@ sealed interface ScanColumn {
     @Override
     public Vector readRange(TableSnapshot table, int start, int rowCount) {
       Chunks.fillSequence(start, rowCount, sequence);
-      Kernels.getCurrent().widenInts(sequence, rowCount, values);
+      Kernels.getCurrent().widenInts(sequence, 0, rowCount, values);
       return new LongVector(values, null, start, start + rowCount - 1L);
     }
 
     @Override
     public Vector gatherRows(TableSnapshot table, int[] ordinals, int rowCount) {
-      Kernels.getCurrent().widenInts(ordinals, rowCount, values);
+      Kernels.getCurrent().widenInts(ordinals, 0, rowCount, values);
       return LongValues.tightenBounds(new LongVector(values, null), rowCount);
     }
   }

@@ -40,6 +40,7 @@ public final class SequentialScan extends TableScan {
   @Override
   public void openCursor() {
     super.openCursor();
+    pruner.openPartition(partition);
     int start = morsel == null ? MorselCursor.UNBOUNDED_START : morsel.getStart();
     int end = morsel == null ? MorselCursor.UNBOUNDED_END : morsel.getEnd();
     boolean isWhole = start == MorselCursor.UNBOUNDED_START && end == MorselCursor.UNBOUNDED_END;
@@ -55,7 +56,7 @@ public final class SequentialScan extends TableScan {
     while (nextOrdinal < rangeEnd || findChildRange()) {
       int start = nextOrdinal;
       nextOrdinal = findChunkEnd(start);
-      if (!pruner.excludesRows(partition, start, nextOrdinal - start)) {
+      if (!pruner.excludesRows(start, nextOrdinal - start)) {
         limits.checkCancellation();
         int rowCount = chunk.loadRange(table, start, nextOrdinal - start);
         if (rowCount > 0) {

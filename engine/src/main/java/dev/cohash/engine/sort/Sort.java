@@ -12,8 +12,9 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.column.RowAppender;
-import dev.cohash.engine.expression.ValueOrder;
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.operator.Sink;
@@ -34,8 +35,12 @@ public final class Sort implements Sink<Sort> {
   private final RowSorter sorter;
   private final GatheredColumns sortedColumns;
   private final int[] rows = new int[CHUNK_SIZE];
+  private final long[] encodedDoubles = new long[CHUNK_SIZE];
   private RowAppender buffer;
   private RowAppender spareBuffer;
+
+  /** The first key of the rows that the last truncation retained. */
+  private @Nullable Vector retainedKeys;
 
   /** {@code rowLimit} is positive, and {@code Long.MAX_VALUE} for no limit. */
   public Sort(
@@ -56,10 +61,19 @@ public final class Sort implements Sink<Sort> {
   }
 
   @Override
-  public void consumeInput() {
+  public void clearState() {
     buffer.clearRows();
+    retainedKeys = null;
+  }
+
+  @Override
+  public int getMergeableRowCount() {
+    return 0;
+  }
+
+  @Override
+  public void consumeInput() {
     input.openCursor();
-    @Nullable Vector retainedKeys = null;
     for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
       int candidateCount = retainedKeys == null ? rowCount : discardRows(retainedKeys, rowCount);
       if (candidateCount > 0) {
@@ -109,14 +123,9 @@ public final class Sort implements Sink<Sort> {
     }
     Vector candidates = input.getColumn(keyColumnIndexes[0]);
     SortKey key = keys.getFirst();
-    int direction = key.descending() ? -1 : 1;
-    int selectedCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      if (candidates.isNull(row)
-          ? key.nullsFirst()
-          : compareNumbers(candidates, row, retainedKeys, lastRow) * direction <= 0) {
-        rows[selectedCount++] = row;
-      }
+    int selectedCount = rowCount;
+    if (candidates.nulls() == null || !key.nullsFirst()) {
+      selectedCount = selectCandidates(candidates, rowCount, retainedKeys, key.descending());
     }
     if (selectedCount > 0 && selectedCount < rowCount) {
       input.retainRows(rows, selectedCount);
@@ -124,15 +133,24 @@ public final class Sort implements Sink<Sort> {
     return selectedCount;
   }
 
-  /** Compares two primitive values; other encodings count as equal, which discards nothing. */
-  private static int compareNumbers(Vector left, int leftRow, Vector right, int rightRow) {
-    if (left instanceof LongVector leftLongs && right instanceof LongVector rightLongs) {
-      return Long.compare(leftLongs.values()[leftRow], rightLongs.values()[rightRow]);
+  /** A NULL row is selected or not by its arbitrary value. Only numbers discard any rows. */
+  private int selectCandidates(
+      Vector candidates, int rowCount, Vector retainedKeys, boolean descending) {
+    int lastRow = (int) rowLimit - 1;
+    long[] values;
+    long threshold;
+    if (candidates instanceof LongVector longs && retainedKeys instanceof LongVector retained) {
+      values = longs.values();
+      threshold = retained.values()[lastRow];
+    } else if (candidates instanceof DoubleVector doubles
+        && retainedKeys instanceof DoubleVector retained) {
+      values = LongValues.encodeDoubles(doubles, rowCount, encodedDoubles).values();
+      threshold = LongValues.encodeDouble(retained.values()[lastRow]);
+    } else {
+      return rowCount;
     }
-    if (left instanceof DoubleVector leftDoubles && right instanceof DoubleVector rightDoubles) {
-      return ValueOrder.compareDoubles(
-          leftDoubles.values()[leftRow], rightDoubles.values()[rightRow]);
-    }
-    return 0;
+    long min = descending ? threshold : Long.MIN_VALUE;
+    long max = descending ? Long.MAX_VALUE : threshold;
+    return Kernels.getCurrent().selectRange(values, min, max, rowCount, rows);
   }
 }

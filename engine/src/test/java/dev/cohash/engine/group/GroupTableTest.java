@@ -27,7 +27,7 @@ class GroupTableTest {
       Random random = new Random(seed);
       List<DataType> types = Collections.nCopies(1 + random.nextInt(3), DataType.BIGINT);
       long origin = new long[] {0, -5, Long.MIN_VALUE, Long.MAX_VALUE - 40, 1L << 40}[seed % 5];
-      GroupTable table = new GroupTable(types, limits);
+      GroupTable table = GroupTable.createTable(types, limits);
       GroupTable.KeyFinder finder = table.createFinder();
       Map<List<@Nullable Object>, Integer> expected = new LinkedHashMap<>();
       for (int bitCount = 0; bitCount <= Long.SIZE; bitCount += random.nextInt(7)) {
@@ -53,7 +53,7 @@ class GroupTableTest {
         Batch.fromRows(
             List.of(DataType.DOUBLE),
             List.of(List.of(0.0), List.of(Double.NaN), List.of(-0.0), List.of(otherNan)));
-    new GroupTable(chunk.types(), limits).insertKeys(chunk.columns()::get, 4, groups);
+    GroupTable.createTable(chunk.types(), limits).insertKeys(chunk.columns()::get, 4, groups);
     assertThat(groups).startsWith(0, 1, 0, 1);
   }
 
