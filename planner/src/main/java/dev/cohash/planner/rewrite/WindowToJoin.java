@@ -32,7 +32,13 @@ public final class WindowToJoin {
   private WindowToJoin() {}
 
   public static PlanNode replaceWindows(PlanNode plan, PlannerContext context) {
-    PlanNode node = Rewrites.mapInputs(plan, input -> replaceWindows(input, context));
+    PlanNode rewritten = rewriteNode(plan, context);
+    // The predicates that a window held back can now move to the rows, though not to the aggregate.
+    return rewritten.equals(plan) ? plan : NullSimplifier.removeNullTests(PredicatePushdown.pushPredicates(rewritten, context), context);
+  }
+
+  private static PlanNode rewriteNode(PlanNode plan, PlannerContext context) {
+    PlanNode node = Rewrites.mapInputs(plan, input -> rewriteNode(input, context));
     RelationEstimator estimator = new RelationEstimator(context);
     if (!(node instanceof PlanNode.Window window)
         || !window.calls().stream().allMatch(call -> aggregatesWholePartition(window, call))
