@@ -15,8 +15,10 @@ import dev.cohash.planner.rewrite.KeyReducer;
 import dev.cohash.planner.rewrite.NullSimplifier;
 import dev.cohash.planner.rewrite.PredicatePushdown;
 import dev.cohash.planner.rewrite.ProjectMerger;
+import dev.cohash.planner.rewrite.RepeatedSubplans;
 import dev.cohash.planner.rewrite.WindowToJoin;
 import dev.cohash.planner.subquery.SubqueryRewriter;
+import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.List;
 
@@ -32,6 +34,7 @@ public final class Planner {
   private static final List<Rule> RULES =
       List.of(
           SubqueryRewriter::rewriteSubqueries,
+          RepeatedSubplans::addBarriers,
           ColumnPruner::pruneColumns,
           PredicatePushdown::pushPredicates,
           NullSimplifier::removeNullTests,
@@ -44,9 +47,11 @@ public final class Planner {
           MERGE_PROJECTS,
           ExpressionPushdown::pushExpressions,
           Distributor::distributePlan,
+          RepeatedSubplans::addBarriers,
           KeyReducer::reduceKeys,
           NullSimplifier::removeNullTests,
           ColumnPruner::pruneColumns,
+          (plan, _) -> Barriers.removeBarriers(plan),
           MERGE_PROJECTS);
 
   private Planner() {}

@@ -6,6 +6,7 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -185,7 +186,40 @@ public final class Plans {
       case PlanNode.Sort sort -> new PlanNode.Sort(sort.input(), mapSortKeys(sort.keys(), rename));
       case PlanNode.UnionAll union ->
           new PlanNode.UnionAll(union.inputs(), renameAll.apply(union.outputs()));
+      case PlanNode.Input input ->
+          new PlanNode.Input(input.inputIndex(), renameAll.apply(input.outputs()));
+      case PlanNode.ForEachPartition loop ->
+          new PlanNode.ForEachPartition(
+              loop.input(),
+              loop.attributes().stream().map(item -> mapVariables(item, rename)).toList());
       default -> node;
+    };
+  }
+
+  /** Returns a form of {@code plan} that is equal for plans that differ only in their variables. */
+  public static PlanNode renumberVariables(PlanNode plan) {
+    Map<Variable, Variable> renumbered = new HashMap<>();
+    UnaryOperator<Variable> renumber =
+        variable ->
+            renumbered.computeIfAbsent(
+                variable, _ -> new Variable(renumbered.size(), variable.name(), variable.type()));
+    return transformBottomUp(
+        plan,
+        node ->
+            mapVariables(
+                mapExpressions(node, item -> Expressions.substituteVariables(item, renumbered)),
+                renumber));
+  }
+
+  private static PartitionAttribute mapVariables(
+      PartitionAttribute attribute, UnaryOperator<Variable> rename) {
+    Variable output = rename.apply(attribute.output());
+    return switch (attribute) {
+      case PartitionAttribute.PartitionIndex _ -> new PartitionAttribute.PartitionIndex(output);
+      case PartitionAttribute.RowCount count ->
+          new PartitionAttribute.RowCount(output, count.tableId());
+      case PartitionAttribute.ColumnSum sum ->
+          new PartitionAttribute.ColumnSum(output, sum.tableId(), sum.columnIndex());
     };
   }
 

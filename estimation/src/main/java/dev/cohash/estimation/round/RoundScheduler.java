@@ -68,7 +68,7 @@ public final class RoundScheduler {
   public RoundScheduler(
       QueryScope scope, FragmentRunner runner, ExecutionContext execution, long deadlineNanos) {
     this.scope = scope;
-    this.runner = runner;
+    this.runner = new DeduplicatingRunner(runner);
     this.execution = execution;
     reservedNanos =
         Math.clamp(

@@ -7,6 +7,7 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.NullAnalysis;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.Rewrites;
 import java.util.List;
@@ -54,6 +55,8 @@ public final class Distributor {
       case PlanNode.Window window ->
           groups.distributeWindow(window, distributeNode(window.input()), null);
       case PlanNode.Sort sort -> sortRows(sort, distributeNode(sort.input()));
+      case PlanNode.Limit limit when Barriers.isBarrier(limit) ->
+          applyToParts(distributeNode(limit.input()), limit);
       case PlanNode.Limit limit -> distributeLimit(limit);
       case PlanNode.UnionAll union ->
           SplitPlan.concatenatePlans(

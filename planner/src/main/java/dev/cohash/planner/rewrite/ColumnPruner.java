@@ -9,6 +9,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +50,8 @@ public final class ColumnPruner {
             new PlanNode.Project(project.input(), assignments), Set.of(), orderRequired);
       }
       case PlanNode.Filter _ -> pruneInput(node, required, orderRequired);
+      case PlanNode.Limit _ when Barriers.isBarrier(node) ->
+          pruneInput(node, new HashSet<>(node.getOutputs()), orderRequired);
       case PlanNode.Limit _ -> pruneInput(node, required, true);
       case PlanNode.Sort sort when !orderRequired -> pruneNode(sort.input(), required, false);
       case PlanNode.Join join -> pruneJoin(join, required);

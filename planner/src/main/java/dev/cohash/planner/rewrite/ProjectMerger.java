@@ -8,6 +8,7 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.Rewrites;
 import java.util.Map;
 
@@ -23,7 +24,9 @@ public final class ProjectMerger {
   }
 
   private static PlanNode rewriteNode(PlanNode node) {
-    if (node instanceof PlanNode.Limit limit && limit.input() instanceof PlanNode.Project project) {
+    if (node instanceof PlanNode.Limit limit
+        && !Barriers.isBarrier(limit)
+        && limit.input() instanceof PlanNode.Project project) {
       return new PlanNode.Project(
           rewriteNode(new PlanNode.Limit(project.input(), limit.offset(), limit.count())),
           project.assignments());

@@ -24,7 +24,7 @@ public record RelationEstimator(PlannerContext context) {
       case PlanNode.Scan _ -> context.getProperties(node).isPartitioned();
       case PlanNode.Aggregate aggregate -> isGroupedLocally(aggregate.input(), aggregate.keys());
       case PlanNode.Window window -> isGroupedLocally(window.input(), window.partitionBy());
-      case PlanNode.Limit _ -> false;
+      case PlanNode.Limit limit -> Barriers.isBarrier(limit) && isLocal(limit.input());
       default -> node.getInputs().stream().anyMatch(this::isLocal);
     };
   }

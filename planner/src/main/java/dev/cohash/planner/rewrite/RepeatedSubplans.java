@@ -1,0 +1,86 @@
+package dev.cohash.planner.rewrite;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.planner.support.Barriers;
+import dev.cohash.planner.support.PlannerContext;
+import dev.cohash.planner.support.RelationEstimator;
+import java.util.IdentityHashMap;
+import java.util.Set;
+
+/**
+ * Keeps the occurrences of a repeated subplan identical, by an optimization barrier above each.
+ * Their fragments are then equal and run once. That saves a scan, and it is needed for correctness
+ * where two runs could differ: in the rounding of a floating-point sum, or in the choice among
+ * ties.
+ */
+public final class RepeatedSubplans {
+  private static final Set<WindowCall.Function> TIE_INDEPENDENT_FUNCTIONS =
+      Set.of(
+          WindowCall.Function.RANK,
+          WindowCall.Function.DENSE_RANK,
+          WindowCall.Function.PERCENT_RANK,
+          WindowCall.Function.CUME_DIST,
+          WindowCall.Function.COUNT,
+          WindowCall.Function.MIN,
+          WindowCall.Function.MAX);
+
+  private final PlannerContext context;
+  private final IdentityHashMap<PlanNode, PlanNode> canonicalForms = new IdentityHashMap<>();
+  private final Multiset<PlanNode> occurrences = HashMultiset.create();
+
+  private RepeatedSubplans(PlannerContext context) {
+    this.context = context;
+  }
+
+  public static PlanNode addBarriers(PlanNode plan, PlannerContext context) {
+    if (!Plans.containsMatch(plan, node -> node.getInputs().size() > 1)) {
+      return plan;
+    }
+    RepeatedSubplans subplans = new RepeatedSubplans(context);
+    subplans.countOccurrences(plan);
+    return subplans.rewriteNode(plan, 1);
+  }
+
+  private void countOccurrences(PlanNode node) {
+    if (shouldRunOnce(node)) {
+      occurrences.add(canonicalForms.computeIfAbsent(node, Plans::renumberVariables));
+    }
+    node.getInputs().forEach(this::countOccurrences);
+  }
+
+  /** A subplan needs no barrier of its own if it is repeated only as a part of a larger one. */
+  private PlanNode rewriteNode(PlanNode node, int enclosingCount) {
+    int count = Math.max(enclosingCount, occurrences.count(canonicalForms.get(node)));
+    PlanNode rewritten = Plans.mapInputs(node, input -> rewriteNode(input, count));
+    return count > enclosingCount ? Barriers.createBarrier(rewritten) : rewritten;
+  }
+
+  private boolean shouldRunOnce(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project _, PlanNode.Filter _ -> shouldRunOnce(node.getInputs().getFirst());
+      case PlanNode.Aggregate aggregate ->
+          isGathered(aggregate)
+              || aggregate.calls().stream()
+                  .anyMatch(
+                      call ->
+                          call.function() == AggregateFunction.SUM
+                              && call.output().type().kind().isFloatingPoint());
+      case PlanNode.Window window ->
+          !window.calls().stream()
+              .allMatch(call -> TIE_INDEPENDENT_FUNCTIONS.contains(call.function()));
+      case PlanNode.Limit limit -> !Barriers.isBarrier(limit);
+      default -> false;
+    };
+  }
+
+  private boolean isGathered(PlanNode.Aggregate aggregate) {
+    return aggregate.input() instanceof PlanNode.Gather
+        || (context.getProperties(aggregate).isPartitioned()
+            && !new RelationEstimator(context).isLocal(aggregate));
+  }
+}
