@@ -5,22 +5,25 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The JVM options of a local cluster's processes, which share one machine's cores and memory. */
+/**
+ * The JVM options of a local cluster's processes, which share one machine's cores and memory. See
+ * journal/node-jvm.md.
+ */
 final class JvmOptions {
+  private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
   private static final long MIN_NODE_HEAP_MIB = 256;
   private static final long MIN_COORDINATOR_HEAP_MIB = 1024;
   private static final long MAX_HEAP_MIB = 8192;
 
+  /** Above this, compiling the same code with C2 in every node costs more than the code saves. */
+  private static final int MAX_C2_NODES_PER_CORE = 1;
+
   private JvmOptions() {}
 
   static List<String> getOptions(ProcessEntry.Role role, ClusterSpec spec) {
-    long memoryMib =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    int coreCount = Runtime.getRuntime().availableProcessors();
     List<String> options =
         new ArrayList<>(
             List.of(
-                "--add-modules=jdk.incubator.vector",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+UseCompactObjectHeaders",
@@ -28,28 +31,36 @@ final class JvmOptions {
                 "-XX:-UsePerfData"));
     options.addAll(
         switch (role) {
-          case COORDINATOR ->
-              List.of(
-                  "-XX:+UseG1GC",
-                  "-XX:MaxGCPauseMillis=50",
-                  "-Xms256m",
-                  "-Xmx%dm"
-                      .formatted(
-                          Math.clamp(
-                              memoryMib / 4 / spec.coordinatorCount(),
-                              MIN_COORDINATOR_HEAP_MIB,
-                              MAX_HEAP_MIB)));
-          case NODE ->
-              List.of(
-                  "-XX:+UseSerialGC",
-                  "-Xms32m",
-                  "-Xmx%dm"
-                      .formatted(
-                          Math.clamp(
-                              memoryMib / 2 / spec.nodeCount(), MIN_NODE_HEAP_MIB, MAX_HEAP_MIB)),
-                  "-XX:ActiveProcessorCount="
-                      + Math.clamp(2L * coreCount / spec.nodeCount(), 2, Math.max(2, coreCount)));
+          case COORDINATOR -> getCoordinatorOptions(spec.coordinatorCount());
+          case NODE -> getNodeOptions(spec.nodeCount());
         });
     return options;
+  }
+
+  /** A coordinator scans no segments, so it has no use for the Vector API. */
+  private static List<String> getCoordinatorOptions(int coordinatorCount) {
+    return List.of(
+        "-XX:+UseG1GC",
+        "-XX:MaxGCPauseMillis=50",
+        "-Xms256m",
+        formatMaxHeap(4 * coordinatorCount, MIN_COORDINATOR_HEAP_MIB));
+  }
+
+  private static List<String> getNodeOptions(int nodeCount) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return List.of(
+        "-XX:+UseSerialGC",
+        "-Xms32m",
+        formatMaxHeap(2 * nodeCount, MIN_NODE_HEAP_MIB),
+        "-XX:ActiveProcessorCount="
+            + Math.clamp(2L * coreCount / nodeCount, 2, Math.max(2, coreCount)),
+        // Without C2, vector loops are slower than scalar ones.
+        nodeCount > MAX_C2_NODES_PER_CORE * coreCount ? "-XX:TieredStopAtLevel=1" : VECTOR_MODULE);
+  }
+
+  private static String formatMaxHeap(int memoryDivisor, long minHeapMib) {
+    long memoryMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    return "-Xmx%dm".formatted(Math.clamp(memoryMib / memoryDivisor, minHeapMib, MAX_HEAP_MIB));
   }
 }
