@@ -137,6 +137,11 @@ final class BatchRouter implements AutoCloseable {
                 chunk.table(), Batch.fromBytes(rowSpool.readBytes(chunk.keys()))));
   }
 
+  /** A task spends about half its time waiting for key lookups. */
+  private int getWindowSize() {
+    return 2 * context.parallelism();
+  }
+
   private KeyIndex createIndex(long keyCount) {
     return new KeyIndex(
         keyCount,
@@ -157,7 +162,7 @@ final class BatchRouter implements AutoCloseable {
     try (TaskWindow<RoutedChunk> tasks =
         new TaskWindow<>(
             Thread::startVirtualThread,
-            context.parallelism(),
+            getWindowSize(),
             routed -> routes.add(indexChunk(routed, index)))) {
       chunks.forEach(chunk -> tasks.submitTask(() -> routeChunk(chunk.readChunk(rowSpool))));
       tasks.finishTasks();
@@ -175,7 +180,7 @@ final class BatchRouter implements AutoCloseable {
       List<RowChunk.Spooled> chunks, List<SpoolFile.Extent> routes, RowSink sink) {
     try (TaskWindow<Integer> tasks =
         new TaskWindow<>(
-            Thread::startVirtualThread, context.parallelism(), _ -> context.checkCancellation())) {
+            Thread::startVirtualThread, getWindowSize(), _ -> context.checkCancellation())) {
       IntStream.range(0, chunks.size())
           .forEach(
               chunkIndex ->

@@ -33,7 +33,7 @@ final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys.Partit
   private final Query query;
   private final Predicate<FindKeys.PartitionResult> resultConsumer;
   private final Map<Integer, int[]> keyIndexesByPartition = new TreeMap<>();
-  private final Map<int[], Batch> keyBatches = new IdentityHashMap<>();
+  private final IdentityHashMap<int[], Batch> keyBatches = new IdentityHashMap<>();
 
   /**
    * @param resultConsumer receives results whose key indexes refer to {@code query.keys()}, and
@@ -66,7 +66,7 @@ final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys.Partit
     boolean isUnique = query.keyColumns().equals(query.table().primaryKey());
     int maxMatchCount =
         isUnique ? Integer.MAX_VALUE : Math.ceilDiv(MAX_MATCH_COUNT, partitionIndexes.size());
-    Map<int[], FindKeys.Probe> probes = new IdentityHashMap<>();
+    IdentityHashMap<int[], FindKeys.Probe> probes = new IdentityHashMap<>();
     for (int partitionIndex : partitionIndexes) {
       probes
           .computeIfAbsent(

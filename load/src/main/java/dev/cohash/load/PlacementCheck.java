@@ -51,7 +51,7 @@ final class PlacementCheck implements KeyLocator.RowInspector {
   }
 
   private static boolean areEqual(@Nullable Object first, @Nullable Object second) {
-    return first instanceof BigDecimal left && second instanceof BigDecimal right
+    return (first instanceof BigDecimal left && second instanceof BigDecimal right)
         ? left.compareTo(right) == 0
         : Objects.equals(first, second);
   }

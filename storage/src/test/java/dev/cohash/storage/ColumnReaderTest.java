@@ -7,6 +7,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.TextVector;
+import dev.cohash.storage.kernel.DecodingWorkload;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ class ColumnReaderTest {
 
   @BeforeEach
   void openStore(@TempDir Path directory) {
+    DecodingWorkload.TIERING.skipWarmUp();
     store = new ReplicaStore(directory, new TestDisk());
   }
 

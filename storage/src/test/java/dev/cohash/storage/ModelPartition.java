@@ -98,7 +98,7 @@ final class ModelPartition {
         for (int columnIndex : table.primaryKey()) {
           row.set(
               columnIndex,
-              table.id() == CUSTOMERS ? "customer " + ++lastKey : (Object) (++lastKey));
+              table.id() == CUSTOMERS ? "customer " + ++lastKey : Long.valueOf(++lastKey));
         }
         if (parentKey == null || chooseParent(table, parentKey, row)) {
           getRows(table.id()).add(row);

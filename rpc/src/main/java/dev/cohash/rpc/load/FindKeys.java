@@ -29,6 +29,8 @@ public record FindKeys(
   public record Response(List<PartitionResult> results) {}
 
   /**
+   * The matches in one partition.
+   *
    * @param keyIndexes for each matching row, the row of the partition's probe that it matches
    * @param outputs the requested columns of the matching rows; NULL where an ancestor is absent
    * @param truncated whether more than {@code maxMatchCount} rows match

@@ -1,8 +1,8 @@
 package dev.cohash.storage.kernel;
 
 import static dev.cohash.storage.file.Bytes.LONG;
+import static dev.cohash.storage.kernel.DecodingWorkload.TIERING;
 
-import dev.cohash.common.Simd;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -35,7 +35,7 @@ public final class BitUnpacker {
       int count,
       long[] values,
       int target) {
-    if (Simd.IS_AVAILABLE) {
+    if (TIERING.chooseSimd()) {
       SimdKernels.unpackLongs(memory, bitOffset, width, base, count, values, target);
       return;
     }
@@ -47,8 +47,8 @@ public final class BitUnpacker {
       long bits = extractBits(words, bit);
       values[target] = base + (bits & mask);
       values[target + 1] = base + (bits >>> width & mask);
-      values[target + 2] = base + (bits >>> 2 * width & mask);
-      values[target + 3] = base + (bits >>> 3 * width & mask);
+      values[target + 2] = base + (bits >>> (2 * width) & mask);
+      values[target + 3] = base + (bits >>> (3 * width) & mask);
     }
     for (; width <= 32 && target < end; target += 2, bit += 2 * width) {
       long bits = extractBits(words, bit);
@@ -69,7 +69,7 @@ public final class BitUnpacker {
       int count,
       int[] values,
       int target) {
-    if (Simd.IS_AVAILABLE && width <= SimdKernels.MAX_INT_LANE_WIDTH) {
+    if (TIERING.chooseSimd() && width <= SimdKernels.MAX_INT_LANE_WIDTH) {
       SimdKernels.unpackInts(memory, bitOffset, width, base, count, values, target);
       return;
     }
@@ -81,8 +81,8 @@ public final class BitUnpacker {
       long bits = extractBits(words, bit);
       values[target] = base + (int) (bits & mask);
       values[target + 1] = base + (int) (bits >>> width & mask);
-      values[target + 2] = base + (int) (bits >>> 2 * width & mask);
-      values[target + 3] = base + (int) (bits >>> 3 * width & mask);
+      values[target + 2] = base + (int) (bits >>> (2 * width) & mask);
+      values[target + 3] = base + (int) (bits >>> (3 * width) & mask);
     }
     for (; target < end; target += 2, bit += 2 * width) {
       long bits = extractBits(words, bit);
@@ -94,7 +94,7 @@ public final class BitUnpacker {
   /** Replaces each of {@code codes[start, end)} by its entry of {@code translation}. */
   public static void translateCodes(int[] translation, int[] codes, int start, int end) {
     int index =
-        Simd.IS_AVAILABLE ? SimdKernels.translateCodes(translation, codes, start, end) : start;
+        TIERING.chooseSimd() ? SimdKernels.translateCodes(translation, codes, start, end) : start;
     for (; index < end; index++) {
       codes[index] = translation[codes[index]];
     }
@@ -103,7 +103,7 @@ public final class BitUnpacker {
   /** Replaces each of {@code values[start, end)} by the bits of its quotient as a double. */
   public static void divideToDoubles(long[] values, int start, int end, double divisor) {
     int index =
-        Simd.IS_AVAILABLE ? SimdKernels.divideToDoubles(values, start, end, divisor) : start;
+        TIERING.chooseSimd() ? SimdKernels.divideToDoubles(values, start, end, divisor) : start;
     for (; index < end; index++) {
       values[index] = Double.doubleToRawLongBits(values[index] / divisor);
     }

@@ -1,6 +1,6 @@
 package dev.cohash.storage.kernel;
 
-import dev.cohash.common.Simd;
+import static dev.cohash.storage.kernel.DecodingWorkload.TIERING;
 
 /**
  * Copies chosen rows out of decoded values, which start at ordinal {@code sourceStart} and have
@@ -20,7 +20,7 @@ public final class RowPicker {
   private RowPicker() {}
 
   public static Span findSpan(int[] ordinals, int count) {
-    int index = Simd.IS_AVAILABLE ? SimdKernels.roundToVectors(count) : 0;
+    int index = TIERING.chooseSimd() ? SimdKernels.roundToVectors(count) : 0;
     Span head = index == 0 ? Span.EMPTY : SimdKernels.findSpan(ordinals, index);
     int min = head.min;
     int max = head.max;
@@ -36,7 +36,7 @@ public final class RowPicker {
   public static void pickLongs(
       long[] source, int sourceStart, Span span, int[] ordinals, int count, long[] target) {
     int start =
-        Simd.IS_AVAILABLE && span.repeatsRows(count)
+        TIERING.chooseSimd() && span.repeatsRows(count)
             ? SimdKernels.pickLongs(source, sourceStart, ordinals, count, target)
             : 0;
     copyLongs(source, sourceStart, ordinals, start, count, target);
@@ -45,7 +45,7 @@ public final class RowPicker {
   public static void pickInts(
       int[] source, int sourceStart, Span span, int[] ordinals, int count, int[] target) {
     int start =
-        Simd.IS_AVAILABLE && span.repeatsRows(count)
+        TIERING.chooseSimd() && span.repeatsRows(count)
             ? SimdKernels.pickInts(source, sourceStart, ordinals, count, target)
             : 0;
     copyInts(source, sourceStart, ordinals, start, count, target);
@@ -60,7 +60,7 @@ public final class RowPicker {
 
   /** Sets the flag of each row whose ordinal is negative. */
   public static void markNullOrdinals(int[] ordinals, int count, boolean[] nulls) {
-    int index = Simd.IS_AVAILABLE ? SimdKernels.markNullOrdinals(ordinals, count, nulls) : 0;
+    int index = TIERING.chooseSimd() ? SimdKernels.markNullOrdinals(ordinals, count, nulls) : 0;
     for (; index < count; index++) {
       nulls[index] |= ordinals[index] < 0;
     }
@@ -68,7 +68,7 @@ public final class RowPicker {
 
   /** Gives each flagged row the ordinal -1. */
   public static void clearNullOrdinals(int[] ordinals, int count, boolean[] nulls) {
-    int index = Simd.IS_AVAILABLE ? SimdKernels.clearNullOrdinals(ordinals, count, nulls) : 0;
+    int index = TIERING.chooseSimd() ? SimdKernels.clearNullOrdinals(ordinals, count, nulls) : 0;
     for (; index < count; index++) {
       ordinals[index] |= nulls[index] ? -1 : 0;
     }
