@@ -1,6 +1,7 @@
 package dev.cohash.coordinator;
 
 import com.google.common.io.Closer;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.console.ConsoleServer;
 import dev.cohash.coordinator.dispatch.HealthMonitor;
 import dev.cohash.coordinator.dispatch.QueryDispatcher;
@@ -21,14 +22,18 @@ import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.WarmUpRequest;
 import dev.cohash.rpc.query.WarmUpRequest.Workload;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** A running coordinator: a member of the Raft group that also serves queries and loads. */
 public final class Coordinator implements AutoCloseable {
   private static final int MAX_SESSION_COUNT = 2000;
+  private static final int TEMPORARY_TABLE_BYTES = 256 << 20;
+  private static final Duration ROLE_READ_TIMEOUT = Duration.ofSeconds(1);
 
   private final Closer closer;
   private final PgServer server;
@@ -96,7 +101,11 @@ public final class Coordinator implements AutoCloseable {
     transport.registerRequestHandler(
         WarmUpRequest.class, _ -> CompletableFuture.completedFuture(workload));
     return new SessionServices(
-        metadata, new QueryDispatcher(transport, health), loader, monitoring);
+        metadata,
+        new QueryDispatcher(transport, health),
+        loader,
+        monitoring,
+        new Semaphore(TEMPORARY_TABLE_BYTES));
   }
 
   private record Sessions(SessionServices services, ScramVerifier adminVerifier)
@@ -105,7 +114,14 @@ public final class Coordinator implements AutoCloseable {
     public Optional<ScramVerifier> findVerifier(String user) {
       return user.equals(CoordinatorConfig.ADMIN_USER)
           ? Optional.of(adminVerifier)
-          : Optional.empty();
+          : services
+              .metadata()
+              .readState(ROLE_READ_TIMEOUT)
+              .state()
+              .catalog()
+              .findRole(user)
+              .map(Role::passwordVerifier)
+              .map(ScramVerifier::parseText);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.cohash.coordinator;
 
+import dev.cohash.common.catalog.Role;
 import dev.cohash.metadata.MetadataConfig;
 import dev.cohash.rpc.ChannelSecurity;
 import java.net.InetSocketAddress;
@@ -22,7 +23,7 @@ public record CoordinatorConfig(
     String adminPassword,
     ChannelSecurity security,
     @Nullable SSLContext clientTls) {
-  public static final String ADMIN_USER = "admin";
+  public static final String ADMIN_USER = Role.BOOTSTRAP.name();
 
   @Override
   public String toString() {

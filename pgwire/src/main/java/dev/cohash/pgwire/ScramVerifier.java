@@ -3,10 +3,15 @@ package dev.cohash.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.text.Normalizer;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 
@@ -14,6 +19,42 @@ import javax.crypto.spec.PBEKeySpec;
 public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
   static final int ITERATION_COUNT = 4096;
   static final int SALT_BYTES = 16;
+
+  public static final String TEXT_PREFIX = "SCRAM-SHA-256$";
+
+  /** The iteration count is bounded, because checking a plain-text password repeats the work. */
+  private static final Pattern TEXT_FORM =
+      Pattern.compile(
+          Pattern.quote(TEXT_PREFIX)
+              + "([1-9]\\d{3,4}):((?:[A-Za-z0-9+/]{4}){2,}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)\\$([A-Za-z0-9+/]{43}=):([A-Za-z0-9+/]{43}=)");
+
+  /** Reads PostgreSQL's form, {@code SCRAM-SHA-256$iterations:salt$storedKey:serverKey}. */
+  public static ScramVerifier parseText(String text) {
+    Matcher matcher = TEXT_FORM.matcher(text);
+    if (!matcher.matches()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the SCRAM verifier is malformed, or its iteration count is outside 1000 to 99999");
+    }
+    Base64.Decoder decoder = Base64.getDecoder();
+    return new ScramVerifier(
+        Integer.parseInt(matcher.group(1)),
+        decoder.decode(matcher.group(2)),
+        decoder.decode(matcher.group(3)),
+        decoder.decode(matcher.group(4)));
+  }
+
+  public String formatText() {
+    Base64.Encoder encoder = Base64.getEncoder();
+    return TEXT_PREFIX
+        + iterationCount
+        + ":"
+        + encoder.encodeToString(salt)
+        + "$"
+        + encoder.encodeToString(storedKey)
+        + ":"
+        + encoder.encodeToString(serverKey);
+  }
 
   public static ScramVerifier fromPassword(String password) {
     byte[] salt = new byte[SALT_BYTES];

@@ -28,11 +28,16 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
           Command.Utility(Statement.Rollback _),
           Command.Utility(Statement.RollbackToSavepoint _) ->
           Category.TRANSACTION_END;
+      case Command.Utility(Statement.ChangeRoles _),
+          Command.Utility(Statement.DecommissionNode _) ->
+          Category.WRITE;
       case Command.Utility _ -> Category.SESSION;
       case Command.Insert _,
           Command.Delete _,
           Command.CopyFrom _,
           Command.CreateTable _,
+          Command.CreateTemporaryTable _,
+          Command.CreateTemporaryTableAs _,
           Command.AddColumn _,
           Command.CreateView _,
           Command.Drop _ ->

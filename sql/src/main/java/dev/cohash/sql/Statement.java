@@ -10,6 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement whose names and types are resolved. Setting names are in lower case. */
 public sealed interface Statement {
+  /** The id of the {@link Table} by which a statement refers to a temporary table. */
+  int TEMPORARY_TABLE_ID = -1;
+
+  /** {@code source} is the query of CREATE ... AS, and must be answered exactly. */
+  record CreateTemporaryTable(Table table, boolean ifNotExists, @Nullable QueryPlan source)
+      implements Statement {}
+
+  /** DROP TABLE of names among which there is no permanent table. */
+  record DropTemporaryTables(List<String> names, boolean ifExists) implements Statement {}
+
   record Query(QueryPlan plan) implements Statement {}
 
   record Explain(QueryPlan plan, boolean analyze) implements Statement {}
@@ -70,4 +80,6 @@ public sealed interface Statement {
 
   /** DISCARD ALL. */
   record Discard() implements Statement {}
+
+  record ChangeRoles(RoleStatement statement) implements Statement {}
 }

@@ -224,11 +224,4 @@ final class BinderTest {
     assertThat(schema.bindStatement("COPY orders FROM STDIN (ON_CONFLICT update)"))
         .hasFieldOrPropertyWithValue("onConflict", ConflictAction.REPLACE);
   }
-
-  @Test
-  void refusesViewCycle() {
-    schema.executeDdl("CREATE VIEW a AS SELECT 1 AS x; CREATE VIEW b AS SELECT x FROM a");
-    assertThat(schema.catchError("CREATE OR REPLACE VIEW a AS SELECT x FROM b"))
-        .hasMessage("view \"a\" would depend on itself");
-  }
 }

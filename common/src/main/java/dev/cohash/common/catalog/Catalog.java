@@ -3,11 +3,33 @@ package dev.cohash.common.catalog;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The schema of a cluster. {@code tables} is in creation order, so a parent precedes its children.
  */
-public record Catalog(int partitionCount, List<Table> tables, List<View> views) {
+public record Catalog(int partitionCount, List<Table> tables, List<View> views, List<Role> roles) {
+  /** {@code roles} is null in metadata that was stored before there were roles. */
+  public Catalog(
+      int partitionCount, List<Table> tables, List<View> views, @Nullable List<Role> roles) {
+    this.partitionCount = partitionCount;
+    this.tables = tables;
+    this.views = views;
+    this.roles = roles == null ? List.of() : roles;
+  }
+
+  public Catalog(int partitionCount, List<Table> tables, List<View> views) {
+    this(partitionCount, tables, views, List.of());
+  }
+
+  /** Finds one of {@code roles}, or {@link Role#BOOTSTRAP}. */
+  public Optional<Role> findRole(String name) {
+    return Stream.concat(Stream.of(Role.BOOTSTRAP), roles.stream())
+        .filter(role -> role.name().equals(name))
+        .findFirst();
+  }
+
   public Table getTable(int tableId) {
     for (Table table : tables) {
       if (table.id() == tableId) {

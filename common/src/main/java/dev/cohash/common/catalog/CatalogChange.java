@@ -15,6 +15,8 @@ public sealed interface CatalogChange {
   /** Existing rows read {@code column} as NULL. */
   record AddColumn(int tableId, Column column, boolean ifNotExists) implements CatalogChange {}
 
+  record ChangeRoles(RoleChange change) implements CatalogChange {}
+
   record CreateView(View view, boolean orReplace) implements CatalogChange {}
 
   record DropViews(List<String> names, boolean ifExists, boolean cascade)

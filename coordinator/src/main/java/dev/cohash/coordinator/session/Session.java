@@ -1,13 +1,16 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.catalog.AccessLevel;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
-import dev.cohash.coordinator.CoordinatorConfig;
 import dev.cohash.coordinator.monitoring.Viewer;
+import dev.cohash.load.LoadBatch;
+import dev.cohash.load.LoadResult;
 import dev.cohash.metadata.StateRead;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.ClientStatement;
@@ -18,7 +21,9 @@ import dev.cohash.sql.Binder;
 import dev.cohash.sql.ParsedStatement;
 import dev.cohash.sql.SqlParser;
 import dev.cohash.sql.Statement;
+import dev.cohash.sql.SystemTable;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class Session implements ClientSession {
   private final SessionServices services;
   private final String user;
+  private final Role loginRole;
+  private final TemporaryTables temporaryTables;
   private final SessionSettings settings;
   private final QueryRunner queryRunner;
   private final Transaction transaction;
@@ -53,7 +60,19 @@ public final class Session implements ClientSession {
           "database \"%s\" does not exist".formatted(database),
           "The only database is " + BindContext.DATABASE_NAME + ".");
     }
-    settings = new SessionSettings(startupParameters);
+    loginRole =
+        services
+            .metadata()
+            .getLastKnownState()
+            .catalog()
+            .findRole(user)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                        "role \"%s\" does not exist".formatted(user)));
+    settings = new SessionSettings(loginRole.settings(), startupParameters);
+    temporaryTables = new TemporaryTables(services.temporaryTableBytes());
     Consumer<Notice> filteredListener =
         notice -> {
           if (settings.isSeverityEnabled(notice.severity())) {
@@ -64,13 +83,18 @@ public final class Session implements ClientSession {
     transaction =
         new Transaction(
             settings,
+            temporaryTables,
             () -> services.loader().openBatch(queryRunner::isCancelled),
-            (batch, batchId) ->
-                services.monitoring().getBatchLog().commitBatch(user, batch, batchId),
+            this::commitBatch,
             filteredListener);
     executor =
         new StatementExecutor(
-            services.metadata(), settings, transaction, queryRunner, filteredListener);
+            services.metadata(),
+            settings,
+            transaction,
+            queryRunner,
+            new TemporaryTableWriter(temporaryTables, settings, queryRunner, filteredListener),
+            filteredListener);
   }
 
   @Override
@@ -116,6 +140,20 @@ public final class Session implements ClientSession {
   @Override
   public void close() {
     transaction.releaseResources(false);
+    temporaryTables.close();
+  }
+
+  /** The role may have lost its access since the transaction's last write. */
+  private LoadResult commitBatch(LoadBatch batch, @Nullable String batchId) {
+    if (!loginRole.equals(Role.BOOTSTRAP)) {
+      resolveRole(queryRunner.readStateForWrite())
+          .checkAccess(AccessLevel.LOADER, "COMMIT of a load");
+    }
+    return services.monitoring().getBatchLog().commitBatch(user, batch, batchId);
+  }
+
+  private RoleManager resolveRole(StateRead read) {
+    return RoleManager.resolveRole(loginRole, read.state().catalog());
   }
 
   /**
@@ -138,8 +176,12 @@ public final class Session implements ClientSession {
   }
 
   private BindContext createBindContext(ParsedStatement parsed, long receiptNanos) {
+    List<SystemTable> systemTables = new ArrayList<>();
     if (parsed.category() != ParsedStatement.Category.TRANSACTION_END) {
       transaction.checkNotFailed();
+      boolean isAdmin = resolveRole(readState(parsed, receiptNanos)).isAdmin();
+      systemTables.addAll(services.monitoring().listViews(new Viewer(user, isAdmin)));
+      systemTables.addAll(temporaryTables.listTables());
     }
     return new BindContext(
         readState(parsed, receiptNanos).state().catalog(),
@@ -147,9 +189,7 @@ public final class Session implements ClientSession {
         transaction.getStartTime(),
         user,
         settings.getAllValues(),
-        services
-            .monitoring()
-            .listViews(new Viewer(user, user.equals(CoordinatorConfig.ADMIN_USER))));
+        systemTables);
   }
 
   private final class SessionStatement implements ClientStatement {
@@ -213,7 +253,8 @@ public final class Session implements ClientSession {
             "The schema or cohash.answer_mode changed. Prepare the statement again.");
       }
       return executor.executeStatement(
-          statement, new StatementExecutor.Execution(read, receiptNanos, inStatementList));
+          statement,
+          new StatementExecutor.Execution(read, loginRole, receiptNanos, inStatementList));
     }
 
     private Statement bindStatement(List<@Nullable Object> parameters, long receiptNanos) {

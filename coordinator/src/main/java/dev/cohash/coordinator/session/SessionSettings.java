@@ -47,7 +47,9 @@ final class SessionSettings {
   private final Map<Setting, String> uncommittedValues = new EnumMap<>(Setting.class);
   private final Map<Setting, String> localValues = new EnumMap<>(Setting.class);
 
-  SessionSettings(Map<String, String> startupParameters) {
+  /** The client's {@code startupParameters} override its {@code roleDefaults}. */
+  SessionSettings(Map<String, String> roleDefaults, Map<String, String> startupParameters) {
+    roleDefaults.forEach(this::setStartupValue);
     Iterator<String> options =
         Splitter.on(UNESCAPED_SPACE)
             .omitEmptyStrings()
@@ -216,7 +218,7 @@ final class SessionSettings {
   }
 
   /** A batch id that outlived its transaction would make the next batch fail or vanish. */
-  private static void checkSessionScope(Setting setting) {
+  static void checkSessionScope(Setting setting) {
     if (setting == Setting.BATCH_ID) {
       throw createBatchIdScopeError();
     }

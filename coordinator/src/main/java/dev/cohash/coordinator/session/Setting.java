@@ -55,6 +55,7 @@ enum Setting {
   IN_HOT_STANDBY("in_hot_standby", "off"),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
   MAX_INDEX_KEYS("max_index_keys", "32"),
+  PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256"),
   ACCESS_METHOD("default_table_access_method", "columnar"),
   COLLATION("lc_collate", "C");
 

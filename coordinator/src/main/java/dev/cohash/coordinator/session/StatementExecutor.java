@@ -1,6 +1,8 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
@@ -15,6 +17,7 @@ import dev.cohash.pgwire.ClientSession.TransactionStatus;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
 import dev.cohash.pgwire.StatementResult.Command;
+import dev.cohash.sql.RoleStatement;
 import dev.cohash.sql.Statement;
 import java.util.List;
 import java.util.Optional;
@@ -32,12 +35,17 @@ final class StatementExecutor {
    * @param read the state that the statement was bound against
    * @param inStatementList whether further statements of the same message share its transaction
    */
-  record Execution(StateRead read, long receiptNanos, boolean inStatementList) {}
+  record Execution(StateRead read, Role loginRole, long receiptNanos, boolean inStatementList) {
+    RoleManager resolveRole() {
+      return RoleManager.resolveRole(loginRole, read.state().catalog());
+    }
+  }
 
   private final MetadataService metadata;
   private final SessionSettings settings;
   private final Transaction transaction;
   private final QueryRunner queryRunner;
+  private final TemporaryTableWriter temporaryWriter;
   private final Consumer<Notice> noticeListener;
 
   StatementExecutor(
@@ -45,11 +53,13 @@ final class StatementExecutor {
       SessionSettings settings,
       Transaction transaction,
       QueryRunner queryRunner,
+      TemporaryTableWriter temporaryWriter,
       Consumer<Notice> noticeListener) {
     this.metadata = metadata;
     this.settings = settings;
     this.transaction = transaction;
     this.queryRunner = queryRunner;
+    this.temporaryWriter = temporaryWriter;
     this.noticeListener = noticeListener;
   }
 
@@ -81,10 +91,20 @@ final class StatementExecutor {
                   .stream()
                   .map(List::of));
       case Statement.CopyTo copy -> copyToClient(copy, execution);
-      case Statement.CopyFrom copy -> copyFromClient(copy);
-      case Statement.Insert insert -> insertRows(insert, execution);
+      case Statement.CopyFrom copy ->
+          copy.table().id() == Statement.TEMPORARY_TABLE_ID
+              ? temporaryWriter.copyRows(copy)
+              : copyFromClient(copy, execution);
+      case Statement.Insert insert ->
+          insert.table().id() == Statement.TEMPORARY_TABLE_ID
+              ? temporaryWriter.insertRows(insert, execution.read())
+              : insertRows(insert, execution);
       case Statement.Delete delete -> deleteRows(delete, execution);
-      case Statement.ChangeCatalog change -> changeCatalog(change);
+      case Statement.ChangeCatalog change -> changeCatalog(change, execution);
+      case Statement.ChangeRoles change -> changeRoles(change.statement(), execution);
+      case Statement.CreateTemporaryTable create ->
+          temporaryWriter.createTable(create, execution.read());
+      case Statement.DropTemporaryTables drop -> temporaryWriter.dropTables(drop);
       case Statement.Set set -> setValue(set, execution);
       case Statement.SetTransaction set -> {
         setReadOnly(set.readOnly(), set.sessionDefault());
@@ -114,12 +134,13 @@ final class StatementExecutor {
       case Statement.Deallocate(String name) ->
           new StatementResult.Deallocate(name == null ? "DEALLOCATE ALL" : "DEALLOCATE", name);
       case Statement.DecommissionNode(int nodeId) -> {
-        transaction.checkWritable("DECOMMISSION NODE");
+        checkWritable(AccessLevel.ADMIN, "DECOMMISSION NODE", execution);
         metadata.decommissionNode(nodeId);
         yield new Command("DECOMMISSION NODE");
       }
       case Statement.Discard _ -> {
         settings.resetValues();
+        temporaryWriter.tables().dropAllTables();
         yield new StatementResult.Deallocate("DISCARD ALL", null);
       }
     };
@@ -145,8 +166,8 @@ final class StatementExecutor {
         answer.rows().rowCount());
   }
 
-  private StatementResult copyFromClient(Statement.CopyFrom copy) {
-    transaction.checkWritable("COPY FROM");
+  private StatementResult copyFromClient(Statement.CopyFrom copy, Execution execution) {
+    checkWritable(AccessLevel.LOADER, "COPY FROM", execution);
     LoadBatch batch = transaction.getBatch();
     return new StatementResult.CopyIn(
         copy.columnIndexes().size(),
@@ -162,20 +183,34 @@ final class StatementExecutor {
   }
 
   private StatementResult insertRows(Statement.Insert insert, Execution execution) {
-    transaction.checkWritable("INSERT");
+    checkWritable(AccessLevel.LOADER, "INSERT", execution);
     Batch rows = queryRunner.runExactQuery(insert.source(), execution.read()).rows();
     transaction.getBatch().insertRows(insert.table(), rows, insert.onConflict());
     return new Command("INSERT 0 " + rows.rowCount());
   }
 
   private StatementResult deleteRows(Statement.Delete delete, Execution execution) {
-    transaction.checkWritable("DELETE");
+    checkWritable(AccessLevel.LOADER, "DELETE", execution);
     Batch keys = queryRunner.runExactQuery(delete.keys(), execution.read()).rows();
     transaction.getBatch().deleteRows(delete.table(), keys);
     return new Command("DELETE " + keys.rowCount());
   }
 
-  private StatementResult changeCatalog(Statement.ChangeCatalog statement) {
+  private void checkWritable(AccessLevel requiredLevel, String commandName, Execution execution) {
+    execution.resolveRole().checkAccess(requiredLevel, commandName);
+    transaction.checkWritable(commandName);
+  }
+
+  private StatementResult changeRoles(RoleStatement statement, Execution execution) {
+    String tag = RoleManager.getCommandName(statement);
+    transaction.checkWritable(tag);
+    metadata.changeCatalog(
+        new CatalogChange.ChangeRoles(execution.resolveRole().createChange(statement)));
+    transaction.recordCatalogChange();
+    return new Command(tag);
+  }
+
+  private StatementResult changeCatalog(Statement.ChangeCatalog statement, Execution execution) {
     String tag =
         switch (statement.change()) {
           case CatalogChange.CreateTable _ -> "CREATE TABLE";
@@ -183,8 +218,9 @@ final class StatementExecutor {
           case CatalogChange.AddColumn _ -> "ALTER TABLE";
           case CatalogChange.CreateView _ -> "CREATE VIEW";
           case CatalogChange.DropViews _ -> "DROP VIEW";
+          case CatalogChange.ChangeRoles _ -> "ALTER ROLE";
         };
-    transaction.checkWritable(tag);
+    checkWritable(AccessLevel.ADMIN, tag, execution);
     List<String> notices = metadata.changeCatalog(statement.change());
     transaction.recordCatalogChange();
     Stream.concat(statement.notices().stream(), notices.stream())

@@ -24,6 +24,7 @@ final class Transaction {
 
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final SessionSettings settings;
+  private final TemporaryTables temporaryTables;
   private final Supplier<LoadBatch> batchFactory;
   private final BiFunction<LoadBatch, @Nullable String, LoadResult> committer;
   private final Consumer<Notice> noticeListener;
@@ -36,10 +37,12 @@ final class Transaction {
 
   Transaction(
       SessionSettings settings,
+      TemporaryTables temporaryTables,
       Supplier<LoadBatch> batchFactory,
       BiFunction<LoadBatch, @Nullable String, LoadResult> committer,
       Consumer<Notice> noticeListener) {
     this.settings = settings;
+    this.temporaryTables = temporaryTables;
     this.batchFactory = batchFactory;
     this.committer = committer;
     this.noticeListener = noticeListener;
@@ -96,7 +99,7 @@ final class Transaction {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "SAVEPOINT can only be used in transaction blocks");
     }
-    if (batch != null) {
+    if (batch != null || temporaryTables.isChanged()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "SAVEPOINT after a write is not supported",
@@ -187,6 +190,7 @@ final class Transaction {
 
   void releaseResources(boolean committed) {
     settings.endTransaction(committed);
+    temporaryTables.endTransaction(committed);
     startTime = null;
     changedCatalog = false;
     if (batch != null) {

@@ -5,6 +5,8 @@ import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.RoleChange;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -37,7 +39,10 @@ final class CatalogEditor {
   }
 
   Catalog applyChange(CatalogChange change) {
+    List<Role> roles = catalog.roles();
     switch (change) {
+      case CatalogChange.ChangeRoles(RoleChange roleChange) ->
+          roles = RoleEditor.applyChange(roles, roleChange);
       case CatalogChange.CreateTable(Table table, boolean ifNotExists) ->
           createTable(table, ifNotExists);
       case CatalogChange.AddColumn(int tableId, Column column, boolean ifNotExists) ->
@@ -53,7 +58,7 @@ final class CatalogEditor {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a cluster can have at most %d tables and views".formatted(MAX_RELATION_COUNT));
     }
-    return new Catalog(catalog.partitionCount(), List.copyOf(tables), List.copyOf(views));
+    return new Catalog(catalog.partitionCount(), List.copyOf(tables), List.copyOf(views), roles);
   }
 
   int getLastTableId() {

@@ -14,15 +14,19 @@ statement
       (USING tableReference (',' tableReference)*)? (WHERE expression)?            # delete
     | COPY qualifiedName nameList? FROM STDIN copyOptions                          # copyFrom
     | COPY (qualifiedName nameList? | '(' query ')') TO STDOUT copyOptions         # copyTo
-    | CREATE TABLE (IF NOT EXISTS)? qualifiedName
+    | CREATE temporary? TABLE (IF NOT EXISTS)? qualifiedName
       '(' tableElement (',' tableElement)* ')' distribution?                       # createTable
+    | CREATE temporary TABLE (IF NOT EXISTS)? qualifiedName nameList? AS query     # createTableAs
     | ALTER TABLE qualifiedName ADD COLUMN? (IF NOT EXISTS)? columnDefinition      # addColumn
     | CREATE (OR REPLACE)? VIEW qualifiedName nameList? AS query                   # createView
     | DROP (TABLE | VIEW) (IF EXISTS)? qualifiedName (',' qualifiedName)*
       (CASCADE | RESTRICT)?                                                        # drop
+    | (CREATE | ALTER) (ROLE | USER) name WITH? roleOption*                        # defineRole
+    | ALTER (ROLE | USER) name
+      (SET settingName (TO | '=') settingValue | RESET (ALL | settingName))        # setRoleDefault
+    | DROP (ROLE | USER) (IF EXISTS)? name (',' name)*                             # dropRole
     | SET (SESSION CHARACTERISTICS AS)? TRANSACTION transactionModes               # setTransaction
-    | SET (SESSION | LOCAL)? (TIME ZONE | settingName (TO | '='))
-      (DEFAULT | optionValue (',' optionValue)*)                                   # set
+    | SET (SESSION | LOCAL)? (TIME ZONE | settingName (TO | '=')) settingValue     # set
     | SHOW (ALL | settingName)                                                     # show
     | RESET (ALL | settingName)                                                    # reset
     | (BEGIN (WORK | TRANSACTION)? | START TRANSACTION) transactionModes?          # begin
@@ -46,6 +50,7 @@ legacyCopyOption : CSV | HEADER | BINARY | key=(DELIMITER | NULL | QUOTE | ESCAP
 option : label (optionValue | nameList)?;
 optionValue : string | ('+' | '-')? NUMBER | TRUE | FALSE | ON | BINARY | name;
 
+temporary : LOCAL? (TEMP | TEMPORARY);
 tableElement : columnDefinition | (CONSTRAINT name)? tableConstraint;
 columnDefinition : name typeName ((CONSTRAINT name)? columnConstraint)*;
 columnConstraint : NOT NULL | DEFAULT? NULL | PRIMARY KEY | reference;
@@ -57,7 +62,10 @@ distribution
     | COLOCATE WITH qualifiedName nameList
     ;
 
+roleOption : LOGIN | ENCRYPTED? PASSWORD string | ACCESS name;
+
 settingName : TIME ZONE | TRANSACTION ISOLATION LEVEL | SESSION AUTHORIZATION | name ('.' name)*;
+settingValue : DEFAULT | optionValue (',' optionValue)*;
 transactionModes : transactionMode (','? transactionMode)*;
 transactionMode
     : ISOLATION LEVEL (READ (COMMITTED | UNCOMMITTED) | REPEATABLE READ | SERIALIZABLE)
@@ -204,18 +212,19 @@ name : IDENTIFIER | QUOTED_IDENTIFIER | unreservedKeyword;
 label : name | reservedKeyword;
 
 unreservedKeyword
-    : ABORT | ADD | ALTER | AT | BEGIN | BETWEEN | BY | CASCADE | CHAR | CHARACTER
+    : ABORT | ACCESS | ADD | ALTER | AT | BEGIN | BETWEEN | BY | CASCADE | CHAR | CHARACTER
     | CHARACTERISTICS | COLOCATE | COMMIT | COMMITTED | CONFLICT | COPY | CSV | CUBE | CURRENT
     | DAY | DEALLOCATE | DECOMMISSION | DELETE | DELIMITER | DISCARD | DISTRIBUTED | DOUBLE
-    | DROP | ENCODING | ESCAPE | EXISTS | EXPLAIN | EXTRACT | FILTER | FIRST | FOLLOWING
-    | GROUPING | GROUPS | HEADER | HOUR | IF | INSERT | INTERVAL | ISOLATION | KEY | LAST
-    | LEVEL | LOCAL | MATERIALIZED | MINUTE | MONTH | NEXT | NODE | NOTHING | NULLS | OPERATOR
-    | ORDINALITY | OVER | PARTITION | POSITION | PRECEDING | PRECISION | PREPARE | QUOTE
-    | RANGE | READ | RECURSIVE | RELEASE | REPEATABLE | REPLACE | REPLICATED | RESET
-    | RESTRICT | ROLLBACK | ROLLUP | ROW | ROWS | SAVEPOINT | SECOND | SERIALIZABLE | SESSION
-    | SET | SETS | SHOW | START | STDIN | STDOUT | SUBSTRING | TIME | TIMESTAMP | TRANSACTION
-    | TRIM | UNBOUNDED | UNCOMMITTED | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN
-    | WITHOUT | WORK | WRITE | YEAR | ZONE
+    | DROP | ENCODING | ENCRYPTED | ESCAPE | EXISTS | EXPLAIN | EXTRACT | FILTER | FIRST
+    | FOLLOWING | GROUPING | GROUPS | HEADER | HOUR | IF | INSERT | INTERVAL | ISOLATION | KEY
+    | LAST | LEVEL | LOCAL | LOGIN | MATERIALIZED | MINUTE | MONTH | NEXT | NODE | NOTHING
+    | NULLS | OPERATOR | ORDINALITY | OVER | PARTITION | PASSWORD | POSITION | PRECEDING
+    | PRECISION | PREPARE | QUOTE | RANGE | READ | RECURSIVE | RELEASE | REPEATABLE | REPLACE
+    | REPLICATED | RESET | RESTRICT | ROLE | ROLLBACK | ROLLUP | ROW | ROWS | SAVEPOINT
+    | SECOND | SERIALIZABLE | SESSION | SET | SETS | SHOW | START | STDIN | STDOUT | SUBSTRING
+    | TEMP | TEMPORARY | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNCOMMITTED
+    | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR
+    | ZONE
     ;
 
 reservedKeyword

@@ -3,6 +3,8 @@ package dev.cohash.sql.binder;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import com.google.common.collect.Lists;
+import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.View;
@@ -13,11 +15,9 @@ import dev.cohash.sql.BindContext;
 import dev.cohash.sql.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.type.Parameters;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Binds one statement of any kind. */
 public final class CommandBinder {
@@ -38,22 +38,90 @@ public final class CommandBinder {
       case Command.CopyFrom copy ->
           new CopyBinder(copy.options())
               .bindCopyFrom(
-                  SchemaNames.resolveTable(context.getCatalog(), copy.table()), copy.columnNames());
+                  copy.options().containsKey("on_conflict")
+                      ? context.resolvePermanentTarget(copy.table(), "ON_CONFLICT")
+                      : context.resolveTarget(copy.table()),
+                  copy.columnNames());
       case Command.CopyTo copy ->
           new CopyBinder(copy.options()).bindCopyTo(bindResult(copy.query()));
       case Command.CreateTable create ->
           new TableBinder(context.getCatalog()).bindCreateTable(create);
-      case Command.AddColumn add -> new TableBinder(context.getCatalog()).bindAddColumn(add);
+      case Command.AddColumn add ->
+          TableBinder.bindAddColumn(
+              context.resolvePermanentTarget(add.table(), "ALTER TABLE"), add);
+      case Command.CreateTemporaryTable create ->
+          TableBinder.bindTemporaryTable(create.definition());
+      case Command.CreateTemporaryTableAs create -> bindTemporaryTableAs(create);
       case Command.CreateView create -> bindCreateView(create);
-      case Command.Drop drop -> {
-        List<String> names = drop.names().stream().map(SchemaNames::getUserObjectName).toList();
-        yield new Statement.ChangeCatalog(
-            drop.views()
-                ? new CatalogChange.DropViews(names, drop.ifExists(), drop.cascade())
-                : new CatalogChange.DropTables(names, drop.ifExists(), drop.cascade()),
-            List.of());
-      }
+      case Command.Drop drop -> bindDrop(drop);
     };
+  }
+
+  private Statement bindDrop(Command.Drop drop) {
+    List<QualifiedName> others =
+        drop.names().stream().filter(name -> context.findTemporaryTable(name).isEmpty()).toList();
+    boolean namesPermanentTable =
+        others.stream()
+            .anyMatch(
+                name ->
+                    SchemaNames.isUserSchema(name)
+                        && context.getCatalog().findTable(name.name()).isPresent());
+    boolean namesTemporaryTable = others.size() < drop.names().size();
+    if (!drop.views() && namesTemporaryTable && namesPermanentTable) {
+      throw createUnsupportedError(
+          "dropping temporary and permanent tables together", "Use two statements.");
+    }
+    // Scripts begin with DROP TABLE IF EXISTS, which must not need admin access to do nothing.
+    boolean isAdmin =
+        context
+            .getCatalog()
+            .findRole(context.getFunctionContext().session().userName())
+            .filter(role -> role.accessLevel() == AccessLevel.ADMIN)
+            .isPresent();
+    if (!drop.views() && (namesTemporaryTable || !(namesPermanentTable || isAdmin))) {
+      return new Statement.DropTemporaryTables(
+          drop.names().stream()
+              .map(name -> others.contains(name) ? name.toString() : name.name())
+              .toList(),
+          drop.ifExists());
+    }
+    List<String> names = drop.names().stream().map(SchemaNames::getUserObjectName).toList();
+    return new Statement.ChangeCatalog(
+        drop.views()
+            ? new CatalogChange.DropViews(names, drop.ifExists(), drop.cascade())
+            : new CatalogChange.DropTables(names, drop.ifExists(), drop.cascade()),
+        List.of());
+  }
+
+  private Statement bindTemporaryTableAs(Command.CreateTemporaryTableAs create) {
+    BoundQuery query = bindDefiningQuery(create.query(), create.columnNames());
+    QueryPlan source = context.createQueryPlan(query.plan(), query.fields());
+    List<Column> columns =
+        source.root().getOutputs().stream()
+            .map(output -> new Column(output.name(), output.type(), true))
+            .toList();
+    return new Statement.CreateTemporaryTable(
+        TableBinder.createTemporaryTable(
+            SchemaNames.getTemporaryName(create.name()), columns, List.of()),
+        create.ifNotExists(),
+        source);
+  }
+
+  /** Binds the query that gives a view or table its columns, the first of them {@code names}. */
+  private BoundQuery bindDefiningQuery(ParsedQuery parsed, List<String> names) {
+    BoundQuery query = new QueryBinder(context).bindQuery(parsed, Scope.createRoot(null));
+    if (names.size() > query.fields().size()) {
+      throw createError(SqlState.SYNTAX_ERROR, "more column names than columns were specified");
+    }
+    List<Field> fields =
+        Field.renameFields(query.fields(), names, "the query").stream()
+            .map(
+                field ->
+                    field.replaceValue(
+                        context.getCoercer().convertForOutput(field.getPlainValue())))
+            .toList();
+    SchemaNames.checkDistinctColumns(Lists.transform(fields, Field::name));
+    return new BoundQuery(query.plan(), fields);
   }
 
   private QueryPlan bindResult(ParsedQuery parsed) {
@@ -70,22 +138,14 @@ public final class CommandBinder {
     if (!context.getParameters().getTypes().isEmpty()) {
       throw createUnsupportedError("a parameter in a view", "Write the value in the query.");
     }
-    BoundQuery query = new QueryBinder(context).bindQuery(create.query(), Scope.createRoot(null));
-    if (create.columnNames().size() > query.fields().size()) {
-      throw createError(
-          SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
-    }
     List<Column> columns =
-        Field.renameFields(query.fields(), create.columnNames(), name).stream()
-            .map(
-                field ->
-                    new Column(
-                        field.name(),
-                        context.getCoercer().convertForOutput(field.getPlainValue()).type(),
-                        true))
+        bindDefiningQuery(create.query(), create.columnNames()).fields().stream()
+            .map(field -> new Column(field.name(), field.value().type(), true))
             .toList();
+    if (context.readsTemporaryTable()) {
+      throw createUnsupportedError("a view of a temporary table", "Use a WITH query.");
+    }
     View view = new View(name, columns, create.querySql(), context.getDependencyColumnCounts());
-    SchemaNames.checkDistinctColumns(view.columnNames());
     if (create.orReplace()) {
       context.getCatalog().findView(name).ifPresent(existing -> checkReplacement(existing, view));
     }
@@ -105,18 +165,6 @@ public final class CommandBinder {
             "cannot drop, rename or change the type of view column \"%s\"".formatted(column.name()),
             "Drop the view, and create it again.");
       }
-    }
-    Set<String> reachable = new HashSet<>();
-    List<String> pending = new ArrayList<>(replacement.dependencies());
-    while (!pending.isEmpty()) {
-      String name = pending.removeLast();
-      if (reachable.add(name)) {
-        context.getCatalog().findView(name).ifPresent(view -> pending.addAll(view.dependencies()));
-      }
-    }
-    if (reachable.contains(existing.name())) {
-      throw createError(
-          SqlState.INVALID_TABLE_DEFINITION, "view \"%s\" would depend on itself", existing.name());
     }
   }
 }

@@ -114,6 +114,12 @@ final class FromBinder {
       return nameSource(name.name(), projectQuery(commonTable.bindReference()));
     }
 
+    // A view means the same in every session.
+    Optional<SystemTable> temporaryTable = context.findTemporaryTable(name);
+    if (temporaryTable.isPresent() && outer.view() == null) {
+      context.recordTemporaryTable();
+      return bindSystemTable(temporaryTable.get());
+    }
     Optional<SystemTable> systemTable =
         context.getFunctionContext().systemCatalog().findTable(name);
     if (systemTable.isPresent()) {

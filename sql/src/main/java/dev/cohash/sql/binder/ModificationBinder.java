@@ -45,7 +45,10 @@ final class ModificationBinder {
   }
 
   Statement bindInsert(Command.Insert insert) {
-    Table table = SchemaNames.resolveTable(context.getCatalog(), insert.table());
+    Table table =
+        insert.onConflict() == null
+            ? context.resolveTarget(insert.table())
+            : context.resolvePermanentTarget(insert.table(), "ON CONFLICT");
     BoundQuery rows = bindRows(insert, table);
     Command.OnConflict onConflict = insert.onConflict();
     ConflictAction action = ConflictAction.ERROR;
@@ -60,7 +63,7 @@ final class ModificationBinder {
   }
 
   Statement bindDelete(Command.Delete delete) {
-    Table table = SchemaNames.resolveTable(context.getCatalog(), delete.table());
+    Table table = context.resolvePermanentTarget(delete.table(), "DELETE");
     if (table.primaryKey().isEmpty()) {
       throw createUnsupportedError(
           "DELETE from table \"" + table.name() + "\", which has no primary key,",

@@ -34,6 +34,15 @@ final class SchemaNames {
     return name.name();
   }
 
+  static String getTemporaryName(QualifiedName name) {
+    if (name.schemaName() != null && !name.schemaName().equals(SystemCatalog.TEMPORARY_SCHEMA)) {
+      throw createError(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot create temporary relation in non-temporary schema");
+    }
+    return name.name();
+  }
+
   static Table resolveTable(Catalog catalog, QualifiedName name) {
     if (isUserSchema(name) && catalog.findView(name.name()).isPresent()) {
       throw createError(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a view, not a table", name);

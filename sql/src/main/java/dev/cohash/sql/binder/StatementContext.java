@@ -1,6 +1,9 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -13,9 +16,11 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.BindContext;
+import dev.cohash.sql.SystemTable;
 import dev.cohash.sql.function.FunctionContext;
 import dev.cohash.sql.function.Operators;
 import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.system.CatalogNames;
 import dev.cohash.sql.system.SystemCatalog;
 import dev.cohash.sql.type.Coercer;
@@ -25,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -37,6 +43,7 @@ final class StatementContext {
   private final Set<Variable> aggregateDependents = new HashSet<>();
   private final Map<String, Integer> dependencyColumnCounts = new TreeMap<>();
   private boolean readsUserTable;
+  private boolean readsTemporaryTable;
   private int nestingDepth;
   private int expressionCount;
   private int relationCount;
@@ -107,6 +114,35 @@ final class StatementContext {
 
   void recordUserTable() {
     readsUserTable = true;
+  }
+
+  Optional<SystemTable> findTemporaryTable(QualifiedName name) {
+    return functionContext.systemCatalog().findTemporaryTable(name);
+  }
+
+  /** Resolves the table that a statement writes; a temporary table hides a permanent one. */
+  Table resolveTarget(QualifiedName name) {
+    return findTemporaryTable(name)
+        .map(table -> TableBinder.createTemporaryTable(table.name(), table.columns(), List.of()))
+        .orElseGet(() -> SchemaNames.resolveTable(getCatalog(), name));
+  }
+
+  /** Resolves the target of {@code construct}, which temporary tables do not support. */
+  Table resolvePermanentTarget(QualifiedName name, String construct) {
+    if (findTemporaryTable(name).isPresent()) {
+      throw createUnsupportedError(
+          construct + " on a temporary table", "Drop the table and create it again.");
+    }
+    return SchemaNames.resolveTable(getCatalog(), name);
+  }
+
+  void recordTemporaryTable() {
+    readsUserTable = true;
+    readsTemporaryTable = true;
+  }
+
+  boolean readsTemporaryTable() {
+    return readsTemporaryTable;
   }
 
   /** Records a table or view that the statement's own text names. */

@@ -37,17 +37,8 @@ final class TableBinder {
 
   Statement bindCreateTable(Command.CreateTable create) {
     String name = SchemaNames.getUserObjectName(create.name());
-    Limits.COLUMN_COUNT.checkCount(create.columns().size());
-    SchemaNames.checkDistinctColumns(
-        Lists.transform(create.columns(), Command.ColumnDefinition::name));
-    List<String> keyNames = getPrimaryKeyNames(create);
-    List<Column> columns =
-        create.columns().stream()
-            .map(column -> bindColumn(column, keyNames.contains(column.name())))
-            .toList();
-    // The columns alone suffice to resolve the names in the constraints.
-    Table draft = new Table(0, name, columns, List.of(), List.of(), new Distribution.Replicated());
-    List<Integer> primaryKey = keyNames.isEmpty() ? List.of() : resolveKey(draft, keyNames);
+    Table draft = bindColumnsAndKey(name, create, false);
+    List<Integer> primaryKey = draft.primaryKey();
     Set<ForeignKey> foreignKeys = new LinkedHashSet<>();
     for (Command.Constraint constraint : create.constraints()) {
       if (constraint instanceof Command.References references) {
@@ -64,7 +55,8 @@ final class TableBinder {
     if (distribution instanceof Distribution.Colocated(ForeignKey parentKey)) {
       foreignKeys.add(parentKey);
     }
-    Table table = new Table(0, name, columns, primaryKey, List.copyOf(foreignKeys), distribution);
+    Table table =
+        new Table(0, name, draft.columns(), primaryKey, List.copyOf(foreignKeys), distribution);
     checkReplicatedReferences(table);
     List<String> notices =
         create.distribution() != null || catalog.findTable(name).isPresent()
@@ -76,24 +68,67 @@ final class TableBinder {
         new CatalogChange.CreateTable(table, create.ifNotExists()), notices);
   }
 
-  Statement bindAddColumn(Command.AddColumn add) {
-    Table table = SchemaNames.resolveTable(catalog, add.table());
+  static Table createTemporaryTable(String name, List<Column> columns, List<Integer> primaryKey) {
+    return new Table(
+        Statement.TEMPORARY_TABLE_ID,
+        name,
+        columns,
+        primaryKey,
+        List.of(),
+        new Distribution.Replicated());
+  }
+
+  static Statement bindTemporaryTable(Command.CreateTable create) {
+    if (create.constraints().stream().anyMatch(Command.References.class::isInstance)
+        || !(create.distribution() == null
+            || create.distribution() instanceof Command.Replicated)) {
+      throw createUnsupportedError(
+          "a foreign key or partitioning in a temporary table",
+          "A temporary table is always replicated.");
+    }
+    return new Statement.CreateTemporaryTable(
+        bindColumnsAndKey(SchemaNames.getTemporaryName(create.name()), create, true),
+        create.ifNotExists(),
+        null);
+  }
+
+  /** Returns as much of the table as a temporary one has. */
+  private static Table bindColumnsAndKey(
+      String name, Command.CreateTable create, boolean temporary) {
+    Limits.COLUMN_COUNT.checkCount(create.columns().size());
+    SchemaNames.checkDistinctColumns(
+        Lists.transform(create.columns(), Command.ColumnDefinition::name));
+    List<String> keyNames = getPrimaryKeyNames(create);
+    List<Column> columns =
+        create.columns().stream()
+            .map(column -> bindColumn(column, keyNames.contains(column.name()), temporary))
+            .toList();
+    Table keyless = createTemporaryTable(name, columns, List.of());
+    return keyNames.isEmpty()
+        ? keyless
+        : createTemporaryTable(name, columns, resolveKey(keyless, keyNames));
+  }
+
+  static Statement bindAddColumn(Table table, Command.AddColumn add) {
     Limits.COLUMN_COUNT.checkCount(table.columns().size() + 1L);
     if (add.column().notNull()) {
       throw createUnsupportedError(
           "adding a NOT NULL column", "Existing rows read the new column as NULL.");
     }
     return new Statement.ChangeCatalog(
-        new CatalogChange.AddColumn(table.id(), bindColumn(add.column(), false), add.ifNotExists()),
+        new CatalogChange.AddColumn(
+            table.id(), bindColumn(add.column(), false, false), add.ifNotExists()),
         List.of());
   }
 
-  private static Column bindColumn(Command.ColumnDefinition column, boolean inPrimaryKey) {
+  /** Only stored and key columns need a fixed scale. */
+  private static Column bindColumn(
+      Command.ColumnDefinition column, boolean inPrimaryKey, boolean temporary) {
     DataType type = Types.resolveType(column.type());
     if (type.kind() == TypeKind.ARRAY
         || type.kind() == TypeKind.INTERVAL
         || PseudoTypes.isPseudoType(type)
-        || type.equals(DataType.NUMERIC)
+        || (type.equals(DataType.NUMERIC) && (inPrimaryKey || !temporary))
         || type.equals(DataType.createChar(DataType.UNSPECIFIED))) {
       throw createUnsupportedError(
           "type %s for column \"%s\"".formatted(Types.describeType(type), column.name()),

@@ -11,7 +11,9 @@ import static dev.cohash.sql.type.Constants.createInteger;
 import static dev.cohash.sql.type.Constants.createText;
 import static dev.cohash.sql.type.PseudoTypes.REGCLASS;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlState;
@@ -65,12 +67,11 @@ final class CatalogFunctions {
                   .findReference(arguments.getFirst(), Types.findType(name).orElseThrow()),
           TEXT);
     }
-    // Every role may read every table, and the session refuses a write that its role may not make.
+    String privilegeNames =
+        "has_table_privilege has_schema_privilege has_database_privilege has_any_column_privilege";
     for (DataType object : List.of(TEXT, BIGINT)) {
-      String names =
-          "has_table_privilege has_schema_privilege has_database_privilege has_any_column_privilege pg_has_role";
-      addConstant(table, names, Literal.TRUE, object, TEXT);
-      addConstant(table, names, Literal.TRUE, TEXT, object, TEXT);
+      table.addOverload(privilegeNames, CatalogFunctions::checkPrivilege, object, TEXT);
+      table.addOverload(privilegeNames, CatalogFunctions::checkPrivilege, TEXT, object, TEXT);
     }
     addConstant(table, "pg_type_is_visible pg_collation_is_visible", Literal.TRUE, BIGINT);
   }
@@ -83,9 +84,28 @@ final class CatalogFunctions {
     addConstant(table, "pg_encoding_to_char", createText("UTF8"), INTEGER);
     addConstant(table, "pg_client_encoding getdatabaseencoding", createText("UTF8"));
     addConstant(table, "pg_is_in_recovery", Literal.FALSE);
-    Overloads.Implementation getUser = (_, context) -> createText(context.session().userName());
-    table.addOverload("current_user session_user current_role user", getUser);
-    table.addOverload("pg_get_userbyid", getUser, BIGINT);
+    table.addOverload(
+        "current_user session_user current_role user",
+        (_, context) -> createText(context.session().userName()));
+    table.addOverload(
+        "pg_get_userbyid",
+        (arguments, context) ->
+            createLookup(
+                arguments.getFirst(),
+                TEXT,
+                Maps.transformValues(context.systemCatalog().getRoles(), Role::name)),
+        BIGINT);
+    // The description of a role is its access level.
+    table.addOverload(
+        "shobj_description",
+        (arguments, context) ->
+            createLookup(
+                arguments.getFirst(),
+                TEXT,
+                Maps.transformValues(
+                    context.systemCatalog().getRoles(), role -> role.accessLevel().getSqlName())),
+        BIGINT,
+        TEXT);
     DataType names = DataType.createArray(TEXT);
     table.addOverload(
         "current_schemas",
@@ -150,7 +170,7 @@ final class CatalogFunctions {
     addConstant(table, "pg_get_expr", noText, TEXT, BIGINT);
     addConstant(table, "pg_get_expr", noText, TEXT, BIGINT, BOOLEAN);
     addConstant(table, "col_description", noText, BIGINT, INTEGER);
-    addConstant(table, "shobj_description", noText, BIGINT, TEXT);
+
     addConstant(table, "pg_get_serial_sequence", noText, TEXT, TEXT);
     addConstant(table, "pg_function_is_visible pg_relation_is_publishable", Literal.FALSE, BIGINT);
     // The catalog does not know sizes, which only the data nodes have.
@@ -161,6 +181,28 @@ final class CatalogFunctions {
         REGCLASS);
     addConstant(table, "pg_database_size", Expressions.createNull(BIGINT), TEXT);
     table.addOverload("pg_size_pretty", (arguments, _) -> formatSize(arguments.getFirst()), BIGINT);
+  }
+
+  /** A privilege depends only on the role's access level, never on the object. */
+  private static Expression checkPrivilege(List<Expression> arguments, FunctionContext context) {
+    Map<String, String> patterns = new HashMap<>();
+    for (Role role : context.systemCatalog().getRoles().values()) {
+      patterns.put(
+          role.name(),
+          switch (role.accessLevel()) {
+            case READ_ONLY -> "select|usage|connect|temp";
+            case LOADER -> "select|usage|connect|temp|insert|delete";
+            case ADMIN -> ".";
+          });
+    }
+    Expression roleName =
+        arguments.size() == 3 ? arguments.getFirst() : createText(context.session().userName());
+    return createCall(
+        BOOLEAN,
+        ScalarFunction.REGEXP_LIKE,
+        arguments.getLast(),
+        createLookup(roleName, TEXT, patterns),
+        createText("i"));
   }
 
   private static Expression formatSize(Expression byteCount) {

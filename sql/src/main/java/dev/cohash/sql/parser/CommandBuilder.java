@@ -11,6 +11,7 @@ import com.google.common.base.Ascii;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
+import dev.cohash.sql.RoleStatement;
 import dev.cohash.sql.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedExpression;
@@ -61,7 +62,16 @@ final class CommandBuilder {
                       QueryBuilder.selectColumns(
                           readQualifiedName(copy.qualifiedName()), readNames(copy.nameList()))),
               readCopyOptions(copy.copyOptions()));
-      case SqlGrammar.CreateTableContext create -> buildCreateTable(create);
+      case SqlGrammar.CreateTableContext create ->
+          create.temporary() == null
+              ? buildCreateTable(create)
+              : new Command.CreateTemporaryTable(buildCreateTable(create));
+      case SqlGrammar.CreateTableAsContext create ->
+          new Command.CreateTemporaryTableAs(
+              readQualifiedName(create.qualifiedName()),
+              create.EXISTS() != null,
+              readNames(create.nameList()),
+              queries.buildQuery(create.query()));
       case SqlGrammar.AddColumnContext add -> buildAddColumn(add);
       case SqlGrammar.CreateViewContext create ->
           new Command.CreateView(
@@ -83,6 +93,18 @@ final class CommandBuilder {
   private static Statement buildUtility(SqlGrammar.StatementContext context) {
     return switch (context) {
       case SqlGrammar.SetContext set -> buildSet(set);
+      case SqlGrammar.DefineRoleContext role ->
+          new Statement.ChangeRoles(RoleBuilder.buildDefinition(role));
+      case SqlGrammar.SetRoleDefaultContext role ->
+          new Statement.ChangeRoles(
+              new RoleStatement.SetDefault(
+                  readName(role.name()),
+                  role.ALL() != null ? null : readSettingName(role.settingName()),
+                  role.SET() == null ? null : readSettingValue(role.settingValue())));
+      case SqlGrammar.DropRoleContext drop ->
+          new Statement.ChangeRoles(
+              new RoleStatement.Drop(
+                  drop.name().stream().map(Tokens::readName).toList(), drop.EXISTS() != null));
       case SqlGrammar.SetTransactionContext set ->
           new Statement.SetTransaction(readReadOnly(set.transactionModes()), set.SESSION() != null);
       case SqlGrammar.ShowContext show ->
@@ -155,7 +177,7 @@ final class CommandBuilder {
         onConflict);
   }
 
-  private static Command buildCreateTable(SqlGrammar.CreateTableContext create) {
+  private static Command.CreateTable buildCreateTable(SqlGrammar.CreateTableContext create) {
     List<Command.ColumnDefinition> columns = new ArrayList<>();
     List<Command.Constraint> constraints = new ArrayList<>();
     for (SqlGrammar.TableElementContext element : create.tableElement()) {
@@ -221,13 +243,17 @@ final class CommandBuilder {
   }
 
   private static Statement buildSet(SqlGrammar.SetContext set) {
-    String value =
-        set.optionValue().stream().map(CommandBuilder::readOptionValue).collect(joining(", "));
-    boolean useDefault = set.DEFAULT() != null || (set.ZONE() != null && value.equals("local"));
-    return new Statement.Set(
-        set.ZONE() != null ? "timezone" : readSettingName(set.settingName()),
-        useDefault ? null : value,
-        set.LOCAL() != null);
+    String value = readSettingValue(set.settingValue());
+    return set.ZONE() != null
+        ? new Statement.Set("timezone", "local".equals(value) ? null : value, set.LOCAL() != null)
+        : new Statement.Set(readSettingName(set.settingName()), value, set.LOCAL() != null);
+  }
+
+  /** Returns null for DEFAULT. */
+  private static @Nullable String readSettingValue(SqlGrammar.SettingValueContext value) {
+    return value.DEFAULT() != null
+        ? null
+        : value.optionValue().stream().map(CommandBuilder::readOptionValue).collect(joining(", "));
   }
 
   private static String readSettingName(SqlGrammar.SettingNameContext setting) {

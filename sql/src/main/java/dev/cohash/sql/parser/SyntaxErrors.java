@@ -35,12 +35,20 @@ final class SyntaxErrors {
       splitWords("as collate default like match on partition randomly tablespace using with");
   private static final Map<String, String> HINTS =
       Map.of(
-          "update", "Use INSERT ... ON CONFLICT (key) DO UPDATE, or COPY with ON_CONFLICT update.",
-          "truncate", "Use DELETE, or drop the table and create it again.",
-          "index", "Queries use the primary key, the join index and block statistics.",
-          "tablesample", "SET cohash.sample_percent, which also gives confidence intervals.",
-          "unique", "Only the primary key can be unique.",
-          "default", "A column that a load omits is NULL.");
+          "update",
+          "Use INSERT ... ON CONFLICT (key) DO UPDATE, or COPY with ON_CONFLICT update.",
+          "truncate",
+          "Use DELETE, or drop the table and create it again.",
+          "index",
+          "Queries use the primary key, the join index and block statistics.",
+          "tablesample",
+          "SET cohash.sample_percent, which also gives confidence intervals.",
+          "as",
+          "Use CREATE TABLE and INSERT ... SELECT, or CREATE TEMP TABLE ... AS.",
+          "unique",
+          "Only the primary key can be unique.",
+          "default",
+          "A column that a load omits is NULL.");
 
   private SyntaxErrors() {}
 
@@ -88,6 +96,10 @@ final class SyntaxErrors {
     }
     if (DEFINITION_WORDS.contains(first) && words.size() <= 2) {
       return String.join(" ", words);
+    }
+    if (DEFINITION_WORDS.contains(first) && Set.of("ROLE", "USER").contains(words.get(1))) {
+      // The rejected token is not quoted, because it may be a password.
+      return "a role option other than LOGIN, PASSWORD 'text' and ACCESS level";
     }
     if (first.equals("ALTER")) {
       return "ALTER TABLE ... " + last;

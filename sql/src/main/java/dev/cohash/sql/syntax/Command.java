@@ -49,6 +49,13 @@ public sealed interface Command {
       @Nullable DistributionClause distribution)
       implements Command {}
 
+  /** CREATE TEMPORARY TABLE with column definitions. */
+  record CreateTemporaryTable(CreateTable definition) implements Command {}
+
+  record CreateTemporaryTableAs(
+      QualifiedName name, boolean ifNotExists, List<String> columnNames, ParsedQuery query)
+      implements Command {}
+
   record ColumnDefinition(String name, TypeName type, boolean notNull) {}
 
   sealed interface Constraint {}

@@ -1,6 +1,7 @@
 package dev.cohash.sql.system;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
@@ -28,7 +29,7 @@ final class InformationSchemaRows {
                       name ->
                           new Row()
                               .setValue("schema_name", name)
-                              .setValue("schema_owner", catalog.getSession().userName()));
+                              .setValue("schema_owner", Role.BOOTSTRAP.name()));
           case "tables" -> streamRelations().map(InformationSchemaRows::describeRelation);
           case "columns" -> streamRelations().flatMap(InformationSchemaRows::describeColumns);
           case "views" ->
@@ -72,7 +73,11 @@ final class InformationSchemaRows {
     return new Row()
         .setValue("table_schema", relation.schemaName())
         .setValue("table_name", relation.name())
-        .setValue("table_type", relation.kind().equals("v") ? "VIEW" : "BASE TABLE")
+        .setValue(
+            "table_type",
+            relation.kind().equals("v")
+                ? "VIEW"
+                : relation.isTemporary() ? "LOCAL TEMPORARY" : "BASE TABLE")
         .setValue("is_insertable_into is_updatable", formatFlag(relation.table() != null));
   }
 

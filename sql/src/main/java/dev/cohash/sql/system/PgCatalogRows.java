@@ -1,6 +1,8 @@
 package dev.cohash.sql.system;
 
+import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.type.DataType;
@@ -56,7 +58,8 @@ final class PgCatalogRows {
       case "pg_database" -> Stream.of(new Row().setValue("datname", BindContext.DATABASE_NAME));
       case "pg_tablespace" -> Stream.of(new Row());
       case "pg_roles", "pg_user" ->
-          Stream.of(new Row().setValue("rolname usename", session.userName()));
+          catalog.getRoles().entrySet().stream()
+              .map(entry -> describeRole(entry.getKey(), entry.getValue()));
       case "pg_settings" -> describeSettings();
       case "pg_get_keywords" ->
           Tokens.getReservedWords().stream().map(word -> new Row().setValue("word", word));
@@ -73,6 +76,7 @@ final class PgCatalogRows {
     return createNamedRow(relation.oid(), "relname", relation.name())
         .setValue("relnamespace", schemaOids.get(relation.schemaName()))
         .setValue("relkind", relation.kind())
+        .setValue("relpersistence", relation.isTemporary() ? "t" : "p")
         .setValue("relam", Map.of("r", HEAP_OID, "i", BTREE_OID).get(relation.kind()))
         .setValue("relnatts", relation.columns().size())
         .setValue("relhasindex", table != null && !table.primaryKey().isEmpty())
@@ -156,15 +160,24 @@ final class PgCatalogRows {
         .setValue("classoid", catalog.getRelationOid("pg_class"))
         .setValue("description", Definitions.describeDistribution(session.catalog(), table))
         .setValue("tablename relname", table.name())
-        .setValue("tableowner", session.userName())
+        .setValue("tableowner", Role.BOOTSTRAP.name())
         .setValue("hasindexes", !table.primaryKey().isEmpty());
   }
 
   private Row describeView(View view) {
     return new Row()
         .setValue("viewname", view.name())
-        .setValue("viewowner", session.userName())
+        .setValue("viewowner", Role.BOOTSTRAP.name())
         .setValue("definition", view.querySql());
+  }
+
+  private static Row describeRole(long oid, Role role) {
+    List<String> settings = role.settings().entrySet().stream().map(Object::toString).toList();
+    return new Row()
+        .setValue("oid usesysid", oid)
+        .setValue("rolname usename", role.name())
+        .setValue("rolsuper usesuper rolcreaterole", role.accessLevel() == AccessLevel.ADMIN)
+        .setValue("rolconfig useconfig", settings.isEmpty() ? null : settings);
   }
 
   private Stream<Row> describeSettings() {

@@ -21,7 +21,11 @@ public record Relation(
 
   /** Returns whether the search path finds this relation by its name alone. */
   public boolean isVisible() {
-    return SystemCatalog.SEARCH_PATH.contains(schemaName);
+    return isTemporary() || SystemCatalog.SEARCH_PATH.contains(schemaName);
+  }
+
+  boolean isTemporary() {
+    return schemaName.equals(SystemCatalog.TEMPORARY_SCHEMA);
   }
 
   /** Returns the name that regclass displays. */

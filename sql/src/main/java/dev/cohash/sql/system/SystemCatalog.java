@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.sql.BindContext;
@@ -23,8 +24,14 @@ import java.util.stream.Stream;
 public final class SystemCatalog {
   public static final String USER_SCHEMA = "public";
   public static final String SYSTEM_SCHEMA = "pg_catalog";
+
+  /** The schema of the session's temporary tables, which an unqualified name finds first. */
+  public static final String TEMPORARY_SCHEMA = "pg_temp";
+
   public static final List<String> SEARCH_PATH = List.of(SYSTEM_SCHEMA, USER_SCHEMA);
 
+  private static final long OWNER_OID = 10;
+  private static final long FIRST_ROLE_OID = 2_000_000_000;
   private static final long FIRST_SCHEMA_OID = 9_000;
   private static final long FIRST_SYSTEM_TABLE_OID = 10_000;
   private static final long FIRST_TABLE_OID = 16_384;
@@ -47,6 +54,20 @@ public final class SystemCatalog {
     return streamSystemTables()
         .filter(table -> table.name().equals(name.name()) && table.schemaName().equals(schemaName))
         .findFirst();
+  }
+
+  /** Finds the temporary table that {@code name} refers to. */
+  public Optional<SystemTable> findTemporaryTable(QualifiedName name) {
+    return name.schemaName() == null || name.schemaName().equals(TEMPORARY_SCHEMA)
+        ? findTable(new QualifiedName(TEMPORARY_SCHEMA, name.name()))
+        : Optional.empty();
+  }
+
+  /** Returns the roles by id. {@link Role#BOOTSTRAP} owns every object. */
+  public Map<Long, Role> getRoles() {
+    Map<Long, Role> roles = new LinkedHashMap<>(Map.of(OWNER_OID, Role.BOOTSTRAP));
+    session.catalog().roles().forEach(role -> roles.put(FIRST_ROLE_OID + roles.size(), role));
+    return roles;
   }
 
   /** Returns the id of each schema by its name. */

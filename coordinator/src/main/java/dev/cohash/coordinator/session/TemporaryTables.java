@@ -1,0 +1,171 @@
+package dev.cohash.coordinator.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Booleans;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.system.SystemCatalog;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The temporary tables of one session. They are in the coordinator's memory, and a query carries
+ * their rows to the nodes. A rollback undoes their changes.
+ */
+final class TemporaryTables {
+  static final int MAX_TABLE_COUNT = 100;
+  static final int MAX_ROW_COUNT = 100_000;
+  static final int MAX_SESSION_BYTES = 16 << 20;
+
+  /** One permit per byte that the sessions of the coordinator may still use. */
+  private final Semaphore sharedBytes;
+
+  private Map<String, Contents> committedTables = Map.of();
+  private Map<String, Contents> tables = new LinkedHashMap<>();
+  private boolean changed;
+
+  /** The bytes of the committed tables and of everything that the transaction has added. */
+  private int reservedBytes;
+
+  private record Contents(Table table, Batch rows, int byteCount) {}
+
+  TemporaryTables(Semaphore sharedBytes) {
+    this.sharedBytes = sharedBytes;
+  }
+
+  List<SystemTable> listTables() {
+    return tables.values().stream()
+        .map(
+            contents ->
+                new SystemTable(
+                    SystemCatalog.TEMPORARY_SCHEMA,
+                    contents.table().name(),
+                    contents.table().columns(),
+                    contents.rows()::toRows))
+        .toList();
+  }
+
+  boolean containsTable(String name) {
+    return tables.containsKey(name);
+  }
+
+  /** Returns whether the current transaction has changed a table. */
+  boolean isChanged() {
+    return changed;
+  }
+
+  void createTable(Table table) {
+    checkLimit(tables.size() + 1L, MAX_TABLE_COUNT, "tables in a session");
+    int byteCount = reserveBytes(table.toString().length());
+    tables.put(
+        table.name(),
+        new Contents(table, Batch.fromRows(table.getColumnTypes(), List.of()), byteCount));
+  }
+
+  void dropTables(List<String> names) {
+    changed |= tables.keySet().removeAll(names);
+  }
+
+  void dropAllTables() {
+    dropTables(List.copyOf(tables.keySet()));
+  }
+
+  void appendRows(String name, Batch newRows) {
+    Contents contents = requireNonNull(tables.get(name));
+    checkLimit(
+        (long) contents.rows().rowCount() + newRows.rowCount(), MAX_ROW_COUNT, "rows in a table");
+    // A vector takes 8 bytes per value, and the encoded form accounts for the texts.
+    int byteCount =
+        reserveBytes(
+            (long) Long.BYTES * newRows.rowCount() * newRows.columns().size()
+                + newRows.toBytes().length);
+    Table table = contents.table();
+    Batch rows =
+        Batch.concatenateBatches(table.getColumnTypes(), List.of(contents.rows(), newRows));
+    checkNotNull(table, newRows);
+    checkPrimaryKey(table, rows);
+    tables.put(name, new Contents(table, rows, contents.byteCount() + byteCount));
+  }
+
+  void endTransaction(boolean committed) {
+    if (!changed) {
+      return;
+    }
+    if (committed) {
+      committedTables = tables;
+    }
+    tables = new LinkedHashMap<>(committedTables);
+    changed = false;
+    int usedBytes = tables.values().stream().mapToInt(Contents::byteCount).sum();
+    sharedBytes.release(reservedBytes - usedBytes);
+    reservedBytes = usedBytes;
+  }
+
+  /** Releases all memory, at the end of the session. */
+  void close() {
+    dropAllTables();
+    endTransaction(true);
+  }
+
+  private int reserveBytes(long byteCount) {
+    checkLimit(reservedBytes + byteCount, MAX_SESSION_BYTES, "bytes in a session");
+    if (!sharedBytes.tryAcquire((int) byteCount)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "this coordinator has no memory left for temporary tables",
+          "Drop temporary tables, or connect to another coordinator.");
+    }
+    changed = true;
+    reservedBytes += (int) byteCount;
+    return (int) byteCount;
+  }
+
+  private static void checkNotNull(Table table, Batch rows) {
+    for (int columnIndex = 0; columnIndex < table.columns().size(); columnIndex++) {
+      Column column = table.columns().get(columnIndex);
+      boolean[] nulls = rows.columns().get(columnIndex).nulls();
+      int rowIndex = column.nullable() || nulls == null ? -1 : Booleans.indexOf(nulls, true);
+      if (rowIndex >= 0 && rowIndex < rows.rowCount()) {
+        throw new SqlException(
+            SqlState.NOT_NULL_VIOLATION,
+            "null value in column \"%s\" of temporary table \"%s\" violates not-null constraint"
+                .formatted(column.name(), table.name()));
+      }
+    }
+  }
+
+  private static void checkPrimaryKey(Table table, Batch rows) {
+    if (table.primaryKey().isEmpty()) {
+      return;
+    }
+    Batch keys = rows.selectColumns(table.primaryKey());
+    Set<List<@Nullable Object>> seenKeys = new HashSet<>();
+    for (int rowIndex = 0; rowIndex < keys.rowCount(); rowIndex++) {
+      if (!seenKeys.add(keys.getRow(rowIndex))) {
+        throw new SqlException(
+            SqlState.UNIQUE_VIOLATION,
+            "duplicate key %s in row %d of temporary table \"%s\""
+                .formatted(keys.getRow(rowIndex), rowIndex + 1, table.name()));
+      }
+    }
+  }
+
+  private static void checkLimit(long count, int maximum, String unit) {
+    if (count > maximum) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "temporary tables are limited to %d %s".formatted(maximum, unit),
+          "Larger data belongs in a permanent table.");
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.cohash.system;
+
+import static dev.cohash.system.Sql.assertSqlState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** Roles, their access levels and their default settings, through JDBC. */
+final class RoleTest {
+  private static final String PASSWORD = "correct horse";
+
+  @TempDir private static Path directory;
+  private static TestCluster cluster;
+  private static Connection admin;
+
+  @BeforeAll
+  static void startCluster() throws IOException, SQLException {
+    cluster = TestCluster.start(directory, 2, 4);
+    admin = cluster.openConnection();
+    Sql.execute(admin, "CREATE TABLE prices (id integer PRIMARY KEY) DISTRIBUTED BY (id)");
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException, SQLException {
+    admin.close();
+    cluster.close();
+  }
+
+  @Test
+  void readOnlyRoleOnlyReads() throws SQLException {
+    try (Connection reader = createRoleAndConnect("reader", "")) {
+      assertThat(Sql.queryColumn(reader, "SELECT count(*) FROM prices WHERE id < 0"))
+          .containsExactly("0");
+      for (String sql :
+          List.of(
+              "INSERT INTO prices VALUES (1)",
+              "DELETE FROM prices",
+              "CREATE TABLE other (id integer)",
+              "CREATE VIEW other AS SELECT 1",
+              "ALTER TABLE prices ADD note text",
+              "DROP TABLE IF EXISTS prices",
+              "DECOMMISSION NODE 0",
+              "CREATE ROLE other",
+              "ALTER ROLE reader ACCESS admin",
+              "ALTER ROLE admin PASSWORD 'x'",
+              "DROP ROLE reader")) {
+        assertSqlState("42501", () -> Sql.execute(reader, sql));
+      }
+      assertSqlState("42501", () -> Sql.copyIn(reader, "COPY prices FROM STDIN", "1\n"));
+      Sql.execute(reader, "DROP TABLE IF EXISTS notes");
+      Sql.execute(reader, "CREATE TEMP TABLE notes AS SELECT 1 AS id");
+      Sql.execute(reader, "INSERT INTO notes VALUES (2)");
+      assertThat(Sql.queryColumn(reader, "SELECT has_table_privilege('prices', 'INSERT')"))
+          .containsExactly("f");
+    }
+  }
+
+  @Test
+  void loaderWritesRowsUntilDemoted() throws SQLException {
+    try (Connection loader = createRoleAndConnect("nightly", "ACCESS loader")) {
+      Sql.execute(loader, "INSERT INTO prices VALUES (10)");
+      assertSqlState("42501", () -> Sql.execute(loader, "DROP TABLE prices"));
+      loader.setAutoCommit(false);
+      Sql.execute(loader, "INSERT INTO prices VALUES (11)");
+      Sql.execute(admin, "ALTER ROLE nightly ACCESS read_only");
+      assertSqlState("42501", loader::commit);
+      assertThat(Sql.queryColumn(loader, "SELECT id FROM prices")).containsExactly("10");
+    }
+  }
+
+  @Test
+  void droppedRoleLosesItsSessionsEvenIfRecreated() throws SQLException {
+    try (Connection leaver = createRoleAndConnect("leaver", "ACCESS admin")) {
+      Sql.execute(leaver, "CREATE ROLE successor");
+      Sql.execute(admin, "DROP ROLE leaver");
+      assertSqlState("42501", () -> Sql.execute(leaver, "SELECT * FROM prices"));
+      assertSqlState("28P01", () -> openConnection("leaver", PASSWORD));
+      Sql.execute(admin, "CREATE ROLE leaver ACCESS admin");
+      assertSqlState("42501", () -> Sql.execute(leaver, "SELECT * FROM prices"));
+      assertSqlState("28P01", () -> openConnection("leaver", PASSWORD));
+    }
+  }
+
+  @Test
+  void roleChangesOwnPasswordAndDefaults() throws SQLException {
+    try (Connection analyst = createRoleAndConnect("analyst", "")) {
+      // The driver sends a SCRAM verifier, as psql's password command does.
+      analyst.unwrap(PGConnection.class).alterUserPassword("analyst", "new".toCharArray(), null);
+      Sql.execute(analyst, "ALTER ROLE analyst SET cohash.answer_mode = explicit");
+      assertSqlState(
+          "22023", () -> Sql.execute(analyst, "ALTER ROLE analyst SET cohash.sample_percent = 0"));
+      assertSqlState(
+          "25P01", () -> Sql.execute(analyst, "ALTER ROLE analyst SET cohash.batch_id = 'x'"));
+    }
+    assertSqlState("28P01", () -> openConnection("analyst", PASSWORD));
+    try (Connection analyst = openConnection("analyst", "new")) {
+      Sql.execute(analyst, "SET cohash.answer_mode = exact; RESET ALL");
+      assertThat(Sql.queryColumn(analyst, "SHOW cohash.answer_mode")).containsExactly("explicit");
+    }
+    assertThat(Sql.queryColumn(admin, "SELECT rolconfig FROM pg_roles WHERE rolname = 'analyst'"))
+        .containsExactly("{cohash.answer_mode=explicit,cohash.deadline=2min}");
+    Sql.execute(admin, "ALTER ROLE analyst RESET ALL");
+    try (Connection analyst = openConnection("analyst", "new")) {
+      assertThat(Sql.queryColumn(analyst, "SHOW cohash.answer_mode"))
+          .containsExactly("best_effort");
+    }
+  }
+
+  @Test
+  void refusesInvalidDefinitions() throws SQLException {
+    assertSqlState("42710", () -> Sql.execute(admin, "CREATE ROLE admin"));
+    assertSqlState("42501", () -> Sql.execute(admin, "DROP ROLE admin"));
+    assertSqlState("42704", () -> Sql.execute(admin, "DROP ROLE nobody"));
+    assertSqlState("22023", () -> Sql.execute(admin, "CREATE ROLE bad ACCESS root"));
+    assertSqlState("22023", () -> Sql.execute(admin, "CREATE ROLE bad PASSWORD ''"));
+    assertSqlState("22023", () -> Sql.execute(admin, "CREATE ROLE bad PASSWORD 'SCRAM-SHA-256$1:x'"));
+    assertSqlState("0A000", () -> Sql.execute(admin, "CREATE ROLE bad NOLOGIN PASSWORD 'x'"));
+    Sql.execute(admin, "DROP ROLE IF EXISTS nobody");
+  }
+
+  @Test
+  void storesNoPassword() throws SQLException, IOException {
+    createRoleAndConnect("stored", "").close();
+    try (Stream<Path> paths = Files.walk(directory.resolve("coordinator"))) {
+      List<String> contents = new ArrayList<>();
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        contents.add(Files.readString(file, StandardCharsets.ISO_8859_1));
+      }
+      assertThat(contents.stream().anyMatch(text -> text.contains("SCRAM-SHA-256$"))).isTrue();
+      assertThat(contents.stream().anyMatch(text -> text.contains(PASSWORD))).isFalse();
+    }
+  }
+
+  private static Connection createRoleAndConnect(String name, String options) throws SQLException {
+    Sql.execute(admin, "CREATE ROLE %s LOGIN PASSWORD '%s' %s".formatted(name, PASSWORD, options));
+    Sql.execute(admin, "ALTER ROLE %s SET cohash.deadline = '2min'".formatted(name));
+    return openConnection(name, PASSWORD);
+  }
+
+  private static Connection openConnection(String name, String password) throws SQLException {
+    int port = URI.create(cluster.getSqlUrl()).getPort();
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + port + "/cohash", name, password);
+  }
+}
