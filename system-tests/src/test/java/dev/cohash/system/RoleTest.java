@@ -128,7 +128,8 @@ final class RoleTest {
     assertSqlState("42704", () -> Sql.execute(admin, "DROP ROLE nobody"));
     assertSqlState("22023", () -> Sql.execute(admin, "CREATE ROLE bad ACCESS root"));
     assertSqlState("22023", () -> Sql.execute(admin, "CREATE ROLE bad PASSWORD ''"));
-    assertSqlState("22023", () -> Sql.execute(admin, "CREATE ROLE bad PASSWORD 'SCRAM-SHA-256$1:x'"));
+    assertSqlState(
+        "22023", () -> Sql.execute(admin, "CREATE ROLE bad PASSWORD 'SCRAM-SHA-256$1:x'"));
     assertSqlState("0A000", () -> Sql.execute(admin, "CREATE ROLE bad NOLOGIN PASSWORD 'x'"));
     Sql.execute(admin, "DROP ROLE IF EXISTS nobody");
   }

@@ -137,8 +137,9 @@ final class SelectBinder {
   }
 
   private void bindItem(SelectItem item) {
-    if (item.expression() instanceof FunctionCall call
-        && Field.findRole(call.name().name()).orElse(null) instanceof ColumnRole role) {
+    ColumnRole role = getRole(item.expression());
+    if (role != ColumnRole.VALUE) {
+      FunctionCall call = (FunctionCall) item.expression();
       fields.add(new Field(ColumnNames.getColumnName(item), bindRoleValue(call, role), role));
     } else if (!(item.expression() instanceof Star(List<String> qualifier))) {
       Expression value =
@@ -152,6 +153,12 @@ final class SelectBinder {
     } else {
       fields.addAll(source.namespace().fields());
     }
+  }
+
+  private static ColumnRole getRole(ParsedExpression expression) {
+    return expression instanceof FunctionCall call
+        ? Field.findRole(call.name().name()).orElse(ColumnRole.VALUE)
+        : ColumnRole.VALUE;
   }
 
   /** A bound is planned as its value, and a part of the label as a NULL that the answer fills. */
@@ -172,9 +179,8 @@ final class SelectBinder {
   }
 
   private Expression bindSortKey(ParsedExpression key, String clause) {
-    if (key instanceof FunctionCall call
-        && Field.findRole(call.name().name()).orElse(null) instanceof ColumnRole role) {
-      throw Field.createRoleError(role);
+    if (getRole(key) != ColumnRole.VALUE) {
+      throw Field.createRoleError(getRole(key));
     }
     return findOutput(key, fields, clause).orElseGet(() -> bindKey(key, Clause.SELECT));
   }

@@ -113,6 +113,11 @@ public final class ArrayFunctions {
 
   private static Expression joinElements(List<Expression> arguments, Coercer coercer) {
     List<Expression> converted = new ArrayList<>(arguments);
+    if (Types.getElementType(arguments.getFirst().type()).kind() == TypeKind.TIMESTAMPTZ) {
+      // Only a cast knows the session's time zone.
+      converted.set(
+          0, coercer.convertValue(arguments.getFirst(), DataType.createArray(DataType.TEXT)));
+    }
     converted.subList(1, converted.size()).replaceAll(coercer::formatValue);
     return new Call(DataType.TEXT, ScalarFunction.ARRAY_TO_STRING, List.copyOf(converted));
   }

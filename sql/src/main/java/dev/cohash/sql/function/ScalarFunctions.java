@@ -7,6 +7,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.syntax.Errors;
+import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Constants;
 import dev.cohash.sql.type.Types;
 import java.util.List;
@@ -73,38 +74,33 @@ public final class ScalarFunctions {
     if (arguments.isEmpty()) {
       return Optional.empty();
     }
-    switch (name) {
+    Coercer coercer = context.coercer();
+    return switch (name) {
       case "coalesce", "greatest", "least" -> {
         String construct = name.toUpperCase(Locale.ROOT);
-        List<Expression> unified = context.coercer().unifyTypes(construct, arguments);
-        return Optional.of(
+        List<Expression> unified = coercer.unifyTypes(construct, arguments);
+        yield Optional.of(
             new Call(unified.getFirst().type(), ScalarFunction.valueOf(construct), unified));
       }
-      case "concat", "concat_ws" -> {
-        return Optional.of(
-            new Call(
-                DataType.TEXT,
-                name.equals("concat") ? ScalarFunction.CONCAT : ScalarFunction.CONCAT_WS,
-                arguments.stream().map(context.coercer()::formatValue).toList()));
-      }
-      case "format" -> {
-        return Optional.of(TextFunctions.createFormatCall(arguments, context.coercer()));
-      }
-      case "json_build_object" -> {
-        // SQLAlchemy's reflection applies it to the rows of system tables that are always empty.
-        return Optional.of(
-            Errors.createRaisingCall(
-                DataType.TEXT, SqlState.FEATURE_NOT_SUPPORTED, "JSON is not supported"));
-      }
-      case "pg_typeof" -> {
-        return Optional.of(Constants.createText(Types.describeType(arguments.getFirst().type())));
-      }
-      default -> {
-        // A type name works as a function, as in date(order_time).
-        return Types.findType(name)
-            .filter(_ -> arguments.size() == 1)
-            .map(type -> context.coercer().castValue(arguments.getFirst(), type));
-      }
-    }
+      case "concat", "concat_ws" ->
+          Optional.of(
+              new Call(
+                  DataType.TEXT,
+                  name.equals("concat") ? ScalarFunction.CONCAT : ScalarFunction.CONCAT_WS,
+                  arguments.stream().map(coercer::formatValue).toList()));
+      case "format" -> Optional.of(TextFunctions.createFormatCall(arguments, coercer));
+      // SQLAlchemy's reflection applies it to the rows of system tables that are always empty.
+      case "json_build_object" ->
+          Optional.of(
+              Errors.createRaisingCall(
+                  DataType.TEXT, SqlState.FEATURE_NOT_SUPPORTED, "JSON is not supported"));
+      case "pg_typeof" ->
+          Optional.of(Constants.createText(Types.describeType(arguments.getFirst().type())));
+      // A type name works as a function, as in date(order_time).
+      default ->
+          Types.findType(name)
+              .filter(_ -> arguments.size() == 1)
+              .map(type -> coercer.castValue(arguments.getFirst(), type));
+    };
   }
 }

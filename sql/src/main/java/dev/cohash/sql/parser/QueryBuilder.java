@@ -159,7 +159,7 @@ final class QueryBuilder {
         sets.addAll(expandGroupingItem(member));
         Limits.GROUPING_SET_COUNT.checkCount(sets.size());
       }
-      return sets;
+      return List.copyOf(sets);
     }
     List<List<ParsedExpression>> units =
         expressions.buildList(item.expressionList()).stream()
@@ -173,7 +173,7 @@ final class QueryBuilder {
     for (int unitCount = units.size(); unitCount >= 0; unitCount--) {
       sets.add(concatenateSets(units.subList(0, unitCount)));
     }
-    return sets;
+    return List.copyOf(sets);
   }
 
   /** Returns the union of each way to choose one set from every factor. */
