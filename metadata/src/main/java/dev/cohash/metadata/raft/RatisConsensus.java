@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /** {@link Consensus} on a Ratis group whose members are the configured coordinators. */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks complete the futures that callers hold.
 public final class RatisConsensus implements Consensus, AutoCloseable {
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
@@ -96,32 +96,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
                             .formatted(config.coordinatorAddresses().size(), timeout.toMillis()),
                         "It may still take effect. A batch with a cohash.batch_id is safe to resend.")));
     future.whenComplete((_, _) -> timer.cancelTimer());
-    eventLoop.execute(() -> sendEntry(new AppendEntry(entry), future));
+    eventLoop.execute(() -> new Submission(new AppendEntry(entry), future).sendIfNeeded());
     return future;
-  }
-
-  private void sendEntry(AppendEntry request, CompletableFuture<CommandResult> future) {
-    if (future.isDone() || isClosed) {
-      return;
-    }
-    OptionalInt leaderIndex = log.findLeaderIndex();
-    if (leaderIndex.isEmpty()) {
-      eventLoop.scheduleTask(RETRY_INTERVAL, () -> sendEntry(request, future));
-      return;
-    }
-    Address leader = config.coordinatorAddresses().get(leaderIndex.getAsInt());
-    transport
-        .sendRequest(leader, request, ATTEMPT_TIMEOUT)
-        .whenComplete(
-            (result, failure) -> {
-              if (failure != null) {
-                eventLoop.scheduleTask(RETRY_INTERVAL, () -> sendEntry(request, future));
-              } else if (result instanceof CommandResult.Rejected(RemoteError error)) {
-                future.completeExceptionally(error.toException());
-              } else {
-                future.complete(result);
-              }
-            });
   }
 
   @Override
@@ -172,6 +148,44 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       log.close();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Sends an entry again when an attempt fails or the leader changes. Confined to the event loop. */
+  private final class Submission {
+    private static final int NONE = -1;
+
+    private final AppendEntry request;
+    private final CompletableFuture<CommandResult> future;
+    private int awaitedLeaderIndex = NONE;
+
+    Submission(AppendEntry request, CompletableFuture<CommandResult> future) {
+      this.request = request;
+      this.future = future;
+    }
+
+    void sendIfNeeded() {
+      if (future.isDone() || isClosed) {
+        return;
+      }
+      eventLoop.scheduleTask(RETRY_INTERVAL, this::sendIfNeeded);
+      int leaderIndex = log.findLeaderIndex().orElse(NONE);
+      if (leaderIndex == NONE || leaderIndex == awaitedLeaderIndex) {
+        return;
+      }
+      awaitedLeaderIndex = leaderIndex;
+      transport
+          .sendRequest(config.coordinatorAddresses().get(leaderIndex), request, ATTEMPT_TIMEOUT)
+          .whenComplete(
+              (result, failure) -> {
+                if (result instanceof CommandResult.Rejected(RemoteError error)) {
+                  future.completeExceptionally(error.toException());
+                } else if (failure == null) {
+                  future.complete(result);
+                } else if (awaitedLeaderIndex == leaderIndex) {
+                  awaitedLeaderIndex = NONE;
+                }
+              });
     }
   }
 }
