@@ -22,10 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -167,8 +165,7 @@ public final class MetadataService implements AutoCloseable {
     MetadataState state = store.getState();
     var reports =
         Futures.awaitResult(
-            CompletableFuture.supplyAsync(() -> synchronizer.pollNodes(state, timeout), eventLoop)
-                .thenCompose(Function.identity()));
+            Futures.composeOn(eventLoop, () -> synchronizer.pollNodes(state, timeout)));
     return new ReplicaCensus(state, reports).computeHealth(isConfirmed);
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Combines and awaits the futures of a {@link Transport}. */
 public final class Futures {
@@ -46,5 +47,12 @@ public final class Futures {
     CompletableFuture<Void> future = new CompletableFuture<>();
     eventLoop.scheduleTask(delay, () -> future.complete(null));
     return future;
+  }
+
+  /** Starts {@code operation}, which is confined to {@code eventLoop}, from any thread. */
+  public static <T> CompletableFuture<T> composeOn(
+      EventLoop eventLoop, Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(null)
+        .thenComposeAsync(_ -> operation.get(), eventLoop);
   }
 }

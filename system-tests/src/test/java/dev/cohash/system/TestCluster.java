@@ -43,6 +43,7 @@ public final class TestCluster implements AutoCloseable {
       Path directory,
       int nodeCount,
       int partitionCount,
+      Duration repairGracePeriod,
       ChannelSecurity security,
       SSLContext clientTls)
       throws IOException {
@@ -57,7 +58,9 @@ public final class TestCluster implements AutoCloseable {
                     coordinatorAddresses,
                     directory.resolve("coordinator"),
                     partitionCount,
-                    nodeCount),
+                    nodeCount,
+                    MetadataConfig.DEFAULT_REPLICATION_FACTOR,
+                    repairGracePeriod),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 PASSWORD,
@@ -77,13 +80,35 @@ public final class TestCluster implements AutoCloseable {
       ChannelSecurity security,
       SSLContext clientTls)
       throws IOException {
-    TestCluster cluster =
-        new TestCluster(directory, nodeCount, partitionCount, security, clientTls);
+    return new TestCluster(
+            directory,
+            nodeCount,
+            partitionCount,
+            MetadataConfig.DEFAULT_REPAIR_GRACE_PERIOD,
+            security,
+            clientTls)
+        .startNodes(nodeCount);
+  }
+
+  public static TestCluster start(
+      Path directory, int nodeCount, int partitionCount, Duration repairGracePeriod)
+      throws IOException {
+    return new TestCluster(
+            directory,
+            nodeCount,
+            partitionCount,
+            repairGracePeriod,
+            ChannelSecurity.PLAINTEXT,
+            null)
+        .startNodes(nodeCount);
+  }
+
+  private TestCluster startNodes(int nodeCount) {
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-      cluster.startNode(nodeId);
+      startNode(nodeId);
     }
-    cluster.awaitReplication();
-    return cluster;
+    awaitReplication();
+    return this;
   }
 
   public String getSqlUrl() {

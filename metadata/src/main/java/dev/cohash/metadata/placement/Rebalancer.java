@@ -143,7 +143,7 @@ public final class Rebalancer {
         for (int index = 0; index < sourceCount; index++) {
           if (moveAnyReplica(sourceIds.get(index), targetId)) {
             hasMoved = true;
-            sourceIds.remove(index);
+            sourceIds.remove(/* index */ index);
             break;
           }
         }

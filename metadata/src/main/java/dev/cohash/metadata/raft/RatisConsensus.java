@@ -19,9 +19,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
 /** {@link Consensus} on a Ratis group whose members are the configured coordinators. */
@@ -102,8 +100,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   @Override
   public CompletableFuture<MetadataState> readLatestState(Duration timeout) {
-    return CompletableFuture.supplyAsync(() -> reader.awaitCurrentState(timeout), eventLoop)
-        .thenCompose(Function.identity())
+    return Futures.composeOn(eventLoop, () -> reader.awaitCurrentState(timeout))
         .thenApply(_ -> store.getState());
   }
 
@@ -151,7 +148,9 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
   }
 
-  /** Sends an entry again when an attempt fails or the leader changes. Confined to the event loop. */
+  /**
+   * Sends an entry again when an attempt fails or the leader changes. Confined to the event loop.
+   */
   private final class Submission {
     private static final int NONE = -1;
 

@@ -9,6 +9,8 @@ import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +120,28 @@ class RepairScenarioTest {
     assertThat(table.rowCount()).isEqualTo(20);
     assertThat(table.maxFamilyRowCount()).isEqualTo(1);
     assertThat(table.getColumn(0).maxFamilyAbsoluteSum()).isBetween(7.0, 7.000001);
+  }
+
+  @Test
+  void outdatedReplicasDoNotOverwriteEachOther() {
+    List<Integer> nodeIds = cluster.getState().placement().getReplicaNodeIds(0);
+    Map<Integer, MemoryReplicaStorage> backups = new TreeMap<>();
+    for (int nodeId : nodeIds) {
+      loadBatches(1);
+      cluster.runUntil(cluster::isConverged, TIMEOUT);
+      backups.put(nodeId, cluster.disks.get(nodeId).copyDisk());
+    }
+    loadBatches(1);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    backups.forEach(
+        (nodeId, backup) -> {
+          cluster.disks.put(nodeId, backup.copyDisk());
+          cluster.startNode(nodeId);
+        });
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+    backups.forEach(
+        (nodeId, backup) ->
+            assertThat(cluster.disks.get(nodeId).getReplica(0)).isEqualTo(backup.getReplica(0)));
   }
 
   private void loadBatches(int batchCount) {

@@ -4,6 +4,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
@@ -21,7 +22,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,9 +121,8 @@ public final class ReplicationService implements AutoCloseable {
     if (loadVersion <= processedVersion) {
       return CompletableFuture.completedFuture(null);
     }
-    return CompletableFuture.supplyAsync(
-            () -> limitWait(applyVersion(loadVersion), MAX_VERSION_WAIT), context.getEventLoop())
-        .thenCompose(Function.identity());
+    return Futures.composeOn(
+        context.getEventLoop(), () -> limitWait(applyVersion(loadVersion), MAX_VERSION_WAIT));
   }
 
   /** Waits for the disk writes in progress. The caller closes the transport first. */

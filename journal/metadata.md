@@ -1,0 +1,113 @@
+# Metadata: one Raft group for the catalog, placement and load versions
+
+Times are from a shared 32-core AMD EPYC machine with a load average of 35 to 60, so wall times are
+upper bounds. CPU times are the best of 12 runs on one thread.
+
+## The problem
+
+A load is acknowledged by one decision: this batch is version N. Every query must then see N, through any
+coordinator, and that must survive losing a coordinator, its disk, or the power. Apache Ratis 3.3.0 supplies the
+log. Reading its source showed four places where using it as documented would have broken a promise or a target.
+
+## 1. Reads: ask a majority, not the leader
+
+| Option | Finding |
+|---|---|
+| Leader lease | Depends on clock rates and pauses. Rejected unbuilt. |
+| Ratis ReadIndex (`LINEARIZABLE`) | `ReadIndexHeartbeats.addAppendEntriesListener` skips the heartbeat round if the commit index has been confirmed *at any earlier time*. A leader that was just cut off, or just resumed, would therefore confirm an old version until it steps down. Read from the source, not reproduced. It also fails every read during an election, which takes most of a 3 s deadline. |
+| A log entry per read | Correct, but three fsyncs per query, and again no reads during an election. Rejected unbuilt. |
+| **Quorum read** | Ask all coordinators for their last log index; wait until the local state has applied as far as each member of some majority. |
+
+The quorum read is about 100 lines and takes 0.4 to 0.65 ms at the median, 1 to 3.4 ms at p99 (3 coordinators in one
+JVM, six runs of 3,000). It needs no leader: in six runs that paused or killed each of three coordinator processes in turn, under a
+query every 50 ms, all 386 queries were exact and the slowest took 160 ms, while inserts stalled for up to 2.6 s.
+
+That lets the election timeout be 1 to 2 s instead of Ratis's 150 to 300 ms, which a loaded machine exceeds.
+
+Two details:
+- Ratis appends a bookkeeping entry after each commit, and followers learn that *it* committed only with the next
+  heartbeat. Reads skip such entries, or each read after a load would wait for a heartbeat.
+- If the leader stops with an entry in flight, that entry may have been acknowledged, so reads wait for the election.
+  With five inserts a second this happened in 2 of 10 trials, and 4 queries fell back to "no quorum" after 1 s. It could be
+  avoided by acknowledging only once a majority has *applied*, but then a later query could see an earlier version than one before it.
+  With a load every 30 s the window is a fraction of a percent, so it stays.
+
+## 2. Raft runs over the cluster's own transport
+
+Ratis loads its RPC layer by class name. Implementing it took about 200 lines and removed gRPC, a second port per
+coordinator, and a second TLS configuration. Peers are named by index, so the log contains no address. Tests can cut
+coordinators off by wrapping the transport. The main reason, though, is that votes pass through our code.
+
+## 3. A coordinator that has forgotten its promises
+
+A wiped disk forgets votes and acknowledgements; together with a lagging peer it could elect a leader that lacks an
+acknowledged batch. A disk restored from a backup is as dangerous, and cannot be recognized locally.
+
+The starting design was to rejoin under a new Raft id. That needs a working leader, a joint-consensus change during which a second
+failure is fatal, and still some way to notice a restored disk. Instead `RecoveryGuard` treats *every* start as suspect. It asks the
+others for their terms and logs, and the maximum becomes a floor below which the coordinator neither follows nor votes.
+- An empty disk waits for enough intact peers to intersect every earlier majority, or for all peers. The second case
+  covers the first start, and recovery from one surviving disk.
+- A disk that is not empty settles for whoever answers within 1 s, or restarting two of three coordinators would
+  need the third. Its floor is the peers' *committed* entry: an uncommitted floor blocks elections if its only holder then dies.
+
+**A wrong guess:** recovery from one surviving disk hung for good. Both empty peers granted their votes, and the candidate
+logged REJECTED: Ratis discards votes from empty logs, as its own partial protection against this problem. It accepts a reply that omits
+the log position, for compatibility, so the transport omits it. Also, an emptied follower is refilled only after a new
+write, so every coordinator submits one no-op at start.
+
+A wiped coordinator process was answering with a quorum again 6.7 to 6.9 s after its launch, JVM start included.
+
+## 4. A majority restored from backups
+
+No consensus protocol can see this, but the nodes can: each stores the placement, catalog and load version on which it last
+acted. A coordinator labels nothing exact until a majority of nodes has confirmed its log, or 5 s have passed since the
+first did. A node that is ahead puts a marker in the log, which stops writes and assignments until an operator supplies the newer disk.
+Comparing one revision number was the first plan; it fails because re-registrations advance the old log past the node's revision.
+Staging ids carry 24 random bits, so a diverged log cannot reproduce a content id either.
+
+Not covered: if all the nodes that saw the newest version are down as well, the old version is served as exact until one returns.
+
+## Commits larger than a log entry
+
+| 4,000 partitions | Named CBOR fields | Flat arrays | Entries | Encode | Apply | Snapshot |
+|---|---|---|---|---|---|---|
+| 28 columns | 9.6 MB | 4.5 MB | 5 | 5 ms | 20 ms | 4.6 MB, 10 ms |
+| 100 columns | 33.2 MB | 15.1 MB | 15 | 16 ms | 43 ms | 15.3 MB, 43 ms |
+
+A commit is cut into 1 MiB entries, and only the last one takes effect. Raising Ratis's entry limit was rejected because heartbeats
+and reads wait behind an entry. A blob outside the log would need its own replication and garbage collection.
+
+Sending the chunks concurrently gained nothing measurable: the median commit of 28 columns, applying on 8 in-memory nodes included, took 336, 303 and 263 ms
+in sequence and 297, 233 and 289 ms concurrently. They stay sequential.
+
+Retries first waited for a 3 s attempt timeout, so pausing a coordinator stalled an insert for up to 3.9 s. Resending as soon as the leader changes
+brought that to 1.8 s. Every command is idempotent, so Ratis's 60 s retry cache is not relied on. After all three coordinators were paused for
+70 s, which by default closes a Ratis server, the first insert took 1.8 s and every query was exact.
+
+## Conflicts between batches
+
+A commit names the version at which its keys were checked, and up to 8,192 key ranges per table, keeping the widest gaps. Ascending
+keys give few ranges and no false conflicts. Large batches of hashed keys nearly always conflict falsely, which costs a second
+key check, never a wrong result. Exact key sets would put 8 bytes a row into the log.
+
+## Family bounds drift
+
+The manifest bounds the largest family (the rows under one root key). A commit can only add the batch's largest family
+to the bound, so after many batches the bound approaches the partition's total. The leader therefore has a replica scan a partition
+whenever its bound has grown by a quarter, pausing nine times as long as the scan took.
+
+Replacing the bound only if the content id still matches would starve under frequent loads. Since commits only add, the command
+subtracts the *excess* measured at one version, which stays valid at any later one.
+
+Median relative half-width on 2 million lines in 100 batches and 400 partitions, 20 samples of 5%:
+
+| Query | Without refresh | With refresh |
+|---|---|---|
+| `sum(amount * discount)` | 21.2% | 9.2% |
+| `sum(amount)` by category | 21.2% | 18.2% |
+| `sum(amount)` by brand | 49.1% | 29.0% |
+| Largest customer total | 276% | 319% |
+
+The last row gains nothing; its width is relative to whichever maximum a sample happened to contain. Hierarchies whose root key is not unique are not
+refreshed, and `min` and `max` are not tightened after a DELETE.
