@@ -1,5 +1,6 @@
 package dev.cohash.planner;
 
+import dev.cohash.planner.rewrite.AliasRemover;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
@@ -51,7 +52,7 @@ public final class Planner {
           KeyReducer::reduceKeys,
           NullSimplifier::removeNullTests,
           ColumnPruner::pruneColumns,
-          (plan, _) -> Barriers.removeBarriers(plan),
+          (plan, _) -> AliasRemover.removeAliases(plan), RepeatedSubplans::removeBarriers,
           MERGE_PROJECTS);
 
   private Planner() {}

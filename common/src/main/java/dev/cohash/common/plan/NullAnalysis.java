@@ -83,9 +83,7 @@ public final class NullAnalysis {
       case Call call ->
           call.function() == ScalarFunction.IN
               ? propagatesNull(call.arguments().getFirst(), nullVariables)
-              : STRICT_FUNCTIONS.contains(call.function())
-                  && call.arguments().stream()
-                      .anyMatch(argument -> propagatesNull(argument, nullVariables));
+              : (STRICT_FUNCTIONS.contains(call.function()) && call.arguments().stream().anyMatch(argument -> propagatesNull(argument, nullVariables)));
     };
   }
 
@@ -98,7 +96,7 @@ public final class NullAnalysis {
       case AND -> arguments.stream().anyMatch(item -> rejectsNull(item, nullVariables));
       case OR -> arguments.stream().allMatch(item -> rejectsNull(item, nullVariables));
       case NOT ->
-          arguments.getFirst() instanceof Call test && test.function() == ScalarFunction.IS_NULL
+          (arguments.getFirst() instanceof Call test && test.function() == ScalarFunction.IS_NULL)
               ? propagatesNull(test.arguments().getFirst(), nullVariables)
               : propagatesNull(predicate, nullVariables);
       default -> propagatesNull(predicate, nullVariables);

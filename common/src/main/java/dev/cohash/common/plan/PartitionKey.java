@@ -1,5 +1,8 @@
 package dev.cohash.common.plan;
 
+import java.util.Optional;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import dev.cohash.common.expression.Variable;
 import java.util.List;
 import java.util.Set;
@@ -17,5 +20,14 @@ public record PartitionKey(int tableId, Kind kind, List<Set<Variable>> columns) 
     PRIMARY_KEY,
     /** The DISTRIBUTED BY columns of a root table, where they are not its primary key. */
     HASH_KEY
+  }
+
+  /** Returns the key in terms of the variables that both hold it in, if that covers every column. */
+  Optional<PartitionKey> intersectWith(PartitionKey other) {
+    if (tableId != other.tableId || kind != other.kind) {
+      return Optional.empty();
+    }
+    List<Set<Variable>> shared = Streams.zip(columns.stream(), other.columns.stream(), Sets::intersection).map(Set::copyOf).toList();
+    return shared.contains(Set.of()) ? Optional.empty() : Optional.of(new PartitionKey(tableId, kind, shared));
   }
 }

@@ -393,7 +393,9 @@ public final class PropertyDeriver {
           common.sourceColumns.remove(output);
         }
       }
-      common.partitionKeys.retainAll(branch.partitionKeys);
+      List<PartitionKey> sharedKeys = common.partitionKeys.stream().flatMap(key -> branch.partitionKeys.stream().flatMap(other -> key.intersectWith(other).stream())).distinct().toList();
+      common.partitionKeys.clear();
+      common.partitionKeys.addAll(sharedKeys);
     }
     return common == null ? new PlanProperties() : common;
   }

@@ -1,5 +1,6 @@
 package dev.cohash.planner.distribution;
 
+import dev.cohash.common.plan.NullAnalysis;
 import static java.util.stream.Collectors.joining;
 
 import dev.cohash.common.error.SqlException;
@@ -159,13 +160,14 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context) {
     return groups.distributeAggregate(distinct, rows).mergeParts(context);
   }
 
-  private boolean isColocated(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+  /** A join that can match no rows is co-located as well. */
+ private boolean isColocated(PlanNode.Join join, SplitPlan left, SplitPlan right) {
     return left.global() == null
         && right.global() == null
-        && Joins.isColocated(
+        && (NullAnalysis.rejectsNull(join.condition(), List.of()) || Joins.isColocated(
             context.getProperties(left.getOnlyPart()),
             context.getProperties(right.getOnlyPart()),
-            join.keys());
+            join.keys()));
   }
 
   /**

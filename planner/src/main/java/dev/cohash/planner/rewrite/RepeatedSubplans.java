@@ -1,5 +1,6 @@
 package dev.cohash.planner.rewrite;
 
+import dev.cohash.planner.support.PlanCopy;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cohash.common.expression.AggregateFunction;
@@ -46,6 +47,34 @@ public final class RepeatedSubplans {
     return subplans.rewriteNode(plan, 1);
   }
 
+  /**
+   * Removes the barriers, except above a floating-point sum on the coordinator. Estimation adds
+   * moments to a fragment for the expressions that read its totals, so there the barrier stays and
+   * renames them, which keeps the fragments of all occurrences equal.
+   */
+  public static PlanNode removeBarriers(PlanNode plan, PlannerContext context) {
+    return Plans.transformBottomUp(
+        plan,
+        node -> {
+          if (!Barriers.isBarrier(node)) {
+            return node;
+          }
+          PlanNode input = node.getInputs().getFirst();
+          if (!Plans.containsMatch(input, PlanNode.Gather.class::isInstance)
+              || context.getProperties(input).isPartitioned()
+              || !Plans.containsMatch(input, RepeatedSubplans::hasFloatingPointSum)) {
+            return input;
+          }
+          PlanCopy copy = new PlanCopy(input, context);
+          return Barriers.createBarrier(new PlanNode.Project(copy.getPlan(), copy.restoreOutputs(input.getOutputs())));
+        });
+  }
+
+  private static boolean hasFloatingPointSum(PlanNode node) {
+    return node instanceof PlanNode.Aggregate aggregate
+        && aggregate.calls().stream().anyMatch(call -> call.function() == AggregateFunction.SUM && call.output().type().kind().isFloatingPoint());
+  }
+
   private void countOccurrences(PlanNode node) {
     if (shouldRunOnce(node)) {
       occurrences.add(canonicalForms.computeIfAbsent(node, Plans::renumberVariables));
@@ -64,12 +93,7 @@ public final class RepeatedSubplans {
     return switch (node) {
       case PlanNode.Project _, PlanNode.Filter _ -> shouldRunOnce(node.getInputs().getFirst());
       case PlanNode.Aggregate aggregate ->
-          isGathered(aggregate)
-              || aggregate.calls().stream()
-                  .anyMatch(
-                      call ->
-                          call.function() == AggregateFunction.SUM
-                              && call.output().type().kind().isFloatingPoint());
+          isGathered(aggregate) || hasFloatingPointSum(aggregate);
       case PlanNode.Window window ->
           !window.calls().stream()
               .allMatch(call -> TIE_INDEPENDENT_FUNCTIONS.contains(call.function()));

@@ -206,7 +206,7 @@ final class SubqueryJoiner {
   private Map<Variable, Expression> joinSingleRow(PlanNode inner) {
     if (!isCorrelated(inner)) {
       plan = Joins.createUnkeyedJoin(JoinType.INNER, plan, inner, List.of());
-      return Map.of();
+      return new HashMap<>();
     }
     PlanNode merged = ProjectMerger.mergeProjects(inner);
     Map<Variable, Expression> values = new HashMap<>();

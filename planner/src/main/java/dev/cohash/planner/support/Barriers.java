@@ -17,9 +17,4 @@ public final class Barriers {
   public static boolean isBarrier(PlanNode node) {
     return node instanceof PlanNode.Limit limit && limit.offset() == 0 && limit.count() == null;
   }
-
-  public static PlanNode removeBarriers(PlanNode plan) {
-    return Plans.transformBottomUp(
-        plan, node -> isBarrier(node) ? node.getInputs().getFirst() : node);
-  }
 }

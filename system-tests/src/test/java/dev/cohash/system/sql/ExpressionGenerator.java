@@ -37,7 +37,7 @@ record ExpressionGenerator(RandomSource random) {
       case DECIMAL, DOUBLE ->
           column.replaceSql(
               random
-                  .pickText("(%1$s * 1.5)", "(- %1$s)", "floor(%1$s)", "(%1$s + %2$s)")
+                  .pickText("(%1$s * 1.5)", "(- %1$s)", "(floor(%1$s) + 0.00)", "(%1$s + %2$s)")
                   .formatted(sql, pickComparable(column, columns)));
       case TEXT ->
           random.drawPercent(25)

@@ -31,7 +31,11 @@ final class QueryGenerator {
   private final SyntheticSchema schema;
   private final RandomSource random;
   private final ExpressionGenerator expressions;
+  private final List<GeneratedRelation> uncorrelatedQueries = new ArrayList<>();
   private int budget;
+
+  /** The scopes that a derived table may read, because it is inside a subquery. */
+  private List<GeneratedRelation> enclosingScopes = List.of();
 
   private QueryGenerator(SyntheticSchema schema, long seed) {
     this.schema = schema;
@@ -54,8 +58,7 @@ final class QueryGenerator {
 
   /** Generates a SELECT whose columns have unqualified names. */
   private GeneratedRelation generateSelect(boolean allowRounding) {
-    GeneratedRelation from = generateFrom(generateSource());
-    String where = generateWhere(from, List.of(), List.of());
+    GeneratedRelation from = generateCorrelatedFrom(random.drawPercent(60) ? enclosingScopes : List.of());
     Selection selection =
         random.drawPercent(55) ? generateGrouping(from, allowRounding) : generateProjection(from);
     List<Term> items = selection.items().stream().distinct().toList();
@@ -74,8 +77,7 @@ final class QueryGenerator {
             .collect(joining(", "));
     String distinct = !allowRounding && random.drawPercent(10) ? "DISTINCT " : "";
     return new GeneratedRelation(
-        "SELECT %s%s FROM %s%s%s"
-            .formatted(distinct, selectList, from.sql(), where, selection.clauses()),
+        "SELECT %s%s FROM %s%s".formatted(distinct, selectList, from.sql(), selection.clauses()),
         outputs,
         keys,
         selection.partitioned());
@@ -150,8 +152,15 @@ final class QueryGenerator {
     if (!spendBudget(30)) {
       return generateTable(random.pickItem(schema.tables()));
     }
-    GeneratedRelation query =
-        random.drawPercent(25) ? generateSetOperation() : generateSelect(false);
+    GeneratedRelation query;
+    if (!uncorrelatedQueries.isEmpty() && random.drawPercent(40)) {
+      query = random.pickItem(uncorrelatedQueries);
+    } else {
+      query = random.drawPercent(25) ? generateSetOperation() : generateSelect(false);
+      if (enclosingScopes.isEmpty()) {
+        uncorrelatedQueries.add(query);
+      }
+    }
     boolean limited = random.drawPercent(12);
     String alias = random.createAlias("d");
     List<Term> columns =
@@ -193,11 +202,11 @@ final class QueryGenerator {
                         (key, output) -> key.sql() + " AS " + output.sql())
                     .collect(joining(", ")),
                 left.sql(),
-                generateWhere(left, List.of(), List.of()),
+                generateWhere(left, List.of(), generateCorrelations(left, enclosingScopes)),
                 random.pickText("UNION ALL", "UNION ALL", "UNION", "INTERSECT", "EXCEPT"),
                 formatList(rightKey.columns()),
                 right.sql(),
-                generateWhere(right, List.of(), List.of()));
+                generateWhere(right, List.of(), generateCorrelations(right, enclosingScopes)));
     return new GeneratedRelation(
         sql,
         outputs,
@@ -241,6 +250,12 @@ final class QueryGenerator {
         budget = budgetBefore;
       }
     }
+    if (spendBudget(6)) {
+      Term value = generateScalarSubquery(List.of(from));
+      String alias = random.createAlias("l");
+      from = from.joinRelation("%s LEFT JOIN LATERAL %s %s (v) ON true".formatted(from.sql(), value.sql(), alias),
+          new GeneratedRelation("", List.of(value.replaceSql(alias + ".v")), List.of(), false));
+    }
     return from;
   }
 
@@ -252,6 +267,9 @@ final class QueryGenerator {
     String type =
         random.pickText(
             "JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN");
+    if ((type.equals("JOIN") || type.equals("LEFT JOIN")) && spendBudget(8)) {
+      extra += " AND " + generateSubqueryTest(List.of(type.equals("JOIN") ? joined : right));
+    }
     return left.joinRelation(
         "%s %s %s ON %s%s".formatted(left.sql(), type, right.sql(), keys, extra), right);
   }
@@ -330,7 +348,15 @@ final class QueryGenerator {
 
   /** Generates the FROM and WHERE clauses of a subquery, usually correlated with {@code scopes}. */
   private GeneratedRelation generateCorrelatedFrom(List<GeneratedRelation> scopes) {
+    List<GeneratedRelation> previousScopes = enclosingScopes;
+    enclosingScopes = scopes;
     GeneratedRelation from = generateFrom(generateSource());
+    enclosingScopes = previousScopes;
+    List<String> correlations = generateCorrelations(from, scopes);
+    return new GeneratedRelation(from.sql() + generateWhere(from, scopes, correlations), from.columns(), from.keys(), from.partitioned());
+  }
+
+  private List<String> generateCorrelations(GeneratedRelation from, List<GeneratedRelation> scopes) {
     List<String> correlations = new ArrayList<>();
     for (GeneratedRelation scope : scopes) {
       if (random.drawPercent(75)) {
@@ -348,14 +374,7 @@ final class QueryGenerator {
                     random.pickItem(comparable).sql()));
       }
     }
-    if (correlations.size() > 1 && random.drawPercent(10)) {
-      correlations = List.of("(" + String.join(" OR ", correlations) + ")");
-    }
-    return new GeneratedRelation(
-        from.sql() + generateWhere(from, scopes, correlations),
-        from.columns(),
-        from.keys(),
-        from.partitioned());
+    return correlations.size() > 1 && random.drawPercent(10) ? List.of("(" + String.join(" OR ", correlations) + ")") : correlations;
   }
 
   private static List<Key> findKeys(GeneratedRelation relation, SyntheticTable table) {

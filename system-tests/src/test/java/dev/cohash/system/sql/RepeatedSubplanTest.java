@@ -60,6 +60,9 @@ final class RepeatedSubplanTest {
         FROM (SELECT avg(amount) AS mean, max(id) AS n FROM sales GROUP BY store) t
         LEFT JOIN sales s ON s.amount > t.mean""",
         """
+        WITH t AS (SELECT store, sum(amount) AS total, count(*) AS n FROM sales GROUP BY 1)
+        SELECT total / n > 0 FROM t WHERE total = (SELECT max(total) FROM t)""",
+        """
         WITH t AS (SELECT id, amount FROM sales ORDER BY store LIMIT 5)
         SELECT count(a.amount) = 5 FROM t a JOIN t b USING (id)"""
       })

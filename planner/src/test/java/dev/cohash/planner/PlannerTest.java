@@ -1,0 +1,197 @@
+package dev.cohash.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.ColumnStatistics;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.TableStatistics;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Checks the shapes of plans. The system tests check their results. */
+final class PlannerTest {
+  private static final PlannerFixture RETAIL =
+      new PlannerFixture(
+          """
+          CREATE TABLE products (product_id integer PRIMARY KEY, category text) DISTRIBUTED REPLICATED;
+          CREATE TABLE customers (customer_id bigint PRIMARY KEY, segment text) DISTRIBUTED BY (customer_id);
+          CREATE TABLE orders (order_id bigint PRIMARY KEY, customer_id bigint REFERENCES customers,
+            order_date date) COLOCATE WITH customers (customer_id);
+          CREATE TABLE line_items (order_id bigint REFERENCES orders, line_number integer,
+            product_id integer NOT NULL REFERENCES products, amount numeric(12,2),
+            PRIMARY KEY (order_id, line_number)) COLOCATE WITH orders (order_id)""");
+
+  @Test
+  void probesWithDeepestChildAndNestsParents() {
+    assertThat(
+            formatOperators(
+                """
+                SELECT segment, category, extract(year FROM order_date), sum(amount)
+                FROM products p, customers c, orders o, line_items l
+                WHERE c.customer_id = o.customer_id AND o.order_id = l.order_id AND p.product_id = l.product_id
+                  AND segment <> 'x' GROUP BY 1, 2, 3"""))
+        .isEqualTo(
+            """
+            Aggregate
+              Gather
+                Project
+                  Join INNER
+                    Join INNER
+                      Scan line_items
+                      Project
+                        Join INNER
+                          Scan orders
+                          Filter
+                            Scan customers
+                    Scan products
+            """);
+  }
+
+  @Test
+  void removesJoinsThatForeignKeysMakeRedundant() {
+    assertThat(formatPlan("SELECT count(*) FROM line_items JOIN orders USING (order_id) JOIN products USING (product_id)"))
+        .contains("Scan line_items ()")
+        .doesNotContain("Join");
+    assertThat(formatPlan("SELECT count(*) FROM orders JOIN customers USING (customer_id)"))
+        .contains("Filter NOT (customer_id IS NULL)")
+        .doesNotContain("Join");
+  }
+
+  @Test
+  void turnsDateFunctionsIntoRanges() {
+    assertThat(formatPlan("SELECT count(*) FROM orders WHERE extract(year FROM order_date) = 2024"))
+        .contains("(order_date >= '2024-01-01') AND (order_date < '2025-01-01')");
+    assertThat(formatPlan("SELECT count(*) FROM orders WHERE date_trunc('month', order_date) > '2024-02-01'"))
+        .contains("order_date >= '2024-03-01'");
+    assertThat(formatPlan("SELECT count(*) FROM orders WHERE order_date >= now() + interval '36 hours'"))
+        .contains("order_date > '1970-01-02'");
+  }
+
+  @Test
+  void filtersBothInputsOfKeyLookup() {
+    assertThat(formatPlan("SELECT order_date, amount FROM orders o JOIN line_items USING (order_id) WHERE o.order_id = 7"))
+        .containsSubsequence("Filter order_id = 7", "Scan line_items", "Filter order_id = 7", "Scan orders");
+  }
+
+  @Test
+  void gathersGroupOfNullParentKeySeparately() {
+    assertThat(formatOperators("SELECT customer_id FROM orders GROUP BY 1 HAVING count(*) > 5"))
+        .containsSubsequence("UnionAll", "Gather", "Filter", "Aggregate", "Scan", "Filter", "Aggregate", "Gather", "Scan");
+  }
+
+  @Test
+  void omitsNullGroupIfPredicateJoinOrManifestExcludesIt() {
+    String groups = "SELECT customer_id, count(*) AS n FROM orders %s GROUP BY 1";
+    assertThat(formatPlan(groups.formatted("WHERE customer_id > 0"))).containsOnlyOnce("Gather");
+    assertThat(formatPlan("SELECT segment, max(n) FROM (%s) t JOIN customers USING (customer_id) GROUP BY 1".formatted(groups.formatted(""))))
+        .containsOnlyOnce("Gather");
+
+    TableStatistics orders = new TableStatistics(9, 1, Collections.nCopies(3, new ColumnStatistics(0, 1, 9, 45, 9)));
+    int ordersId = RETAIL.getCatalog().findTable("orders").orElseThrow().id();
+    PartitionEntry partition = new PartitionEntry(1, new PartitionStatistics(Map.of(ordersId, orders)));
+    assertThat(RETAIL.formatPlan(groups.formatted(""), new Manifest(1, List.of(partition), PartitionEntry.EMPTY)))
+        .containsOnlyOnce("Gather");
+  }
+
+  @Test
+  void runsSubqueriesOnHierarchyKeysInsidePartitions() {
+    assertThat(
+            formatPlan(
+                """
+                SELECT count(*) FROM orders o
+                WHERE (SELECT count(*) FROM orders e WHERE e.customer_id = o.customer_id AND e.order_date < o.order_date) > 2
+                  OR NOT EXISTS (SELECT 1 FROM line_items l WHERE l.order_id = o.order_id)"""))
+        .containsOnlyOnce("Gather")
+        .doesNotContain("Broadcast");
+  }
+
+  @Test
+  void broadcastsRoundedThresholdsOfSelectedProductsOnly() {
+    assertThat(
+            formatPlan(
+                """
+                SELECT count(*) FROM line_items l JOIN products p USING (product_id)
+                WHERE category = 'x' AND amount > (SELECT avg(amount) FROM line_items WHERE product_id = p.product_id)"""))
+        .containsSubsequence("Gather", "Broadcast", "floor(", "Aggregate", "Gather", "Join SEMI", "category = 'x'");
+  }
+
+  @Test
+  void aggregatesOuterJoinFromReplicatedTableInOneScan() {
+    assertThat(formatPlan("SELECT category, count(amount) FROM products LEFT JOIN line_items USING (product_id) GROUP BY 1"))
+        .containsOnlyOnce("Scan line_items")
+        .containsSubsequence("Join LEFT", "Gather", "Scan products", "Aggregate", "Gather");
+  }
+
+  @Test
+  void decidesUnmatchedReplicatedRowsOnCoordinator() {
+    assertThat(formatPlan("SELECT category FROM products p WHERE NOT EXISTS (SELECT 1 FROM line_items l WHERE l.product_id = p.product_id)"))
+        .containsSubsequence("Join ANTI", "Gather", "Scan products", "GROUP BY", "Gather", "Scan line_items")
+        .doesNotContain("Broadcast");
+  }
+
+  @Test
+  void gathersOnlyTopRowsOfEachPartition() {
+    assertThat(formatPlan("SELECT order_id FROM line_items ORDER BY amount OFFSET 2 LIMIT 3"))
+        .containsSubsequence("Limit 3 OFFSET 2", "Sort", "Gather", "Limit 5", "Sort");
+    assertThat(formatPlan("SELECT * FROM (SELECT amount, rank() OVER (PARTITION BY product_id ORDER BY amount) AS r FROM line_items) t WHERE r <= 3"))
+        .containsSubsequence("Window", "Gather", "Filter partition_rank <= 3", "Window");
+  }
+
+  @Test
+  void joinsAggregateInPlaceOfWindowOverGatheredRows() {
+    assertThat(formatPlan("SELECT max(share) FROM (SELECT amount / sum(amount) OVER (PARTITION BY product_id) AS share FROM line_items) t"))
+        .contains("Broadcast")
+        .doesNotContain("Window");
+  }
+
+  @Test
+  void dropsGroupKeysThatOthersDetermine() {
+    assertThat(formatPlan("SELECT order_id, order_date, sum(amount) FROM orders JOIN line_items USING (order_id) GROUP BY 1, 2"))
+        .contains("any_value(order_date) GROUP BY order_id\n");
+  }
+
+  @Test
+  void refusesJoinOffHierarchyKeys() {
+    assertThatExceptionOfType(SqlException.class)
+        .isThrownBy(() -> formatPlan("SELECT 1 FROM orders o JOIN line_items l ON l.order_id = o.customer_id"))
+        .withMessageContainingAll("orders", "line_items", "order_id = customer_id")
+        .satisfies(error -> assertThat(error.getSqlState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED))
+        .satisfies(error -> assertThat(error.getHint()).contains("COLOCATE WITH"));
+  }
+
+  @Test
+  void boundsPlansThatGrowExponentially() {
+    StringBuilder sql = new StringBuilder("SELECT count(*) FROM line_items l");
+    for (int index = 0; index < 25; index++) {
+      sql.append(" FULL JOIN products p%1$d ON p%1$d.product_id = l.product_id + %1$d".formatted(index));
+    }
+    assertThatExceptionOfType(SqlException.class)
+        .isThrownBy(() -> formatPlan(sql.toString()))
+        .satisfies(error -> assertThat(error.getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+  }
+
+  @Test
+  void keepsRepeatedComputationsOutOfLine() {
+    String sql = "SELECT amount AS x, order_date FROM line_items JOIN orders USING (order_id)";
+    for (int level = 0; level < 30; level++) {
+      sql = "SELECT x + x AS x, order_date FROM (%s) t WHERE x > 0".formatted(sql);
+    }
+    assertThat(formatPlan(sql).length()).isLessThan(100_000);
+  }
+
+  private static String formatPlan(String sql) {
+    return RETAIL.formatPlan(sql, PlannerFixture.EMPTY_MANIFEST);
+  }
+
+  /** Returns only the kind of each node, with the join type or table name. */
+  private static String formatOperators(String sql) {
+    return formatPlan(sql).replaceAll("(?m)^( *(?:Join \\w+|Scan \\w+|\\w+)).*$", "$1");
+  }
+}
