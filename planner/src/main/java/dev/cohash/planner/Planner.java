@@ -1,6 +1,5 @@
 package dev.cohash.planner;
 
-import dev.cohash.planner.rewrite.AliasRemover;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
@@ -10,6 +9,7 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.planner.distribution.Distributor;
 import dev.cohash.planner.join.JoinOrderer;
 import dev.cohash.planner.join.SemiJoinReducer;
+import dev.cohash.planner.rewrite.AliasRemover;
 import dev.cohash.planner.rewrite.ColumnPruner;
 import dev.cohash.planner.rewrite.ExpressionPushdown;
 import dev.cohash.planner.rewrite.KeyReducer;
@@ -19,7 +19,6 @@ import dev.cohash.planner.rewrite.ProjectMerger;
 import dev.cohash.planner.rewrite.RepeatedSubplans;
 import dev.cohash.planner.rewrite.WindowToJoin;
 import dev.cohash.planner.subquery.SubqueryRewriter;
-import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.List;
 
@@ -52,7 +51,8 @@ public final class Planner {
           KeyReducer::reduceKeys,
           NullSimplifier::removeNullTests,
           ColumnPruner::pruneColumns,
-          (plan, _) -> AliasRemover.removeAliases(plan), RepeatedSubplans::removeBarriers,
+          (plan, _) -> AliasRemover.removeAliases(plan),
+          RepeatedSubplans::removeBarriers,
           MERGE_PROJECTS);
 
   private Planner() {}

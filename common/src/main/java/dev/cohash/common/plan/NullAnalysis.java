@@ -83,7 +83,9 @@ public final class NullAnalysis {
       case Call call ->
           call.function() == ScalarFunction.IN
               ? propagatesNull(call.arguments().getFirst(), nullVariables)
-              : (STRICT_FUNCTIONS.contains(call.function()) && call.arguments().stream().anyMatch(argument -> propagatesNull(argument, nullVariables)));
+              : (STRICT_FUNCTIONS.contains(call.function())
+                  && call.arguments().stream()
+                      .anyMatch(argument -> propagatesNull(argument, nullVariables)));
     };
   }
 

@@ -1,10 +1,10 @@
 package dev.cohash.common.plan;
 
-import java.util.Optional;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.cohash.common.expression.Variable;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -22,12 +22,19 @@ public record PartitionKey(int tableId, Kind kind, List<Set<Variable>> columns) 
     HASH_KEY
   }
 
-  /** Returns the key in terms of the variables that both hold it in, if that covers every column. */
+  /**
+   * Returns the key in terms of the variables that both hold it in, if that covers every column.
+   */
   Optional<PartitionKey> intersectWith(PartitionKey other) {
     if (tableId != other.tableId || kind != other.kind) {
       return Optional.empty();
     }
-    List<Set<Variable>> shared = Streams.zip(columns.stream(), other.columns.stream(), Sets::intersection).map(Set::copyOf).toList();
-    return shared.contains(Set.of()) ? Optional.empty() : Optional.of(new PartitionKey(tableId, kind, shared));
+    List<Set<Variable>> shared =
+        Streams.zip(columns.stream(), other.columns.stream(), Sets::intersection)
+            .map(Set::copyOf)
+            .toList();
+    return shared.contains(Set.of())
+        ? Optional.empty()
+        : Optional.of(new PartitionKey(tableId, kind, shared));
   }
 }

@@ -393,7 +393,14 @@ public final class PropertyDeriver {
           common.sourceColumns.remove(output);
         }
       }
-      List<PartitionKey> sharedKeys = common.partitionKeys.stream().flatMap(key -> branch.partitionKeys.stream().flatMap(other -> key.intersectWith(other).stream())).distinct().toList();
+      List<PartitionKey> sharedKeys =
+          common.partitionKeys.stream()
+              .flatMap(
+                  key ->
+                      branch.partitionKeys.stream()
+                          .flatMap(other -> key.intersectWith(other).stream()))
+              .distinct()
+              .toList();
       common.partitionKeys.clear();
       common.partitionKeys.addAll(sharedKeys);
     }

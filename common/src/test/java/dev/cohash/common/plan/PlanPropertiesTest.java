@@ -24,24 +24,42 @@ final class PlanPropertiesTest {
       new Catalog(
           1,
           List.of(
-              new Table(0, "customers", COLUMNS, List.of(0), List.of(), new Distribution.Hashed(List.of(0))),
-              new Table(1, "orders", COLUMNS, List.of(0), List.of(PARENT_KEY), new Distribution.Colocated(PARENT_KEY))),
+              new Table(
+                  0,
+                  "customers",
+                  COLUMNS,
+                  List.of(0),
+                  List.of(),
+                  new Distribution.Hashed(List.of(0))),
+              new Table(
+                  1,
+                  "orders",
+                  COLUMNS,
+                  List.of(0),
+                  List.of(PARENT_KEY),
+                  new Distribution.Colocated(PARENT_KEY))),
           List.of());
 
   private static final Variable CUSTOMER_ID = new Variable(0, "customer_id", DataType.BIGINT);
   private static final Variable POINTS = new Variable(1, "points", DataType.BIGINT);
   private static final Variable ORDER_ID = new Variable(2, "order_id", DataType.BIGINT);
   private static final Variable BUYER_ID = new Variable(3, "buyer_id", DataType.BIGINT);
-  private static final PlanNode CUSTOMERS = new PlanNode.Scan(0, List.of(0, 1), List.of(CUSTOMER_ID, POINTS));
-  private static final PlanNode ORDERS = new PlanNode.Scan(1, List.of(0, 1), List.of(ORDER_ID, BUYER_ID));
+  private static final PlanNode CUSTOMERS =
+      new PlanNode.Scan(0, List.of(0, 1), List.of(CUSTOMER_ID, POINTS));
+  private static final PlanNode ORDERS =
+      new PlanNode.Scan(1, List.of(0, 1), List.of(ORDER_ID, BUYER_ID));
 
   @Test
   void nullableParentKeyConfinesAllGroupsButNull() {
     PlanProperties orders = deriveProperties(ORDERS);
-    assertThat(orders.getLocality(List.of(BUYER_ID))).isEqualTo(new Locality.ConfinedUnlessNull(0, List.of(BUYER_ID)));
+    assertThat(orders.getLocality(List.of(BUYER_ID)))
+        .isEqualTo(new Locality.ConfinedUnlessNull(0, List.of(BUYER_ID)));
     assertThat(orders.getLocality(List.of(ORDER_ID))).isEqualTo(new Locality.Confined(1));
-    assertThat(deriveProperties(CUSTOMERS).getLocality(List.of(POINTS))).isEqualTo(new Locality.Spanning());
-    assertThat(deriveProperties(new PlanNode.Filter(ORDERS, Expressions.createIsNotNull(BUYER_ID))).getLocality(List.of(BUYER_ID)))
+    assertThat(deriveProperties(CUSTOMERS).getLocality(List.of(POINTS)))
+        .isEqualTo(new Locality.Spanning());
+    assertThat(
+            deriveProperties(new PlanNode.Filter(ORDERS, Expressions.createIsNotNull(BUYER_ID)))
+                .getLocality(List.of(BUYER_ID)))
         .isEqualTo(new Locality.Confined(0));
   }
 
@@ -51,7 +69,9 @@ final class PlanPropertiesTest {
     assertThat(joined.isUnique(List.of(ORDER_ID))).isTrue();
     assertThat(joined.isUnique(List.of(CUSTOMER_ID))).isFalse();
     assertThat(joined.isNullable(BUYER_ID)).isFalse();
-    assertThat(joined.getDependentVariables(List.of(BUYER_ID))).contains(CUSTOMER_ID, POINTS).doesNotContain(ORDER_ID);
+    assertThat(joined.getDependentVariables(List.of(BUYER_ID)))
+        .contains(CUSTOMER_ID, POINTS)
+        .doesNotContain(ORDER_ID);
     assertThat(joined.findSourceColumn(POINTS)).contains(new ColumnReference(0, 1));
   }
 
@@ -64,16 +84,19 @@ final class PlanPropertiesTest {
 
   @Test
   void broadcastRowsBelongToNoPartition() {
-    PlanProperties broadcast = deriveProperties(new PlanNode.Broadcast(new PlanNode.Gather(CUSTOMERS)));
+    PlanProperties broadcast =
+        deriveProperties(new PlanNode.Broadcast(new PlanNode.Gather(CUSTOMERS)));
     assertThat(broadcast.isPartitioned()).isFalse();
     assertThat(broadcast.getPartitionKeys()).isEmpty();
   }
 
   private static PlanNode joinParent(JoinType type) {
-    return new PlanNode.Join(type, ORDERS, CUSTOMERS, List.of(new JoinKey(BUYER_ID, CUSTOMER_ID, false)), Literal.TRUE);
+    return new PlanNode.Join(
+        type, ORDERS, CUSTOMERS, List.of(new JoinKey(BUYER_ID, CUSTOMER_ID, false)), Literal.TRUE);
   }
 
   private static PlanProperties deriveProperties(PlanNode plan) {
-    return PlanProperties.deriveProperties(plan, CATALOG, new Manifest(0, List.of(PartitionEntry.EMPTY), PartitionEntry.EMPTY));
+    return PlanProperties.deriveProperties(
+        plan, CATALOG, new Manifest(0, List.of(PartitionEntry.EMPTY), PartitionEntry.EMPTY));
   }
 }

@@ -1,6 +1,5 @@
 package dev.cohash.planner.distribution;
 
-import dev.cohash.common.plan.NullAnalysis;
 import static java.util.stream.Collectors.joining;
 
 import dev.cohash.common.error.SqlException;
@@ -9,6 +8,7 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.NullAnalysis;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.planner.support.Joins;
@@ -161,13 +161,14 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context) {
   }
 
   /** A join that can match no rows is co-located as well. */
- private boolean isColocated(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+  private boolean isColocated(PlanNode.Join join, SplitPlan left, SplitPlan right) {
     return left.global() == null
         && right.global() == null
-        && (NullAnalysis.rejectsNull(join.condition(), List.of()) || Joins.isColocated(
-            context.getProperties(left.getOnlyPart()),
-            context.getProperties(right.getOnlyPart()),
-            join.keys()));
+        && (NullAnalysis.rejectsNull(join.condition(), List.of())
+            || Joins.isColocated(
+                context.getProperties(left.getOnlyPart()),
+                context.getProperties(right.getOnlyPart()),
+                join.keys()));
   }
 
   /**

@@ -22,7 +22,8 @@ public final class AliasRemover {
         plan,
         node ->
             Plans.mapVariables(
-                Plans.mapExpressions(node, item -> Expressions.substituteVariables(item, replacements)),
+                Plans.mapExpressions(
+                    node, item -> Expressions.substituteVariables(item, replacements)),
                 variable -> replacements.getOrDefault(variable, variable)));
   }
 
@@ -33,7 +34,10 @@ public final class AliasRemover {
         if (assignment.expression() instanceof Variable source
             && !source.equals(alias)
             && source.type().equals(alias.type())
-            && project.assignments().stream().filter(item -> item.expression().equals(source)).count() == 1) {
+            && project.assignments().stream()
+                    .filter(item -> item.expression().equals(source))
+                    .count()
+                == 1) {
           replacements.put(source, replacements.getOrDefault(alias, alias));
         }
       }

@@ -1,6 +1,5 @@
 package dev.cohash.planner.rewrite;
 
-import dev.cohash.planner.support.PlanCopy;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cohash.common.expression.AggregateFunction;
@@ -8,6 +7,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.planner.support.Barriers;
+import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.RelationEstimator;
 import java.util.IdentityHashMap;
@@ -66,13 +66,18 @@ public final class RepeatedSubplans {
             return input;
           }
           PlanCopy copy = new PlanCopy(input, context);
-          return Barriers.createBarrier(new PlanNode.Project(copy.getPlan(), copy.restoreOutputs(input.getOutputs())));
+          return Barriers.createBarrier(
+              new PlanNode.Project(copy.getPlan(), copy.restoreOutputs(input.getOutputs())));
         });
   }
 
   private static boolean hasFloatingPointSum(PlanNode node) {
     return node instanceof PlanNode.Aggregate aggregate
-        && aggregate.calls().stream().anyMatch(call -> call.function() == AggregateFunction.SUM && call.output().type().kind().isFloatingPoint());
+        && aggregate.calls().stream()
+            .anyMatch(
+                call ->
+                    call.function() == AggregateFunction.SUM
+                        && call.output().type().kind().isFloatingPoint());
   }
 
   private void countOccurrences(PlanNode node) {
@@ -92,8 +97,7 @@ public final class RepeatedSubplans {
   private boolean shouldRunOnce(PlanNode node) {
     return switch (node) {
       case PlanNode.Project _, PlanNode.Filter _ -> shouldRunOnce(node.getInputs().getFirst());
-      case PlanNode.Aggregate aggregate ->
-          isGathered(aggregate) || hasFloatingPointSum(aggregate);
+      case PlanNode.Aggregate aggregate -> isGathered(aggregate) || hasFloatingPointSum(aggregate);
       case PlanNode.Window window ->
           !window.calls().stream()
               .allMatch(call -> TIE_INDEPENDENT_FUNCTIONS.contains(call.function()));

@@ -1,7 +1,6 @@
 package dev.cohash.planner.support;
 
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
 
 /**
  * Optimization barriers: no predicate, projection or column pruning passes one. A barrier is a

@@ -58,7 +58,8 @@ final class QueryGenerator {
 
   /** Generates a SELECT whose columns have unqualified names. */
   private GeneratedRelation generateSelect(boolean allowRounding) {
-    GeneratedRelation from = generateCorrelatedFrom(random.drawPercent(60) ? enclosingScopes : List.of());
+    GeneratedRelation from =
+        generateCorrelatedFrom(random.drawPercent(60) ? enclosingScopes : List.of());
     Selection selection =
         random.drawPercent(55) ? generateGrouping(from, allowRounding) : generateProjection(from);
     List<Term> items = selection.items().stream().distinct().toList();
@@ -253,8 +254,10 @@ final class QueryGenerator {
     if (spendBudget(6)) {
       Term value = generateScalarSubquery(List.of(from));
       String alias = random.createAlias("l");
-      from = from.joinRelation("%s LEFT JOIN LATERAL %s %s (v) ON true".formatted(from.sql(), value.sql(), alias),
-          new GeneratedRelation("", List.of(value.replaceSql(alias + ".v")), List.of(), false));
+      from =
+          from.joinRelation(
+              "%s LEFT JOIN LATERAL %s %s (v) ON true".formatted(from.sql(), value.sql(), alias),
+              new GeneratedRelation("", List.of(value.replaceSql(alias + ".v")), List.of(), false));
     }
     return from;
   }
@@ -353,10 +356,15 @@ final class QueryGenerator {
     GeneratedRelation from = generateFrom(generateSource());
     enclosingScopes = previousScopes;
     List<String> correlations = generateCorrelations(from, scopes);
-    return new GeneratedRelation(from.sql() + generateWhere(from, scopes, correlations), from.columns(), from.keys(), from.partitioned());
+    return new GeneratedRelation(
+        from.sql() + generateWhere(from, scopes, correlations),
+        from.columns(),
+        from.keys(),
+        from.partitioned());
   }
 
-  private List<String> generateCorrelations(GeneratedRelation from, List<GeneratedRelation> scopes) {
+  private List<String> generateCorrelations(
+      GeneratedRelation from, List<GeneratedRelation> scopes) {
     List<String> correlations = new ArrayList<>();
     for (GeneratedRelation scope : scopes) {
       if (random.drawPercent(75)) {
@@ -374,7 +382,9 @@ final class QueryGenerator {
                     random.pickItem(comparable).sql()));
       }
     }
-    return correlations.size() > 1 && random.drawPercent(10) ? List.of("(" + String.join(" OR ", correlations) + ")") : correlations;
+    return correlations.size() > 1 && random.drawPercent(10)
+        ? List.of("(" + String.join(" OR ", correlations) + ")")
+        : correlations;
   }
 
   private static List<Key> findKeys(GeneratedRelation relation, SyntheticTable table) {
