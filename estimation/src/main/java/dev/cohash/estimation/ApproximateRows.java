@@ -36,6 +36,7 @@ final class ApproximateRows {
   private final List<Variable> outputs;
   private final BoundingContext context;
   private final BoundedPlan result;
+  private final boolean mayDropRows;
   private final EstimatedRows rows;
   private final Supplier<BoundedPlan> hardResult;
   private final Supplier<EstimatedRows> hardRows;
@@ -54,6 +55,7 @@ final class ApproximateRows {
     this.outputs = plan.root().getOutputs();
     this.context = stage.createContext(BoundingContext.ERROR_RATE);
     this.result = result;
+    mayDropRows = stage.mayDropRows();
     rows = new EstimatedRows(result, outputs, context);
     hardResult = Suppliers.memoize(stage::computeHardBounds);
     hardRows = Suppliers.memoize(() -> new EstimatedRows(hardResult.get(), outputs, context));
@@ -111,12 +113,15 @@ final class ApproximateRows {
 
   /** Returns false only if hard bounds rule out that the true result has further rows. */
   boolean mayMissRows() {
-    if (hasPossiblyMissingRow || hasUnseenRows(result) || hasUnseenRows(hardResult.get())) {
+    if (hasPossiblyMissingRow || hasUnseenRows(result)) {
       return true;
     }
+    if (!mayDropRows) {
+      return false;
+    }
     BoundedPlan hard = hardResult.get();
-    return !hard.state().estimated().equals(Literal.TRUE)
-        && context.countRows(hard.node(), createNot(hard.state().estimated())) > 0;
+    return hasUnseenRows(hard)
+        || context.countRows(hard.node(), createNot(hard.state().estimated())) > 0;
   }
 
   private boolean hasUnseenRows(BoundedPlan relation) {

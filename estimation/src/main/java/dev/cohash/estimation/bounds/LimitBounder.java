@@ -109,7 +109,7 @@ final class LimitBounder {
 
   /** Drops the rows, seen or not, that enough certain rows precede by the first key alone. */
   private void dropDistantRows(List<SortKey> order) {
-    input = context.materializePlan(input);
+
     if (context.measuresSelection()
         && order.stream().anyMatch(key -> input.isUncertain(key.variable()))) {
       context.recordSelection(

@@ -35,6 +35,16 @@ public final class PlanBounder {
     if (source != null) {
       return source;
     }
+    if (node instanceof PlanNode.Limit limit && limit.input() instanceof PlanNode.Sort sort) {
+      // The limit sorts only the rows that it keeps.
+      BoundedPlan rows = boundPlan(sort.input());
+      return rows.isCertain()
+          ? BoundedPlan.createCertain(
+              limit.replaceInputs(List.of(sort.replaceInputs(List.of(rows.node())))))
+          : new LimitBounder(limit, rows.replaceOrder(sort.keys()), context)
+              .boundLimit()
+              .retainVariables(node.getOutputs());
+    }
     List<BoundedPlan> inputs = node.getInputs().stream().map(this::boundPlan).toList();
     if (inputs.stream().allMatch(BoundedPlan::isCertain)) {
       return BoundedPlan.createCertain(

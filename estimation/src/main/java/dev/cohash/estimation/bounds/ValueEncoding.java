@@ -26,7 +26,6 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.Vector;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +38,7 @@ public final class ValueEncoding {
   private static final double SECONDS_PER_DAY = 86_400;
   private static final double MICROS_PER_SECOND = 1e6;
   private static final double MAX_TEMPORAL_SECONDS = 2e11;
+  private static final double MAX_EXACT_UNITS = 0x1p48;
   private static final int SIGNIFICANT_DIGITS = 12;
   private static final Literal UTC = new Literal(DataType.TEXT, "UTC");
   private static final Literal EPOCH = new Literal(DataType.TEXT, "epoch");
@@ -138,10 +138,7 @@ public final class ValueEncoding {
     return switch (type.kind()) {
       case DOUBLE -> encoded;
       case REAL -> decodeReal(encoded, rounding);
-      case NUMERIC ->
-          type.scale() == DataType.UNSPECIFIED
-              ? decodeUnscaledNumeric(encoded, rounding)
-              : BigDecimal.valueOf(encoded).setScale(type.scale(), rounding);
+      case NUMERIC -> decodeNumeric(type, encoded, rounding);
       default -> decodeIntegral(type, encoded, rounding);
     };
   }
@@ -149,11 +146,11 @@ public final class ValueEncoding {
   /** Returns the distance from {@code encoded} to a neighboring value that an answer can show. */
   public static double getResolution(DataType type, double encoded) {
     if (type.kind() == TypeKind.NUMERIC && type.scale() != DataType.UNSPECIFIED) {
-      return Math.max(0.5 / Math.pow(10, type.scale()), Math.ulp(encoded));
+      return Math.max(0.5 / Math.pow(10, type.scale()), getMinimumMargin(encoded));
     }
     return type.kind() == TypeKind.NUMERIC || type.kind().isFloatingPoint()
         ? Math.max(Math.abs(encoded), 1) / Math.pow(10, SIGNIFICANT_DIGITS - 2)
-        : Math.max(0.5 * getUnit(type), Math.ulp(encoded));
+        : Math.max(0.5 * getUnit(type), getMinimumMargin(encoded));
   }
 
   private static double encodeLong(DataType type, long value) {
@@ -164,10 +161,33 @@ public final class ValueEncoding {
     };
   }
 
-  private static BigDecimal decodeUnscaledNumeric(double encoded, RoundingMode rounding) {
-    BigDecimal rounded =
-        BigDecimal.valueOf(encoded).round(new MathContext(SIGNIFICANT_DIGITS, rounding));
-    return rounded.scale() < 0 ? rounded.setScale(0) : rounded;
+  private static BigDecimal decodeNumeric(DataType type, double encoded, RoundingMode rounding) {
+    int scale = type.scale();
+    if (scale == DataType.UNSPECIFIED) {
+      scale =
+          encoded == 0
+              ? 0
+              : Math.max(
+                  0, SIGNIFICANT_DIGITS - 1 - (int) Math.floor(Math.log10(Math.abs(encoded))));
+    }
+    double scaled = encoded * Math.pow(10, scale);
+    return Math.abs(scaled) < MAX_EXACT_UNITS
+        ? BigDecimal.valueOf(roundUnits(scaled, rounding), scale)
+        : new BigDecimal(encoded).setScale(scale, rounding);
+  }
+
+  /** A value that is whole but for the error of its encoding is not rounded away from there. */
+  private static long roundUnits(double units, RoundingMode rounding) {
+    if (rounding == RoundingMode.HALF_EVEN
+        || Math.abs(units - Math.rint(units)) <= 2 * Math.ulp(units)) {
+      return (long) Math.rint(units);
+    }
+    return (long) (rounding == RoundingMode.FLOOR ? Math.floor(units) : Math.ceil(units));
+  }
+
+  /** Returns a margin around {@code encoded} that survives the rounding of {@link #decodeValue}. */
+  public static double getMinimumMargin(double encoded) {
+    return 16 * Math.ulp(Math.max(1, Math.abs(encoded)));
   }
 
   private static @Nullable Double decodeReal(double encoded, RoundingMode rounding) {
@@ -192,13 +212,7 @@ public final class ValueEncoding {
     if (Math.abs(encoded) > limit) {
       return null;
     }
-    double scaled = encoded / getUnit(type);
-    long units =
-        switch (rounding) {
-          case FLOOR -> (long) Math.floor(scaled);
-          case CEILING -> (long) Math.ceil(scaled);
-          default -> Math.round(scaled);
-        };
+    long units = roundUnits(encoded / getUnit(type), rounding);
     return type.kind() == TypeKind.INTERVAL
         ? new Interval(0, (int) (units / Interval.MICROS_PER_DAY), units % Interval.MICROS_PER_DAY)
         : LongEncoding.decodeValue(type, units);

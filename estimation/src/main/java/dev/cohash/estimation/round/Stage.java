@@ -1,6 +1,7 @@
 package dev.cohash.estimation.round;
 
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
@@ -58,6 +59,19 @@ public final class Stage {
   /** Returns the relation, not yet executed, with the bounds that hold for certain. */
   public BoundedPlan computeHardBounds() {
     return boundPlan(createContext(0));
+  }
+
+  /** Returns whether an interval may have decided that a row is not in the relation. */
+  public boolean mayDropRows() {
+    return Plans.containsMatch(plan, PlanNode.Broadcast.class::isInstance) || selectsRows(plan);
+  }
+
+  private static boolean selectsRows(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Gather _ -> false;
+      case PlanNode.Filter _, PlanNode.Limit _, PlanNode.Join _ -> true;
+      default -> node.getInputs().stream().anyMatch(Stage::selectsRows);
+    };
   }
 
   /** Returns a context in which to execute a result of this stage. */

@@ -182,7 +182,7 @@ public final class GroupEstimator {
             gap =
                 Math.max(
                     missingShare * Math.min(gap, Math.abs(extreme)),
-                    Math.min(gap, 4 * Math.ulp(Math.max(1, Math.abs(extreme)))));
+                    Math.min(gap, ValueEncoding.getMinimumMargin(extreme)));
           }
           return new Range(extreme, extreme + gap).scaleRange(sign);
         });

@@ -59,6 +59,7 @@ public final class PartitionSample {
   private final BitSet regular;
   private final BitSet missing = new BitSet();
   private final BitSet cutOff;
+  private final int cutOffCount;
 
   /** The missing outliers whose heavy keys spread over the groups. */
   private final BitSet heavyKeys = new BitSet();
@@ -69,6 +70,7 @@ public final class PartitionSample {
   private final PartitionSummary cutOffSummary;
   private final PartitionSummary ordinaryMissingSummary;
   private final Map<Covariate, Weights> weights = new HashMap<>();
+  private final Weights rowWeights;
 
   /**
    * @param outliers the partitions whose rows are counted but not scaled
@@ -90,6 +92,7 @@ public final class PartitionSample {
         (BitSet)
             result.missingPartitions().getOrDefault(MissingReason.CUT_OFF, new BitSet()).clone();
     cutOff.and(missing);
+    cutOffCount = cutOff.cardinality();
     if (!groupsFamilies) {
       double typicalFamily =
           source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY);
@@ -106,6 +109,7 @@ public final class PartitionSample {
     cutOffSummary = PartitionSummary.summarizePartitions(manifest, cutOff);
     ordinaryMissingSummary =
         PartitionSummary.summarizePartitions(manifest, subtractSets(missing, outliers));
+    rowWeights = getWeights(source.getRowCovariate());
   }
 
   public RowSource getSource() {
@@ -119,7 +123,7 @@ public final class PartitionSample {
 
   /** Returns whether the included partitions say anything about the missing ones. */
   boolean isRepresentative() {
-    return namedKeyCounts == null && getWeights(source.getRowCovariate()).sum() > 0;
+    return namedKeyCounts == null && rowWeights.sum() > 0;
   }
 
   boolean groupsFamilies() {
@@ -127,18 +131,18 @@ public final class PartitionSample {
   }
 
   boolean hasCutOffPartitions() {
-    return !cutOff.isEmpty();
+    return cutOffCount > 0;
   }
 
   int getCutOffCount() {
-    return cutOff.cardinality();
+    return cutOffCount;
   }
 
   /**
    * Returns whether so few partitions were cut off that they resemble the largest included ones.
    */
   boolean hasFewCutOffPartitions() {
-    return cutOff.cardinality() <= MAX_CUT_OFF_SHARE * regular.cardinality();
+    return cutOffCount <= MAX_CUT_OFF_SHARE * rowWeights.partitionCount();
   }
 
   PartitionSummary getMissingSummary() {
@@ -158,10 +162,13 @@ public final class PartitionSample {
     return ordinaryMissingSummary;
   }
 
+  Weights getRowWeights() {
+    return rowWeights;
+  }
+
   /** Returns the rows that are missing per seen row. */
   double getRowRatio() {
-    Weights rows = getWeights(source.getRowCovariate());
-    return rows.ratio() + rows.cutOffRatio();
+    return rowWeights.ratio() + rowWeights.cutOffRatio();
   }
 
   /** Returns the statistics of each missing outlier partition that may add to any one group. */

@@ -1,6 +1,7 @@
 package dev.cohash.estimation.statistics;
 
 import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.ValueEncoding;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -153,7 +154,7 @@ final class TotalEstimator {
             group, interval.computeMargins(weights.ratio(), collectEvidence(group)), interval);
     Range bounds = margins.addRange(getAllowance(group)).addOffset(estimate);
     // Only the hard bounds may have no width.
-    double resolution = Math.ulp(Math.max(Math.abs(estimate), 1)) * 4;
+    double resolution = ValueEncoding.getMinimumMargin(estimate);
     return bounds
         .spanRange(new Range(estimate - resolution, estimate + resolution))
         .intersectRange(hard);

@@ -91,9 +91,7 @@ public final class UnseenRowEstimator {
             ranges.put(expression, GroupEstimator.findAverageRange(expression, aggregate, source)));
     smoothExpressions.forEach(expression -> ranges.remove(expression, Range.UNBOUNDED));
     double clusterSize =
-        1
-            + (double) singletonCount
-                / Math.max(1, sample.getWeights(source.getRowCovariate()).partitionCount());
+        1 + (double) singletonCount / Math.max(1, sample.getRowWeights().partitionCount());
     return new UnseenRows(
         ranges,
         estimateFrequency(singletonCount, clusterSize, sample.getMissingOutliers().size(), false),

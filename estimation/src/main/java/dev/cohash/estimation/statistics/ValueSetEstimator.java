@@ -164,7 +164,7 @@ final class ValueSetEstimator {
       return new QuantileBounder.MissingRows(
           0, 0, 1, rows.hardRange().high(), 0, getMissingRange(call));
     }
-    PartitionSample.Weights weights = sample.getWeights(sample.getSource().getRowCovariate());
+    PartitionSample.Weights weights = sample.getRowWeights();
     return new QuantileBounder.MissingRows(
         weights.ratio(),
         interval.getQuantile(weights.partitionCount() - 1),

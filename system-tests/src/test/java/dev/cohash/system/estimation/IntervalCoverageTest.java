@@ -1,0 +1,149 @@
+package dev.cohash.system.estimation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.bench.check.ResultTable;
+import dev.cohash.bench.coverage.CoverageReport;
+import dev.cohash.bench.coverage.SkewedSales;
+import dev.cohash.bench.retail.PricingQuery;
+import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.type.DataType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A seeded slice of the coverage report, and the ways of missing that samples cannot imitate. */
+final class IntervalCoverageTest {
+  private static final long SEED = 11;
+  private static final int PARTITION_COUNT = 400;
+  private static final List<Double> PERCENTS = List.of(1.0, 5.0, 50.0, 99.0);
+  private static final RetailSpec RETAIL = new RetailSpec(SEED, 40_000, 0);
+  private static final SkewedSales SALES = new SkewedSales(SEED, PARTITION_COUNT, 15_000);
+
+  private final CoverageReport report = new CoverageReport();
+
+  @TempDir private Path directory;
+
+  @Test
+  void coversEveryConstructAndPricingQuery() throws IOException {
+    try (InProcessWarehouse warehouse =
+        InProcessWarehouse.createRetail(directory, 200, RETAIL, 3)) {
+      drawSamples(warehouse, CoverageReport.listConstructQueries(), PERCENTS, 20);
+      drawSamples(warehouse, PricingQuery.listQueries(), PERCENTS, 10);
+    }
+    assertThat(report.listFailures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40})
+  void coversSkewedDataLoadedInBatches(int batchCount) {
+    try (InProcessWarehouse warehouse =
+        InProcessWarehouse.createSkewed(directory, PARTITION_COUNT, SALES, batchCount)) {
+      drawSamples(warehouse, SkewedSales.listQueries(), PERCENTS, 40);
+    }
+    assertThat(report.listFailures()).isEmpty();
+  }
+
+  @Test
+  void coversWithOnePartitionLeftOrMissing() {
+    try (InProcessWarehouse warehouse =
+        InProcessWarehouse.createSkewed(directory, 64, new SkewedSales(SEED, 64, 5000), 1)) {
+      drawSamples(warehouse, SkewedSales.listQueries(), List.of(1.0, 3.0, 99.0), 64);
+    }
+    assertThat(report.listFailures()).isEmpty();
+  }
+
+  @Test
+  void isNarrowWhenFewPartitionsAreMissing() throws IOException {
+    try (InProcessWarehouse warehouse =
+        InProcessWarehouse.createRetail(directory, 500, new RetailSpec(SEED, 400_000, 0), 1)) {
+      drawSamples(warehouse, PricingQuery.listQueries(), List.of(99.8), 5);
+    }
+    for (PricingQuery query : PricingQuery.listQueries()) {
+      assertThat(report.getTally(query.name(), "99.8").getMedianHalfWidth())
+          .as(query.name())
+          .isLessThan(0.05);
+    }
+  }
+
+  /**
+   * The partitions with the most rows, or the most matching rows, are the ones that are missing.
+   */
+  @ParameterizedTest
+  @CsvSource({"LATE, 0", "CUT_OFF, 5", "CUT_OFF, 50"})
+  void coversWhenTheDataDecidesWhichPartitionsAreMissing(MissingReason reason, double matchCost) {
+    String sql =
+        "SELECT sum(amount) AS total, count(*) AS sale_count, avg(amount) AS mean FROM even_sales WHERE region = 0";
+    try (InProcessWarehouse warehouse =
+        InProcessWarehouse.createSkewed(directory, PARTITION_COUNT, SALES, 1)) {
+      double[] costs = new double[PARTITION_COUNT];
+      for (List<@Nullable String> row :
+          warehouse.computeTruth("SELECT customer_id, region FROM even_sales").rows()) {
+        int partition =
+            PartitionHash.computePartition(
+                List.of(DataType.BIGINT),
+                List.of(Long.valueOf(requireNonNull(row.getFirst()))),
+                PARTITION_COUNT);
+        costs[partition] += "0".equals(row.getLast()) ? 1 + matchCost : 1;
+      }
+      ResultTable truth = warehouse.computeTruth(sql);
+      SplittableRandom random = new SplittableRandom(SEED);
+      for (int missingCount : List.of(1, 6, 40, 200, 380)) {
+        for (int draw = 0; draw < 100; draw++) {
+          double[] delays =
+              Arrays.stream(costs)
+                  .map(cost -> cost * Math.exp(random.nextGaussian(0, 0.3)))
+                  .toArray();
+          BitSet missing = new BitSet();
+          IntStream.range(0, PARTITION_COUNT)
+              .boxed()
+              .sorted(Comparator.comparingDouble(partition -> -delays[partition]))
+              .limit(missingCount)
+              .forEach(missing::set);
+          report
+              .getTally("region total", missingCount + " missing")
+              .addAnswer(warehouse.runQuery(sql, Map.of(reason, missing)), truth);
+        }
+      }
+    }
+    System.out.println(report.formatReport());
+    assertThat(report.listFailures()).isEmpty();
+  }
+
+  private void drawSamples(
+      InProcessWarehouse warehouse,
+      List<PricingQuery> queries,
+      List<Double> percents,
+      int drawCount) {
+    SplittableRandom random = new SplittableRandom(SEED);
+    for (PricingQuery query : queries) {
+      String sql = query.createSql(RETAIL, random);
+      ResultTable truth = warehouse.computeTruth(sql);
+      for (double percent : percents) {
+        for (int draw = 0; draw < drawCount; draw++) {
+          Map<MissingReason, BitSet> missing =
+              Map.of(MissingReason.DOWN, warehouse.drawMissingPartitions(percent, random));
+          report
+              .getTally(query.name(), String.valueOf(percent))
+              .addAnswer(warehouse.runQuery(sql, missing), truth);
+        }
+      }
+    }
+    System.out.println(report.formatReport());
+  }
+}
