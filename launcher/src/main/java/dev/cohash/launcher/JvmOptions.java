@@ -48,14 +48,28 @@ final class JvmOptions {
 
   private static List<String> getNodeOptions(int nodeCount) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    return List.of(
-        "-XX:+UseSerialGC",
-        "-Xms32m",
-        formatMaxHeap(2 * nodeCount, MIN_NODE_HEAP_MIB),
-        "-XX:ActiveProcessorCount="
-            + Math.clamp(2L * coreCount / nodeCount, 2, Math.max(2, coreCount)),
-        // Without C2, vector loops are slower than scalar ones.
-        nodeCount > MAX_C2_NODES_PER_CORE * coreCount ? "-XX:TieredStopAtLevel=1" : VECTOR_MODULE);
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-XX:+UseSerialGC",
+                // Smaller survivor spaces promote each query's state, and the heap grows to its
+                // limit.
+                "-XX:NewSize=32m",
+                "-XX:SurvivorRatio=4",
+                "-Xms64m",
+                formatMaxHeap(2 * nodeCount, MIN_NODE_HEAP_MIB),
+                // The next option exists only on Linux.
+                "-XX:+IgnoreUnrecognizedVMOptions",
+                "-XX:+UseTransparentHugePages",
+                "-XX:ActiveProcessorCount="
+                    + Math.clamp(2L * coreCount / nodeCount, 2, Math.max(2, coreCount))));
+    if (nodeCount > MAX_C2_NODES_PER_CORE * coreCount) {
+      // Much of the query path runs once per query, so by default it is interpreted for minutes.
+      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.2"));
+    } else {
+      options.add(VECTOR_MODULE);
+    }
+    return options;
   }
 
   private static String formatMaxHeap(int memoryDivisor, long minHeapMib) {

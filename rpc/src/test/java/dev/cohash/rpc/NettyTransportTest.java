@@ -144,7 +144,8 @@ class NettyTransportTest {
   @Test
   void closesAConnectionThatAnnouncesAnOversizedFrame() throws Exception {
     server.registerBlockingHandler(Echo.class, request -> request);
-    try (Socket socket = new Socket(Address.LOOPBACK_HOST, server.getLocalAddress().port())) {
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), server.getLocalAddress().port())) {
       new DataOutputStream(socket.getOutputStream()).writeInt(Integer.MAX_VALUE);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }

@@ -35,6 +35,7 @@ public final class CellAggregation implements ResultSource {
   private final Runnable listener;
   private final UnavailablePartitions unavailable = new UnavailablePartitions();
   private final long startNanos;
+  private final boolean isReplicatedOnly;
 
   /** The time until three quarters of the attempts had finished; 0 before that. */
   private long typicalDurationNanos;
@@ -57,6 +58,7 @@ public final class CellAggregation implements ResultSource {
     layout = requireNonNull(assignment.cell(), "the assignment has no cell");
     members = layout.members().stream().map(NodeInfo::getAddress).toList();
     partitionIndexes = partitions.toIndexes();
+    isReplicatedOnly = assignment.task().isReplicatedOnly();
     startNanos = eventLoop.getTimeNanos();
     group =
         new AttemptGroup(
@@ -128,9 +130,14 @@ public final class CellAggregation implements ResultSource {
     List<PartitionSet> progressing = new ArrayList<>();
     List<PartitionSet> punctual = new ArrayList<>();
     boolean hasStragglers = checkStragglers();
+    boolean isWidespread = isSilenceWidespread();
     for (Attempt attempt : group.getActiveAttempts()) {
       PeerStatus status = detector.getStatus(attempt.getPeer());
-      if (status != PeerStatus.SUSPECTED) {
+      boolean hasFailed =
+          isWidespread
+              ? detector.isDown(attempt.getPeer(), group.getDownTimeout())
+              : status == PeerStatus.SUSPECTED;
+      if (!hasFailed) {
         liveAttempts.add(attempt);
         PartitionSet partitions = attempt.getPartitions().minus(attempt.getProgress().stalled());
         progressing.add(partitions);
@@ -155,6 +162,20 @@ public final class CellAggregation implements ResultSource {
     hedgePartitions(stalled.minus(unassigned), false);
     hedgePartitions(late, true);
     assignPartitions(unassigned);
+  }
+
+  /**
+   * Returns whether so many nodes are silent that saturation is likelier than failure. A failover
+   * would then add load, so it waits until a node is down, and only budgeted hedges precede that.
+   */
+  private boolean isSilenceWidespread() {
+    long silentCount =
+        group.getActiveAttempts().stream()
+            .map(Attempt::getPeer)
+            .filter(peer -> detector.getStatus(peer) != PeerStatus.RESPONSIVE)
+            .distinct()
+            .count();
+    return !isReplicatedOnly && silentCount > Math.max(2, members.size() / 10);
   }
 
   private void probeMembersOnce() {
