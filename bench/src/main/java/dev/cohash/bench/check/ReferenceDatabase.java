@@ -17,6 +17,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Properties;
 import java.util.regex.Pattern;
+import org.duckdb.DuckDBConnection;
 
 /** The retail data set in an embedded DuckDB, which supplies true results. */
 public final class ReferenceDatabase implements AutoCloseable {
@@ -64,8 +65,11 @@ public final class ReferenceDatabase implements AutoCloseable {
     }
   }
 
+  /** Several threads may run queries at once. */
   public ResultTable runQuery(String sql) throws SQLException {
-    return ResultTable.runQuery(connection, sql);
+    try (Connection duplicate = connection.unwrap(DuckDBConnection.class).duplicate()) {
+      return ResultTable.runQuery(duplicate, sql);
+    }
   }
 
   /** A result, and the CPU time that DuckDB needed to compute it, without reading it. */

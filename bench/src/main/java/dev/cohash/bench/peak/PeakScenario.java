@@ -18,11 +18,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Runs the peak scenario on a cluster that holds the retail history, then checks every answer. */
 public final class PeakScenario {
@@ -127,40 +130,59 @@ public final class PeakScenario {
         new ReferenceDatabase(cluster.getScratchDirectory(), generator)) {
       reference.loadBatch(generator.getSpec().getHistoryBatch(0, 1));
       int liveBatchCount = 0;
-      for (QueryRecord record :
+      Map<Long, List<QueryRecord>> recordsByVersion =
           records.stream()
-              .sorted(
-                  Comparator.comparingLong(
-                      query -> query.answer() == null ? 0 : query.answer().loadVersion()))
-              .toList()) {
-        LabeledAnswer answer = record.answer();
-        AnswerCheck check = null;
-        if (answer != null) {
-          while (historyVersion + liveBatchCount < answer.loadVersion()) {
-            reference.loadBatch(
-                generator.getSpec().getLiveBatch(liveBatchCount++, options.loadLineCount));
-          }
-          check = new AnswerCheck(answer, reference.runQuery(record.sql()));
-          check.getViolations().stream()
-              .limit(1)
-              .forEach(violation -> violations.add("%s in %s".formatted(violation, record.sql())));
-          if (answer.exact()
-              && answer.loadVersion() < startVersion + record.acknowledgedBatchCount()) {
-            violations.add(
-                "P4: an exact answer at load version %d omits an acknowledged batch"
-                    .formatted(answer.loadVersion()));
-          }
+              .collect(
+                  Collectors.groupingBy(
+                      record -> record.answer() == null ? 0 : record.answer().loadVersion(),
+                      TreeMap::new,
+                      Collectors.toList()));
+      for (Map.Entry<Long, List<QueryRecord>> entry : recordsByVersion.entrySet()) {
+        while (historyVersion + liveBatchCount < entry.getKey()) {
+          reference.loadBatch(
+              generator.getSpec().getLiveBatch(liveBatchCount++, options.loadLineCount));
         }
-        outcomes.add(
-            new PeakReport.Outcome(
-                record,
-                check,
-                faultLog.isEveryPartitionHealthy(
-                    record.arrivalNanos(), record.arrivalNanos() + record.latencyNanos())));
+        outcomes.addAll(
+            entry.getValue().parallelStream()
+                .map(record -> checkAnswer(record, reference, faultLog))
+                .toList());
+      }
+    }
+    for (PeakReport.Outcome outcome : outcomes) {
+      QueryRecord record = outcome.query();
+      if (outcome.check() != null) {
+        outcome.check().getViolations().stream()
+            .limit(1)
+            .forEach(violation -> violations.add("%s in %s".formatted(violation, record.sql())));
+      }
+      LabeledAnswer answer = record.answer();
+      if (answer != null
+          && answer.exact()
+          && answer.loadVersion() < startVersion + record.acknowledgedBatchCount()) {
+        violations.add(
+            "P4: an exact answer at load version %d omits an acknowledged batch"
+                .formatted(answer.loadVersion()));
       }
     }
     outcomes.sort(Comparator.comparingLong(outcome -> outcome.query().arrivalNanos()));
     return outcomes;
+  }
+
+  private static PeakReport.Outcome checkAnswer(
+      QueryRecord record, ReferenceDatabase reference, FaultLog faultLog) {
+    try {
+      AnswerCheck check =
+          record.answer() == null
+              ? null
+              : new AnswerCheck(record.answer(), reference.runQuery(record.sql()));
+      return new PeakReport.Outcome(
+          record,
+          check,
+          faultLog.isEveryPartitionHealthy(
+              record.arrivalNanos(), record.arrivalNanos() + record.latencyNanos()));
+    } catch (SQLException e) {
+      throw new IllegalStateException("DuckDB failed on " + record.sql(), e);
+    }
   }
 
   /** Returns how many live batches earlier runs have loaded. */
