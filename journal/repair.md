@@ -54,7 +54,7 @@ A node down for 10 minutes has its replicas moved: the targets copy first, and s
 If more than a quarter of the nodes are down, nothing moves and all grace periods restart, since otherwise the last nodes to return from a power cut
 would be rebuilt just as they boot. Time counts only between polls, at most 10 s each, so a paused leader does not use up the grace period.
 
-On a busy machine, a wiped node process with 1,333 small partitions was current 12.2 s after its launch, 3.8 s of which was start-up. That is 6 ms a partition, not bandwidth. Full-size partitions have not been timed.
+On a busy machine, a wiped node process with 1,333 small partitions was current 12.2 s after its launch, 3.8 s of which was start-up. That is 6 ms a partition, not bandwidth. Two partitions of 10 million lines, 244 MiB in all, were copied in 2.8 and 2.7 s, close to the rate limit; a 15 GB partition would take about 150 s, which has not been run.
 
 ## The simulation
 

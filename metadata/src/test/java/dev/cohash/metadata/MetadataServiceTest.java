@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.metadata.CommitResult.Committed;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -95,6 +96,23 @@ class MetadataServiceTest {
       cluster.startNode(2);
       cluster.startNode(4);
       cluster.assertReplicas(0, "a", "b");
+    }
+  }
+
+  @Test
+  void fiveCoordinatorsTolerateTwoLostDisks() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 5, 2, 4)) {
+      cluster.loadBatch(0, "a");
+      for (int index = 0; index < 2; index++) {
+        cluster.stopCoordinator(index);
+        cluster.wipeCoordinator(index);
+      }
+      cluster.loadBatch(2, "b");
+      IntStream.range(0, 2).forEach(cluster::startCoordinator);
+      cluster.awaitReady();
+      IntStream.range(2, 4).forEach(cluster::stopCoordinator);
+      cluster.loadBatch(0, "c");
+      cluster.assertReplicas(1, "a", "b", "c");
     }
   }
 

@@ -137,14 +137,19 @@ final class ContinuousWorkload implements AutoCloseable {
         connection,
         "BEGIN; SET LOCAL cohash.batch_id = 'batch-%d'; INSERT INTO kinds VALUES (%1$d)"
             .formatted(batchIndex));
+    copyEvents(connection, batchIndex, BATCH_ROW_COUNT);
+    execute(connection, "COMMIT");
+    acknowledgedCount.incrementAndGet();
+  }
+
+  static void copyEvents(Connection connection, int batchIndex, int rowCount)
+      throws SQLException, IOException {
     copyIn(
         connection,
         "COPY events FROM STDIN",
-        IntStream.range(0, BATCH_ROW_COUNT)
-            .mapToObj(row -> "%d\t%d\n".formatted(batchIndex * BATCH_ROW_COUNT + row, batchIndex))
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> "%d\t%d\n".formatted(batchIndex * rowCount + row, batchIndex))
             .collect(joining()));
-    execute(connection, "COMMIT");
-    acknowledgedCount.incrementAndGet();
   }
 
   private void checkCount(Connection connection) throws SQLException {

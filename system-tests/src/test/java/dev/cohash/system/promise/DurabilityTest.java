@@ -1,9 +1,7 @@
 package dev.cohash.system.promise;
 
-import static dev.cohash.system.Sql.copyIn;
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryRows;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.launcher.ClusterSpec;
@@ -18,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,12 +149,7 @@ class DurabilityTest {
     int batchIndex = acknowledgedCount.get();
     try (Connection connection = openConnection(coordinatorIndex)) {
       execute(connection, "BEGIN; INSERT INTO kinds VALUES (%d)".formatted(batchIndex));
-      copyIn(
-          connection,
-          "COPY events FROM STDIN",
-          IntStream.range(0, BATCH_ROW_COUNT)
-              .mapToObj(row -> "%d\t%d\n".formatted(batchIndex * BATCH_ROW_COUNT + row, batchIndex))
-              .collect(joining()));
+      ContinuousWorkload.copyEvents(connection, batchIndex, BATCH_ROW_COUNT);
       execute(connection, "COMMIT");
       acknowledgedCount.incrementAndGet();
     }
