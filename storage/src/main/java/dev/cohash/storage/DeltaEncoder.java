@@ -7,6 +7,7 @@ import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.FileFormat;
+import dev.cohash.storage.file.FrameKind;
 import dev.cohash.storage.segment.RunWriter;
 import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.TableLayout;
@@ -76,7 +77,7 @@ public final class DeltaEncoder {
     run.finishRun();
     output.beginChecksum();
     StatisticsCodec.writeStatistics(output, statistics);
-    output.finishFrame();
+    output.finishFrame(FrameKind.ATTRIBUTE);
     output.flushBuffer();
     return new Delta(bytes.toByteArray(), statistics);
   }

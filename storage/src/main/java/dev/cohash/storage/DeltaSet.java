@@ -5,6 +5,7 @@ import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.FileFormat;
+import dev.cohash.storage.file.FrameKind;
 import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.SegmentKind;
@@ -35,7 +36,7 @@ final class DeltaSet {
   void addDelta(MemorySegment delta, Object source) {
     FileFormat.DELTA.checkHeader(delta, source);
     MemorySegment body = delta.asSlice(FileFormat.HEADER_SIZE);
-    MemorySegment encodedStatistics = Bytes.readLastFrame(body, source);
+    MemorySegment encodedStatistics = Bytes.readLastFrame(FrameKind.ATTRIBUTE, body, source);
     addRun(
         body.asSlice(
             0, body.byteSize() - encodedStatistics.byteSize() - ByteOutput.FRAME_TRAILER_SIZE),

@@ -1,9 +1,9 @@
 package dev.cohash.storage;
 
-import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.FileFormat;
+import dev.cohash.storage.file.FrameKind;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -23,15 +23,13 @@ record StagedFile(long stagingId, Map<Integer, List<MemorySegment>> deltas) {
   static StagedFile openFile(Path path, Arena arena) {
     MemorySegment memory = Disk.mapFile(path, arena);
     FileFormat.STAGED_DELTAS.checkHeader(memory, path);
-    MemorySegment indexMemory = Bytes.readLastFrame(memory, path);
-    ByteBuffer index = Bytes.wrapMemory(indexMemory);
+    ByteBuffer index = Bytes.wrapMemory(Bytes.readLastFrame(FrameKind.DELTA_INDEX, memory, path));
     StagedFile file = new StagedFile(index.getLong(), new HashMap<>());
     long offset = FileFormat.HEADER_SIZE;
-    long end = memory.byteSize() - indexMemory.byteSize() - ByteOutput.FRAME_TRAILER_SIZE;
     while (index.hasRemaining()) {
       List<MemorySegment> deltas =
           file.deltas.computeIfAbsent(index.getInt(), _ -> new ArrayList<>());
-      deltas.add(memory.asSlice(offset, Math.min(index.getInt(), end - offset)));
+      deltas.add(memory.asSlice(offset, index.getInt()));
       offset += deltas.getLast().byteSize();
     }
     return file;

@@ -6,6 +6,7 @@ import com.google.common.primitives.ImmutableIntArray;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.FileFormat;
+import dev.cohash.storage.file.FrameKind;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 
@@ -54,7 +55,7 @@ public final class StagingWriter implements AutoCloseable {
     output.beginChecksum();
     output.writeLong(stagingId);
     index.build().forEach(output::writeInt);
-    output.finishFrame();
+    output.finishFrame(FrameKind.DELTA_INDEX);
     output.flushBuffer();
     output.close();
     publication.run();

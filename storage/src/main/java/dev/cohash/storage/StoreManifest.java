@@ -3,6 +3,7 @@ package dev.cohash.storage;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.DataFile;
+import dev.cohash.storage.file.FrameKind;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -27,13 +28,13 @@ record StoreManifest(Set<Integer> droppedTableIds, List<PartitionVersion> versio
     droppedTableIds.forEach(output::writeInt);
     output.writeInt(versions.size());
     versions.forEach(version -> version.writeVersion(output));
-    output.finishFrame();
+    output.finishFrame(FrameKind.MANIFEST);
   }
 
   /** Reads the manifest that ends {@code memory}. Error messages name {@code source}. */
   static StoreManifest readManifest(
       MemorySegment memory, Object source, LongFunction<DataFile> files) {
-    ByteBuffer input = Bytes.wrapMemory(Bytes.readLastFrame(memory, source));
+    ByteBuffer input = Bytes.wrapMemory(Bytes.readLastFrame(FrameKind.MANIFEST, memory, source));
 
     Set<Integer> droppedTableIds = new TreeSet<>();
     for (int tableCount = input.getInt(); tableCount > 0; tableCount--) {

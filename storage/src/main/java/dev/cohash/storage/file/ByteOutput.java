@@ -101,11 +101,11 @@ public final class ByteOutput implements AutoCloseable {
    * Makes a frame of the bytes written since {@link #beginChecksum}, which must not be empty.
    *
    * <pre>
-   * frame = content length:i32 crc32c:i32
+   * frame = content length:i32 (crc32c XOR the tag of the kind):i32
    * </pre>
    */
-  public void finishFrame() {
-    int contentChecksum = finishChecksum();
+  public void finishFrame(FrameKind kind) {
+    int contentChecksum = finishChecksum() ^ kind.getTag();
     writeInt(Math.toIntExact(getPosition() - checksumStart)).writeInt(contentChecksum);
   }
 

@@ -48,7 +48,7 @@ public final class Bytes {
    *
    * @see ByteOutput#finishFrame
    */
-  public static MemorySegment readLastFrame(MemorySegment memory, Object source) {
+  public static MemorySegment readLastFrame(FrameKind kind, MemorySegment memory, Object source) {
     long end = memory.byteSize() - ByteOutput.FRAME_TRAILER_SIZE;
     int length = end < 0 ? -1 : memory.get(INT, end);
     if (length <= 0 || length > end) {
@@ -56,7 +56,7 @@ public final class Bytes {
           source, "frame length %d is invalid in %d bytes".formatted(length, memory.byteSize()));
     }
     MemorySegment content = memory.asSlice(end - length, length);
-    verifyChecksum(content, memory.get(INT, end + Integer.BYTES), source);
+    verifyChecksum(content, memory.get(INT, end + Integer.BYTES) ^ kind.getTag(), source);
     return content;
   }
 }

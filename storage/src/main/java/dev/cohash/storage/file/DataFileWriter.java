@@ -38,7 +38,7 @@ public final class DataFileWriter implements AutoCloseable {
         extent -> {
           extent.beginChecksum();
           writer.accept(extent);
-          extent.finishFrame();
+          extent.finishFrame(FrameKind.ATTRIBUTE);
         });
   }
 

@@ -14,7 +14,7 @@ public record Extent(DataFile file, long offset, long length) {
 
   /** Verifies and returns the content of an extent that is one frame. */
   public MemorySegment readFrame() {
-    return Bytes.readLastFrame(getMemory(), this);
+    return Bytes.readLastFrame(FrameKind.ATTRIBUTE, getMemory(), this);
   }
 
   @Override

@@ -32,13 +32,14 @@ public enum FileFormat {
 
   public void writeHeader(ByteOutput output) {
     output.beginChecksum();
-    output.writeInt(magic).writeInt(VERSION).finishFrame();
+    output.writeInt(magic).writeInt(VERSION).finishFrame(FrameKind.HEADER);
   }
 
   /** Checks the header at the start of {@code memory}. Error messages name {@code source}. */
   public void checkHeader(MemorySegment memory, Object source) {
     MemorySegment header =
-        Bytes.readLastFrame(memory.asSlice(0, Math.min(HEADER_SIZE, memory.byteSize())), source);
+        Bytes.readLastFrame(
+            FrameKind.HEADER, memory.asSlice(0, Math.min(HEADER_SIZE, memory.byteSize())), source);
     if (header.byteSize() != 2 * Integer.BYTES || header.get(Bytes.INT, 0) != magic) {
       throw new CorruptDataException(source, "it does not start with the magic number of " + this);
     }

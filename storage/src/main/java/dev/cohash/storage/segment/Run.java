@@ -2,6 +2,7 @@ package dev.cohash.storage.segment;
 
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.CorruptDataException;
+import dev.cohash.storage.file.FrameKind;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,7 +30,8 @@ public final class Run {
     this.source = source;
     this.dictionaries = dictionaries;
     this.corruptionListener = corruptionListener;
-    long offset = Bytes.readLastFrame(memory, source).address() - memory.address();
+    long offset =
+        Bytes.readLastFrame(FrameKind.RUN_DIRECTORY, memory, source).address() - memory.address();
     Segment[] parsed = new Segment[memory.get(Bytes.INT, offset)];
     offset += Integer.BYTES;
     for (int segmentIndex = 0; segmentIndex < parsed.length; segmentIndex++) {
@@ -45,7 +47,7 @@ public final class Run {
 
   /** Computes every checksum again, whether or not it was verified before. */
   public void verifyChecksums() {
-    reportCorruption(() -> Bytes.readLastFrame(memory, source));
+    reportCorruption(() -> Bytes.readLastFrame(FrameKind.RUN_DIRECTORY, memory, source));
     segments.forEach(Segment::verifyChunks);
   }
 

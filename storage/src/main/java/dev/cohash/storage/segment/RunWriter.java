@@ -9,6 +9,7 @@ import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.FrameKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -109,7 +110,7 @@ public final class RunWriter {
       }
       segment.layout.writeLayout(output);
     }
-    output.finishFrame();
+    output.finishFrame(FrameKind.RUN_DIRECTORY);
   }
 
   private Chunk writeChunk(

@@ -1,0 +1,122 @@
+package dev.cohash.storage;
+
+import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Power loss before every sync, and a full disk in every write. */
+class DiskFailureTest {
+  @TempDir Path directory;
+  private final TestLoader loader = new TestLoader();
+  private final ModelPartition model = new ModelPartition(1);
+  private final List<TestLoader.Commit> commits = new ArrayList<>();
+  private ModelPartition committedModel = model.copyModel();
+  private int imageCount;
+
+  @Test
+  void losesNoStagedBatchInAPowerLoss() {
+    VolatileDisk disk = new VolatileDisk();
+    Path root = directory.resolve("store");
+    try (ReplicaStore store = new ReplicaStore(root, disk)) {
+      disk.setSyncListener(() -> assertRecovers(disk, root, store));
+      for (int step = 0; step < 6; step++) {
+        commits.add(
+            loader.stageBatch(
+                store, Map.of(0, step % 2 == 0 ? model.insertRows(10) : model.changeRows(10))));
+        committedModel = model.copyModel();
+        commits.getLast().applyTo(store);
+        store.dropStagedBatch(commits.getLast().stagingId());
+        if (step == 4) {
+          RandomHistoryTest.copyPartition(store, store, 1000);
+        }
+        store.compactReplicas();
+      }
+      assertRecovers(disk, root, store);
+    }
+    assertThat(imageCount).isGreaterThan(100);
+  }
+
+  @Test
+  void failsCleanlyOnAFullDiskAndContinuesAfterward() throws IOException {
+    TestDisk disk = new TestDisk();
+    try (ReplicaStore store = new ReplicaStore(directory, disk)) {
+      for (int step = 0; step < 3; step++) {
+        List<Delta> deltas = step == 0 ? model.insertRows(40) : model.changeRows(40);
+        retryOnFullDisk(
+            disk, store, () -> commits.add(loader.stageBatch(store, Map.of(0, deltas))));
+        assertThat(store.listStagingIds()).containsExactly(commits.getLast().stagingId());
+        retryOnFullDisk(
+            disk,
+            store,
+            () ->
+                assertThat(commits.getLast().applyTo(store))
+                    .containsEntry(0, ApplyOutcome.APPLIED));
+        committedModel = model.copyModel();
+        store.dropStagedBatch(commits.getLast().stagingId());
+      }
+      retryOnFullDisk(disk, store, store::compactReplicas);
+      retryOnFullDisk(disk, store, () -> RandomHistoryTest.copyPartition(store, store, 1000));
+    }
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(files.filter(Files::isRegularFile))
+          .as("one data file and the manifest")
+          .hasSize(2);
+    }
+    try (ReplicaStore store = new ReplicaStore(directory, disk)) {
+      assertMatchesModel(loader.getSnapshot(store, 0), model);
+    }
+  }
+
+  /**
+   * Repeats {@code operation} with ever more free space; the durable version must stay readable.
+   */
+  private void retryOnFullDisk(TestDisk disk, ReplicaStore store, Runnable operation) {
+    for (long freeByteCount = 0; ; freeByteCount += 97) {
+      disk.setFreeByteCount(freeByteCount);
+      try {
+        operation.run();
+        assertThat(freeByteCount).isPositive();
+        disk.setFreeByteCount(Long.MAX_VALUE);
+        return;
+      } catch (SqlException exception) {
+        assertThat(exception.getSqlState()).isEqualTo(SqlState.DISK_FULL);
+        long contentId =
+            store.getReplicaStates().getOrDefault(0, new ReplicaState(0, 0)).contentId();
+        if (freeByteCount % 20 == 0) {
+          assertMatchesModel(store.findSnapshot(0, contentId).orElseThrow(), committedModel);
+        }
+      }
+    }
+  }
+
+  /** After a restart, the store has all that it reported, and reaches every committed batch. */
+  private void assertRecovers(VolatileDisk disk, Path root, ReplicaStore original) {
+    for (boolean keepsUnsyncedNames : new boolean[] {false, true}) {
+      Path image = directory.resolve("image-" + imageCount++);
+      disk.writeImage(root, image, keepsUnsyncedNames);
+      try (ReplicaStore store = new ReplicaStore(image, new TestDisk())) {
+        original
+            .getReplicaStates()
+            .forEach(
+                (index, state) ->
+                    assertThat(store.getReplicaStates().get(index).loadVersion())
+                        .isGreaterThanOrEqualTo(state.loadVersion()));
+        commits.forEach(
+            commit -> assertThat(commit.applyTo(store)).containsEntry(0, ApplyOutcome.APPLIED));
+        long contentId = commits.isEmpty() ? 0 : commits.getLast().contentIds().get(0);
+        assertMatchesModel(store.findSnapshot(0, contentId).orElseThrow(), committedModel);
+      }
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.cohash.storage;
+
+import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaStoreTest {
+  @TempDir Path directory;
+  private final TestLoader loader = new TestLoader();
+  private final ModelPartition model = new ModelPartition(3);
+  private ReplicaStore store;
+
+  @BeforeEach
+  void openStore() {
+    store = new ReplicaStore(directory.resolve("first"), new TestDisk());
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void appliesBatchesOnceAndOnlyInOrder() {
+    TestLoader.Commit first = loader.stageBatch(store, Map.of(0, model.insertRows(20)));
+    TestLoader.Commit second = loader.stageBatch(store, Map.of(0, model.insertRows(20)));
+
+    assertThat(store.getReplicaStates()).isEmpty();
+    assertThat(second.applyTo(store)).containsEntry(0, ApplyOutcome.BASE_MISMATCH);
+    for (TestLoader.Commit commit : List.of(first, first, second, second, first)) {
+      assertThat(commit.applyTo(store)).containsEntry(0, ApplyOutcome.APPLIED);
+    }
+    assertMatchesModel(loader.getSnapshot(store, 0), model);
+  }
+
+  @Test
+  void catchesUpFromASubstitute() {
+    int partitionIndex = PartitionEntry.REPLICATED_PARTITION_INDEX;
+    try (ReplicaStore substitute = new ReplicaStore(directory.resolve("second"), new TestDisk())) {
+      TestLoader.Commit commit =
+          loader.stageBatch(substitute, Map.of(partitionIndex, model.insertRows(20)));
+      assertThat(commit.applyTo(store)).containsEntry(partitionIndex, ApplyOutcome.DELTA_MISSING);
+
+      try (StagingWriter writer = store.beginStaging(commit.stagingId())) {
+        IntStream.range(0, substitute.getDeltaCount(commit.stagingId(), partitionIndex))
+            .forEach(
+                index ->
+                    writer.appendDelta(
+                        partitionIndex,
+                        substitute
+                            .readDelta(commit.stagingId(), partitionIndex, index)
+                            .orElseThrow()));
+        writer.finishStaging();
+      }
+      assertThat(commit.applyTo(store)).containsEntry(partitionIndex, ApplyOutcome.APPLIED);
+      assertThat(substitute.getReplicaStates()).isEmpty();
+    }
+    assertMatchesModel(loader.getSnapshot(store, partitionIndex), model);
+  }
+
+  @Test
+  void keepsTheLast64VersionsThroughCompaction() {
+    List<Long> contentIds = new ArrayList<>();
+    List<ModelPartition> models = new ArrayList<>();
+    for (int batchIndex = 0; batchIndex < 66; batchIndex++) {
+      loader.loadBatch(store, Map.of(0, model.changeRows(5)));
+      store.compactReplicas();
+      contentIds.add(loader.getContentId(0));
+      models.add(model.copyModel());
+    }
+    System.gc();
+
+    assertThat(store.findSnapshot(0, contentIds.getFirst())).isEmpty();
+    assertThat(store.findSnapshot(1, contentIds.getLast())).isEmpty();
+    IntStream.of(1, 30, 64, 65)
+        .forEach(
+            index ->
+                assertMatchesModel(
+                    store.findSnapshot(0, contentIds.get(index)).orElseThrow(), models.get(index)));
+  }
+
+  @Test
+  void dropsPartitionsAndTablesDurably() {
+    loader.loadBatch(
+        store, Map.of(0, model.insertRows(50), 1, new ModelPartition(4).insertRows(50)));
+    store.dropPartitions(Set.of(1));
+    store.dropTables(Set.of(TestSchema.ORDERS, TestSchema.LINES, TestSchema.RETURNS));
+    store.compactReplicas();
+    closeStore();
+    openStore();
+
+    assertThat(store.getReplicaStates()).containsOnlyKeys(0);
+    assertThat(store.getTableIds()).containsExactly(TestSchema.CUSTOMERS, TestSchema.NOTES);
+    PartitionSnapshot snapshot = loader.getSnapshot(store, 0);
+    assertThat(snapshot.getRuns().getFirst().getSegments()).hasSize(2);
+    assertThatThrownBy(() -> snapshot.getTable(TestSchema.LINES))
+        .hasMessageContaining("was dropped");
+  }
+
+  @Test
+  void findsKeysOfLiveRowsOnly() {
+    Catalog catalog = TestSchema.createSingleTable(DataType.BIGINT);
+    DeltaEncoder encoder = new DeltaEncoder(catalog);
+    Batch rows =
+        createKeys(
+            LongStream.concat(
+                LongStream.range(0, 5000).map(key -> key * 3),
+                LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE)));
+    loader.loadBatch(store, Map.of(0, List.of(encoder.encodeDelta(Map.of(1, rows)))));
+    loader.loadBatch(
+        store,
+        Map.of(
+            0,
+            List.of(
+                encoder.encodeDelta(Map.of(), Set.of(), Map.of(1, createKeys(LongStream.of(6)))))));
+    TableSnapshot table = loader.getSnapshot(store, 0).getTable(1);
+
+    KeyLookup lookup =
+        new KeyLookup(
+            createKeys(LongStream.of(3, 4, 6, 3, 14_997, 15_000, Long.MIN_VALUE, Long.MAX_VALUE)));
+    assertThat(lookup.findRows(table, List.of(0), 10).keyRowIndexes())
+        .containsExactlyInAnyOrder(0, 3, 4, 6, 7);
+    assertThat(lookup.findRows(table, List.of(0), 4).truncated()).isTrue();
+    assertThat(
+            new KeyLookup(createKeys(LongStream.of(7, 8)))
+                .findRows(table, List.of(0), 10)
+                .ordinals())
+        .isEmpty();
+  }
+
+  @Test
+  void joinsAndSortsABatchLargerThanItsInMemoryLimits() {
+    RetailRows rows = new RetailRows(1, 300_000);
+    DeltaEncoder encoder = new DeltaEncoder(RetailRows.CATALOG);
+    List<Delta> deltas =
+        IntStream.range(0, 10)
+            .mapToObj(_ -> encoder.encodeDelta(rows.generateOrders(30_000)))
+            .toList();
+    loader.loadBatch(store, Map.of(0, deltas.reversed()));
+
+    PartitionSnapshot snapshot = loader.getSnapshot(store, 0);
+    assertThat(snapshot.getTable(RetailRows.LINES).getOrdinalCount()).isGreaterThan(1 << 20);
+    // A line's order key is read through the join index, so its sum checks every parent ordinal.
+    double expected = snapshot.getStatistics().getTable(RetailRows.LINES).getColumn(0).sum();
+    assertThat(
+            store
+                .measureStatistics(0, snapshot.getContentId())
+                .orElseThrow()
+                .getTable(RetailRows.LINES)
+                .getColumn(0)
+                .sum())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void encodesOneRowOfOneHundredColumnsCompactly() {
+    List<DataType> types = Collections.nCopies(100, DataType.BIGINT);
+    Batch row = Batch.fromRows(types, List.of(Collections.nCopies(100, 7L)));
+
+    Delta delta =
+        new DeltaEncoder(TestSchema.createSingleTable(types.toArray(DataType[]::new)))
+            .encodeDelta(Map.of(1, row));
+    assertThat(delta.bytes().length).isLessThan(100 * 90);
+  }
+
+  /** The fixture is an export of this partition; a change to the format must keep reading it. */
+  @Test
+  void readsFormatVersion1() throws IOException {
+    loader.loadBatch(store, Map.of(0, model.insertRows(40)));
+    loader.loadBatch(store, Map.of(0, model.changeRows(40)));
+    store.dropPartitions(Set.of(0));
+
+    try (InputStream fixture = ReplicaStoreTest.class.getResourceAsStream("partition-v1.data");
+        PartitionImport copy = store.beginImport(0)) {
+      copy.appendBytes(fixture.readAllBytes());
+      copy.finishImport();
+    }
+    assertMatchesModel(loader.getSnapshot(store, 0), model);
+  }
+
+  private static Batch createKeys(LongStream keys) {
+    return Batch.fromRows(List.of(DataType.BIGINT), keys.mapToObj(List::of).toList());
+  }
+}
