@@ -11,8 +11,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.rewrite.ColumnPruner;
-import dev.cohash.engine.rewrite.DependentKeyRewriter;
-import dev.cohash.engine.rewrite.OrdinalRewriter;
+import dev.cohash.engine.rewrite.FragmentRewriter;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +38,8 @@ public final class Engine {
     Map<Integer, Table> tablesById =
         fragment.tables().stream().distinct().collect(toMap(Table::id, table -> table));
     SharedState shared = new SharedState(tablesById, fragment.inputs(), replicated, context);
-    PlanNode plan = DependentKeyRewriter.rewritePlan(fragment.plan(), shared::getTable);
-    plan = OrdinalRewriter.rewritePlan(plan, shared::getTable);
-    return new PreparedFragment(ColumnPruner.prunePlan(plan), shared);
+    return new PreparedFragment(
+        FragmentRewriter.rewritePlan(fragment.plan(), shared::getTable), shared);
   }
 
   /** Combines partial results of disjoint sets of partitions into one with the same columns. */

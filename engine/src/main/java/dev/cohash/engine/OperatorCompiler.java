@@ -37,7 +37,6 @@ import dev.cohash.storage.PartitionSnapshot;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -55,7 +54,7 @@ final class OperatorCompiler {
   /**
    * The join tables of this scope. Those of a partition are shared by the workers on its morsels.
    */
-  private final Map<PlanNode, ScopedJoinTable> joinTables = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, ScopedJoinTable> joinTables = new IdentityHashMap<>();
 
   /** The tables of the enclosing partition that the operators of this morsel scope read. */
   private final List<ScopedJoinTable> partitionTables = new ArrayList<>();

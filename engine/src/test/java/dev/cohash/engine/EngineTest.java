@@ -49,7 +49,7 @@ class EngineTest {
   void failsPastMemoryLimit() {
     PlanNode sort =
         new PlanNode.Sort(createSequence(VALUE, 100_000), List.of(new SortKey(VALUE, true, true)));
-    ExecutionContext context = ExecutionContext.createSerial(() -> false, 500_000);
+    ExecutionContext context = ExecutionContext.createSerial(() -> false, 800_000);
     assertFailsWith(
         SqlState.PROGRAM_LIMIT_EXCEEDED, () -> Engine.executePlan(sort, List.of(), context));
     assertThat(Engine.executePlan(new PlanNode.Limit(sort, 1, 2L), List.of(), context).toRows())

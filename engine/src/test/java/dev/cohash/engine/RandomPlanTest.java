@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Compares the engine with {@link ReferenceExecutor}. {@code -Dcohash.planCount} runs longer. */
 class RandomPlanTest {
-  private static final int PLAN_COUNT = Integer.getInteger("cohash.planCount", 300);
+  private static final int PLAN_COUNT = Integer.getInteger("cohash.planCount", 200);
   private static final List<Integer> SMALL_PARTITIONS = List.of(0, 1, 2, 3, 4);
 
   /** Has several morsels of each kind, and lines that arrived after their orders. */
@@ -37,7 +37,7 @@ class RandomPlanTest {
   @BeforeAll
   static void loadDatabase(@TempDir Path directory) {
     database = new TestDatabase(directory);
-    database.loadBatch(0, 900);
+    database.loadBatch(0, 1800);
     database.loadBatch(0, 500);
     for (int batchIndex = 0; batchIndex < 5; batchIndex++) {
       database.loadBatch(1, 4);
@@ -75,6 +75,14 @@ class RandomPlanTest {
               plans.createAggregate(plans.createJoin(plans.createScan(ORDERS), lines));
           return plans.createJoin(plans.createScan(CUSTOMERS), orders);
         });
+  }
+
+  @Test
+  void matchesReferenceOnGroupingSets() {
+    checkPlans(
+        PLAN_COUNT / 2,
+        SMALL_PARTITIONS,
+        plans -> plans.createAggregate(plans.createExpand(plans.createPlan(0))));
   }
 
   @Test

@@ -191,11 +191,11 @@ final class RandomPlans {
   private PlanNode createTopN(PlanNode input) {
     return new PlanNode.Limit(
         new PlanNode.Sort(input, createSortKeys(input.getOutputs())),
-        chooseElement(List.of(0, 0, 3, 1500)),
-        random.nextInt(5) == 0 ? null : chooseElement(List.of(0L, 1L, 20L, 20L, 1200L)));
+        chooseElement(List.of(0, 0, 3, 4200)),
+        random.nextInt(5) == 0 ? null : chooseElement(List.of(0L, 1L, 20L, 20L, 4200L)));
   }
 
-  private PlanNode createExpand(PlanNode input) {
+  PlanNode createExpand(PlanNode input) {
     List<Variable> layout = input.getOutputs();
     List<Expression> masked = new ArrayList<>(layout);
     masked.replaceAll(item -> random.nextBoolean() ? item : Expressions.createNull(item.type()));

@@ -59,7 +59,7 @@ final class EmptyGroups {
   private void markFewGroups(GroupedRows rows, boolean @Nullable [] nulls, boolean[] flags) {
     int[] groups = rows.groups();
     for (int row = 0; row < rows.rowCount(); row++) {
-      if (flags[groups[row]] & (nulls == null || !nulls[row])) {
+      if (flags[groups[row]] && (nulls == null || !nulls[row])) {
         flags[groups[row]] = false;
       }
     }

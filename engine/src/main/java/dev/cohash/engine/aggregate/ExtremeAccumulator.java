@@ -121,7 +121,7 @@ final class ExtremeAccumulator implements Accumulator {
       }
       for (int row = 0; row < rowCount; row++) {
         long value = values[row] ^ complement;
-        if (value > output[groups[row]] & (nulls == null || !nulls[row])) {
+        if (value > output[groups[row]] && (nulls == null || !nulls[row])) {
           output[groups[row]] = value;
         }
       }

@@ -5,8 +5,8 @@ import java.util.stream.IntStream;
 
 /** The unit of vectorized work, and kernels over row indexes. */
 public final class Chunks {
-  /** The maximum row count of a chunk: a few columns of longs fit the L1 cache. */
-  public static final int CHUNK_SIZE = 1024;
+  /** The maximum row count of a chunk; see journal/engine.md for other sizes. */
+  public static final int CHUNK_SIZE = 4096;
 
   /** In an array of row indexes: no row. */
   public static final int NO_ROW = -1;

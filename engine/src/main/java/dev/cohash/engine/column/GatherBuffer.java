@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies chosen rows of a vector into reused arrays. A result is valid until the next call. */
 public final class GatherBuffer {
+  private static final int MIN_CAPACITY = 32;
+
   private long[] longs = {};
   private double[] doubles = {};
   private int[] codes = {};
@@ -45,7 +47,10 @@ public final class GatherBuffer {
     boolean[] output = reserveNulls(rowCount);
     for (int row = 0; row < rowCount; row++) {
       clampedRows[row] = Math.max(rows[row], 0);
-      output[row] = rows[row] < 0 | (sourceNulls != null && sourceNulls[clampedRows[row]]);
+      output[row] = rows[row] < 0;
+    }
+    for (int row = 0; sourceNulls != null && row < rowCount; row++) {
+      output[row] |= sourceNulls[clampedRows[row]];
     }
     return gatherValues(source, clampedRows, rowCount, output);
   }
@@ -70,24 +75,24 @@ public final class GatherBuffer {
       outputNulls = reserveNulls(rowCount);
       System.arraycopy(source.nulls(), start, outputNulls, 0, rowCount);
     }
-    switch (source) {
+    return switch (source) {
       case LongVector vector -> {
         System.arraycopy(vector.values(), start, reserveLongs(rowCount), 0, rowCount);
-        return new LongVector(longs, outputNulls, vector.min(), vector.max());
+        yield new LongVector(longs, outputNulls, vector.min(), vector.max());
       }
       case DoubleVector vector -> {
         System.arraycopy(vector.values(), start, reserveDoubles(rowCount), 0, rowCount);
-        return new DoubleVector(doubles, outputNulls);
+        yield new DoubleVector(doubles, outputNulls);
       }
       case TextVector vector -> {
         System.arraycopy(vector.codes(), start, reserveCodes(rowCount), 0, rowCount);
-        return new TextVector(codes, outputNulls, vector.dictionary());
+        yield new TextVector(codes, outputNulls, vector.dictionary());
       }
       case ObjectVector vector -> {
         System.arraycopy(vector.values(), start, reserveObjects(rowCount), 0, rowCount);
-        return new ObjectVector(objects, outputNulls);
+        yield new ObjectVector(objects, outputNulls);
       }
-    }
+    };
   }
 
   /** Returns {@code rowCount} copies of {@code value}. */
@@ -103,27 +108,27 @@ public final class GatherBuffer {
 
   private Vector gatherValues(
       Vector source, int[] rows, int rowCount, boolean @Nullable [] outputNulls) {
-    switch (source) {
+    return switch (source) {
       case LongVector vector -> {
         Kernels.getCurrent().gatherLongs(vector.values(), rows, rowCount, reserveLongs(rowCount));
-        return new LongVector(longs, outputNulls, vector.min(), vector.max());
+        yield new LongVector(longs, outputNulls, vector.min(), vector.max());
       }
       case DoubleVector vector -> {
         gatherDoubles(vector.values(), rows, rowCount, reserveDoubles(rowCount));
-        return new DoubleVector(doubles, outputNulls);
+        yield new DoubleVector(doubles, outputNulls);
       }
       case TextVector vector -> {
         Chunks.gatherInts(vector.codes(), rows, rowCount, reserveCodes(rowCount));
-        return new TextVector(codes, outputNulls, vector.dictionary());
+        yield new TextVector(codes, outputNulls, vector.dictionary());
       }
       case ObjectVector vector -> {
         @Nullable Object[] output = reserveObjects(rowCount);
         for (int row = 0; row < rowCount; row++) {
           output[row] = vector.values()[rows[row]];
         }
-        return new ObjectVector(output, outputNulls);
+        yield new ObjectVector(output, outputNulls);
       }
-    }
+    };
   }
 
   private static void gatherDoubles(double[] values, int[] rows, int rowCount, double[] output) {
@@ -133,7 +138,7 @@ public final class GatherBuffer {
   }
 
   private static int getCapacity(int rowCount) {
-    return Math.max(rowCount, Chunks.CHUNK_SIZE);
+    return Math.max(rowCount, Math.clamp(4L * rowCount, MIN_CAPACITY, Chunks.CHUNK_SIZE));
   }
 
   private long[] reserveLongs(int rowCount) {

@@ -83,7 +83,7 @@ public final class TextInterner {
     offsets = limits.growArray(offsets, entryCount + 2L);
     System.arraycopy(sourceBytes, start, bytes, offset, end - start);
     offsets[++entryCount] = offset + end - start;
-    slots[slot] = (long) hash << 32 | entryCount;
+    slots[slot] = ((long) hash << 32) | entryCount;
     dictionary = null;
     if (entryCount > slotMask / 2) {
       doubleSlots();
@@ -108,16 +108,16 @@ public final class TextInterner {
   }
 
   private static int hashBytes(byte[] bytes, int start, int end) {
-    long hash = end - start;
+    long hash = (long) end - start;
     int offset = start;
     for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
       hash = Long.rotateLeft((hash ^ (long) LONGS.get(bytes, offset)) * HASH_MULTIPLIER, 29);
     }
     long tail = 0;
     for (; offset < end; offset++) {
-      tail = tail << 8 | (bytes[offset] & 0xFF);
+      tail = (tail << 8) | (bytes[offset] & 0xFF);
     }
     hash = (hash ^ tail) * HASH_MULTIPLIER;
-    return (int) ((hash ^ hash >>> 32) * HASH_MULTIPLIER >>> 32);
+    return (int) (((hash ^ (hash >>> 32)) * HASH_MULTIPLIER) >>> 32);
   }
 }

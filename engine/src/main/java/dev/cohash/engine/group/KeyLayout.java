@@ -137,7 +137,7 @@ final class KeyLayout {
       for (int row = 0; row < rowCount; row++) {
         long code = codes.values()[row];
         boolean isOutlier =
-            codes.isNull(row) ? !range.isNullable() : code < range.min() | code > range.max();
+            codes.isNull(row) ? !range.isNullable() : code < range.min() || code > range.max();
         groups[row] |= isOutlier ? -1 : 0;
       }
     }

@@ -17,11 +17,11 @@ import java.util.stream.Stream;
  * id and name. One key is indexed directly where two would need a hash table, and the other columns
  * are read only for the first row of each group.
  */
-public final class DependentKeyRewriter {
+final class DependentKeyRewriter {
   private DependentKeyRewriter() {}
 
   /** Returns an equivalent plan with the same outputs. */
-  public static PlanNode rewritePlan(PlanNode plan, IntFunction<Table> tables) {
+  static PlanNode rewritePlan(PlanNode plan, IntFunction<Table> tables) {
     return Plans.transformBottomUp(
         plan,
         node ->

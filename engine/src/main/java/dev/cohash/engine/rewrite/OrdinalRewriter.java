@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  * whatever the key's columns are, and children store it. The rewritten nodes output further
  * variables, which {@link ColumnPruner} removes where they are unused.
  */
-public final class OrdinalRewriter {
+final class OrdinalRewriter {
   /**
    * States that {@code ordinal} is the row of a table whose primary key equals {@code key}, or NULL
    * if a variable of {@code key} is.
@@ -40,16 +40,17 @@ public final class OrdinalRewriter {
 
   private final IntFunction<Table> tables;
 
-  /** Negative, so that it differs from the ids of the query's own variables. */
-  private int nextVariableId = -1;
+  private final SyntheticVariables variables;
 
-  private OrdinalRewriter(IntFunction<Table> tables) {
+  private OrdinalRewriter(IntFunction<Table> tables, SyntheticVariables variables) {
     this.tables = tables;
+    this.variables = variables;
   }
 
   /** Returns an equivalent plan with the same outputs. */
-  public static PlanNode rewritePlan(PlanNode plan, IntFunction<Table> tables) {
-    return new OrdinalRewriter(tables).rewriteKeepingOutputs(plan);
+  static PlanNode rewritePlan(
+      PlanNode plan, IntFunction<Table> tables, SyntheticVariables variables) {
+    return new OrdinalRewriter(tables, variables).rewriteKeepingOutputs(plan);
   }
 
   private PlanNode rewriteKeepingOutputs(PlanNode node) {
@@ -96,7 +97,7 @@ public final class OrdinalRewriter {
     if (keyVariables == null) {
       return input;
     }
-    Variable ordinal = new Variable(nextVariableId--, "ordinal", DataType.INTEGER);
+    Variable ordinal = variables.createVariable("ordinal", DataType.INTEGER);
     return new Result(
         new PlanNode.Scan(
             scan.tableId(),

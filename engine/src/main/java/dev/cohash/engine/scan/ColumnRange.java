@@ -11,7 +11,9 @@ import dev.cohash.storage.ValueBounds;
  */
 public record ColumnRange(int outputIndex, long min, long max) {
   ColumnRange intersectRange(ColumnRange other) {
-    return new ColumnRange(outputIndex, Math.max(min, other.min), Math.min(max, other.max));
+    long greaterMin = Math.max(min, other.min);
+    long lesserMax = Math.min(max, other.max);
+    return new ColumnRange(outputIndex, greaterMin, lesserMax);
   }
 
   boolean acceptsNone(ValueBounds bounds) {

@@ -12,10 +12,10 @@ import java.util.function.Supplier;
  * of one table, together with their rows in some child tables.
  */
 public final class MorselQueue {
-  private static final int MORSEL_ROW_COUNT = 32 * Chunks.CHUNK_SIZE;
+  private static final int MORSEL_ROW_COUNT = 16 * Chunks.CHUNK_SIZE;
 
   /** With children, the tables of one morsel's joins and groupings should fit the L2 cache. */
-  private static final int PARENT_MORSEL_ROW_COUNT = 4 * Chunks.CHUNK_SIZE;
+  private static final int PARENT_MORSEL_ROW_COUNT = 2 * Chunks.CHUNK_SIZE;
 
   private final int tableId;
   private final Set<Integer> childTableIds;

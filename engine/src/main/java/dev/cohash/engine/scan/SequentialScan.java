@@ -67,7 +67,7 @@ public final class SequentialScan extends TableScan {
     return 0;
   }
 
-  /** A chunk ends with its block, but takes in the following segments that fit whole. */
+  /** A chunk ends with a block, but takes in the following segments that fit whole. */
   private int findChunkEnd(int start) {
     while (table.getSegmentStart(segmentIndex + 1) <= start) {
       segmentIndex++;
@@ -79,7 +79,7 @@ public final class SequentialScan extends TableScan {
       lastSegment++;
     }
     int end = Math.min(rangeEnd, table.getSegmentStart(lastSegment + 1));
-    return end - start <= CHUNK_SIZE ? end : start + BLOCK_ROW_COUNT - offsetInBlock;
+    return end - start <= CHUNK_SIZE ? end : start + CHUNK_SIZE - offsetInBlock;
   }
 
   /** Moves to the morsel's children in the next segment that has any. */

@@ -2,6 +2,7 @@ package dev.cohash.engine.sort;
 
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.engine.column.ExecutionLimits;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -37,15 +38,50 @@ public final class RowSorter {
       order[row] = row;
     }
     startPass();
-    for (SortColumn column : columns.reversed()) {
-      addColumn(column);
+    List<SortColumn> encoded = new ArrayList<>();
+    for (SortColumn column : columns) {
+      encoded.add(
+          new SortColumn(
+              OrderCodes.encodeValues(column.values(), rowCount),
+              column.descending(),
+              column.nullsFirst()));
     }
+    // The sort is stable, so trailing keys by which the input is already sorted need no pass.
+    int unsortedCount = 0;
+    while (!isSorted(encoded.subList(unsortedCount, encoded.size()))) {
+      unsortedCount++;
+    }
+    encoded.subList(0, unsortedCount).reversed().forEach(this::addColumn);
     finishPass();
     return order;
   }
 
+  private boolean isSorted(List<SortColumn> columns) {
+    for (int row = 1; row < rowCount; row++) {
+      int comparison = 0;
+      for (int index = 0; comparison == 0 && index < columns.size(); index++) {
+        comparison = compareWithPrevious(columns.get(index), row);
+      }
+      if (comparison < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int compareWithPrevious(SortColumn column, int row) {
+    LongVector codes = (LongVector) column.values();
+    if (codes.isNull(row) || codes.isNull(row - 1)) {
+      return Boolean.compare(
+          codes.isNull(row) != column.nullsFirst(), codes.isNull(row - 1) != column.nullsFirst());
+    }
+
+    long complement = column.descending() ? -1 : 0;
+    return Long.compare(codes.values()[row] ^ complement, codes.values()[row - 1] ^ complement);
+  }
+
   private void addColumn(SortColumn column) {
-    LongVector codes = OrderCodes.encodeValues(column.values(), rowCount);
+    LongVector codes = (LongVector) column.values();
     if (codes.min() > codes.max()) {
       return;
     }

@@ -60,7 +60,7 @@ final class FrameAggregates {
     Reducer reducer =
         (left, right) ->
             left == null
-                    || (right != null && (ValueOrder.compareValues(right, left) > 0) == isMaximum)
+                    || (right != null && (ValueOrder.compareValues(left, right) < 0) == isMaximum)
                 ? right
                 : left;
     VectorBuilder results = new VectorBuilder(type);

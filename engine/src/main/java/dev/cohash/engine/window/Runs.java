@@ -20,7 +20,7 @@ record Runs(int[] runIndexes, int[] starts) {
       for (int row = 1; row < rowCount; row++) {
         boolean isNull = codes.isNull(row);
         isStart[row] |=
-            isNull != codes.isNull(row - 1) | (!isNull & values[row] != values[row - 1]);
+            isNull != codes.isNull(row - 1) || (!isNull && values[row] != values[row - 1]);
       }
     }
     int[] runIndexes = new int[rowCount];

@@ -100,7 +100,7 @@ final class WindowFunctions {
           checkPositive(tileCounts.values()[start], "ntile", SqlState.INVALID_ARGUMENT_FOR_NTILE);
       long smallSize = getPartitionSize(row) / tileCount;
       long largeTileCount = getPartitionSize(row) % tileCount;
-      long position = row - start;
+      long position = (long) row - start;
       results.appendLong(
           position < largeTileCount * (smallSize + 1)
               ? position / (smallSize + 1) + 1

@@ -67,7 +67,7 @@ class GroupTableTest {
   private static Batch createChunk(Random random, List<DataType> types, long origin, int bitCount) {
     boolean hasNulls = random.nextInt(6) == 0;
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (int rowCount = 1 + random.nextInt(Chunks.CHUNK_SIZE); rowCount > 0; rowCount--) {
+    for (int rowCount = 1 + random.nextInt(1000); rowCount > 0; rowCount--) {
       List<@Nullable Object> row = new ArrayList<>();
       while (row.size() < types.size()) {
         long offset = bitCount == 0 ? 0 : random.nextLong() >>> -(1 + random.nextInt(bitCount));

@@ -1,0 +1,135 @@
+package dev.cohash.engine.rewrite;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Computes grouping sets from the finest one. Where one set has the keys of all others, as in a
+ * ROLLUP or in the sets behind a percentile, the input is aggregated once by those keys, and only
+ * the resulting groups are repeated per set.
+ */
+final class ExpandRewriter {
+  private static final Set<AggregateFunction> DECOMPOSABLE_FUNCTIONS =
+      EnumSet.of(
+          AggregateFunction.COUNT,
+          AggregateFunction.SUM,
+          AggregateFunction.MIN,
+          AggregateFunction.MAX);
+
+  private final PlanNode.Aggregate aggregate;
+  private final PlanNode.Expand expand;
+  private final SyntheticVariables variables;
+
+  /** For each projection, the expression of each output of the Expand. */
+  private final List<Map<Variable, Expression>> definitions = new ArrayList<>();
+
+  /** The output of each distinct call of the first aggregation. */
+  private final Map<AggregateCall, Variable> partialOutputs = new LinkedHashMap<>();
+
+  private ExpandRewriter(
+      PlanNode.Aggregate aggregate, PlanNode.Expand expand, SyntheticVariables variables) {
+    this.aggregate = aggregate;
+    this.expand = expand;
+    this.variables = variables;
+    for (List<Expression> projection : expand.projections()) {
+      definitions.add(new HashMap<>());
+      for (int index = 0; index < projection.size(); index++) {
+        definitions.getLast().put(expand.outputs().get(index), projection.get(index));
+      }
+    }
+  }
+
+  static PlanNode rewritePlan(PlanNode plan, SyntheticVariables variables) {
+    return Plans.transformBottomUp(
+        plan,
+        node ->
+            node instanceof PlanNode.Aggregate aggregate
+                    && aggregate.input() instanceof PlanNode.Expand expand
+                    && aggregate.calls().stream().allMatch(ExpandRewriter::isDecomposable)
+                ? new ExpandRewriter(aggregate, expand, variables).rewriteAggregate()
+                : node);
+  }
+
+  private static boolean isDecomposable(AggregateCall call) {
+    return DECOMPOSABLE_FUNCTIONS.contains(call.function())
+        && !call.distinct()
+        && call.orderBy().isEmpty();
+  }
+
+  private PlanNode rewriteAggregate() {
+    Set<Variable> finestKeys = new LinkedHashSet<>();
+    int maxKeyCount = 0;
+    List<List<Expression>> projections = new ArrayList<>();
+    for (Map<Variable, Expression> definition : definitions) {
+      List<Expression> keys = aggregate.keys().stream().map(definition::get).toList();
+      if (!keys.stream().allMatch(ExpandRewriter::keepsGroups)) {
+        return aggregate;
+      }
+      Set<Variable> keyVariables = new LinkedHashSet<>();
+      keys.forEach(key -> Expressions.collectVariables(key, keyVariables));
+      finestKeys.addAll(keyVariables);
+      maxKeyCount = Math.max(maxKeyCount, keyVariables.size());
+      projections.add(new ArrayList<>(keys));
+      aggregate.calls().forEach(call -> projections.getLast().add(addPartial(call, definition)));
+    }
+    return finestKeys.isEmpty() || maxKeyCount < finestKeys.size()
+        ? aggregate
+        : createPlan(List.copyOf(finestKeys), projections);
+  }
+
+  /** Returns whether grouping by the variable of {@code key} makes about as many groups. */
+  private static boolean keepsGroups(Expression key) {
+    return switch (Expressions.stripLosslessCasts(key)) {
+      case Call call ->
+          call.function() == ScalarFunction.CAST
+              && call.type().kind().isFloatingPoint()
+              && call.arguments().getFirst() instanceof Variable;
+      default -> true;
+    };
+  }
+
+  private Expression addPartial(AggregateCall call, Map<Variable, Expression> definition) {
+    AggregateCall partial =
+        Plans.mapExpressions(call, item -> Expressions.substituteVariables(item, definition));
+    if (partial.arguments().stream()
+        .anyMatch(item -> item instanceof Literal(_, Object value) && value == null)) {
+      return call.function() == AggregateFunction.COUNT
+          ? Expressions.createBigint(0)
+          : Expressions.createNull(call.output().type());
+    }
+    return partialOutputs.computeIfAbsent(
+        partial, _ -> variables.createVariable("partial", call.output().type()));
+  }
+
+  private PlanNode createPlan(List<Variable> finestKeys, List<List<Expression>> projections) {
+    List<AggregateCall> partialCalls = new ArrayList<>();
+    partialOutputs.forEach((call, output) -> partialCalls.add(call.replaceOutput(output)));
+    List<Variable> outputs = new ArrayList<>(aggregate.keys());
+    List<AggregateCall> finalCalls = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      outputs.add(variables.createVariable("partial", call.output().type()));
+      AggregateFunction merge =
+          call.function() == AggregateFunction.COUNT ? AggregateFunction.SUM : call.function();
+      finalCalls.add(AggregateCall.createCall(call.output(), merge, outputs.getLast()));
+    }
+    PlanNode groups = new PlanNode.Aggregate(expand.input(), finestKeys, partialCalls);
+    return new PlanNode.Aggregate(
+        new PlanNode.Expand(groups, outputs, projections), aggregate.keys(), finalCalls);
+  }
+}

@@ -1,0 +1,19 @@
+package dev.cohash.engine.rewrite;
+
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.plan.PlanNode;
+import java.util.function.IntFunction;
+
+/** Applies the engine's rewrites to the plan of a fragment. */
+public final class FragmentRewriter {
+  private FragmentRewriter() {}
+
+  /** Returns an equivalent plan with the same outputs. {@code tables} looks a table up by id. */
+  public static PlanNode rewritePlan(PlanNode original, IntFunction<Table> tables) {
+    SyntheticVariables variables = new SyntheticVariables();
+    PlanNode plan = ExpandRewriter.rewritePlan(original, variables);
+    plan = DependentKeyRewriter.rewritePlan(plan, tables);
+    plan = OrdinalRewriter.rewritePlan(plan, tables, variables);
+    return ColumnPruner.prunePlan(plan);
+  }
+}
