@@ -25,6 +25,7 @@ public final class PlanProperties {
   record Dependency(Collection<Variable> determinant, Collection<Variable> dependents) {}
 
   final Set<Variable> nonNullVariables = new HashSet<>();
+  final Set<Variable> nullVariables = new HashSet<>();
   final Map<Variable, ColumnReference> sourceColumns = new HashMap<>();
   final List<Dependency> dependencies = new ArrayList<>();
   final List<PartitionKey> partitionKeys = new ArrayList<>();
@@ -51,6 +52,11 @@ public final class PlanProperties {
   /** Returns false if {@code expression}, over the plan's outputs, is proven never to be NULL. */
   public boolean isNullable(Expression expression) {
     return NullAnalysis.isNullable(expression, nonNullVariables);
+  }
+
+  /** Returns whether {@code expression} is proven to be NULL in every row. */
+  public boolean isAlwaysNull(Expression expression) {
+    return NullAnalysis.propagatesNull(expression, nullVariables);
   }
 
   /** Returns the column of which {@code variable} holds a value, or else NULL. */
@@ -123,6 +129,7 @@ public final class PlanProperties {
   PlanProperties createCopy() {
     PlanProperties copy = new PlanProperties();
     copy.nonNullVariables.addAll(nonNullVariables);
+    copy.nullVariables.addAll(nullVariables);
     copy.sourceColumns.putAll(sourceColumns);
     copy.dependencies.addAll(dependencies);
     copy.partitionKeys.addAll(partitionKeys);

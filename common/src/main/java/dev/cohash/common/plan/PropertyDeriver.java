@@ -211,6 +211,9 @@ public final class PropertyDeriver {
     for (Assignment assignment : project.assignments()) {
       Variable output = assignment.output();
       Expression expression = Expressions.stripLosslessCasts(assignment.expression());
+      if (properties.isAlwaysNull(expression)) {
+        properties.nullVariables.add(output);
+      }
       if (expression instanceof Variable source) {
         if (!source.equals(output)) {
           addAlias(properties, source, output, assignment.expression().equals(source));
@@ -297,6 +300,7 @@ public final class PropertyDeriver {
   private static void addJoinInput(
       PlanProperties properties, PlanProperties input, boolean nullExtended) {
     properties.partitioned |= input.partitioned;
+    properties.nullVariables.addAll(input.nullVariables);
     properties.sourceColumns.putAll(input.sourceColumns);
     properties.partitionKeys.addAll(input.partitionKeys);
     if (!nullExtended) {

@@ -127,6 +127,13 @@ public final class Joins {
 
   /** Returns whether rows that match on {@code keys} are always in the same partition. */
   public static boolean isColocated(PlanProperties left, PlanProperties right, List<JoinKey> keys) {
+    if (keys.stream()
+        .anyMatch(
+            key ->
+                !key.nullsEqual()
+                    && (left.isAlwaysNull(key.left()) || right.isAlwaysNull(key.right())))) {
+      return true;
+    }
     List<JoinKey> nonNullKeys =
         keys.stream()
             .filter(

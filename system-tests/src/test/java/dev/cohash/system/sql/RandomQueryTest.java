@@ -22,12 +22,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares seeded random queries with DuckDB. System properties select a longer run: {@code
- * random.queryCount} per schema, {@code random.firstSeed}, and {@code random.dataSeed}.
+ * random.queryCount} per schema, {@code random.firstSeed}, and {@code random.dataSeed}. With {@code
+ * random.referenceUrl}, a PostgreSQL server with the C locale and {@code search_path=pg_temp} is
+ * the reference instead, which decides whether a difference is a fault of DuckDB.
  */
 final class RandomQueryTest {
-  private static final int QUERY_COUNT = Integer.getInteger("random.queryCount", 300);
+  private static final int QUERY_COUNT = Integer.getInteger("random.queryCount", 200);
   private static final long FIRST_SEED = Long.getLong("random.firstSeed", 0);
   private static final long DATA_SEED = Long.getLong("random.dataSeed", 2);
+  private static final String REFERENCE_URL =
+      System.getProperty("random.referenceUrl", "jdbc:duckdb:;threads=1");
   private static final int REPORTED_FAILURE_COUNT = 30;
 
   /** Every n-th query also runs on a sample, where it must give a labeled answer. */
@@ -35,14 +39,17 @@ final class RandomQueryTest {
 
   static Stream<Arguments> listSchemas() {
     return Stream.of(
-        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED), 7),
-        Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED), 5),
-        Arguments.of(SyntheticSchema.createSparseSchema(DATA_SEED), 16));
+        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED), 7, false),
+        Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED), 5, false),
+        Arguments.of(SyntheticSchema.createSparseSchema(DATA_SEED), 16, false),
+        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED + 1), 3, true),
+        Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED + 1), 2, true));
   }
 
   @ParameterizedTest
   @MethodSource("listSchemas")
-  void matchesDuckDb(SyntheticSchema schema, int partitionCount, @TempDir Path directory)
+  void matchesReference(
+      SyntheticSchema schema, int partitionCount, boolean modified, @TempDir Path directory)
       throws IOException, SQLException {
     List<String> failures = new ArrayList<>();
     int comparedCount = 0;
@@ -50,16 +57,19 @@ final class RandomQueryTest {
     try (TestCluster cluster = TestCluster.start(directory, 2, partitionCount);
         Connection cohash = cluster.openConnection();
         Connection sampled = cluster.openConnection();
-        Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
-      Sql.execute(duckDb, "SET threads = 1");
+        Connection reference = DriverManager.getConnection(REFERENCE_URL)) {
       Sql.execute(sampled, "SET cohash.sample_percent = 50");
       schema.loadTables(cohash, true);
-      schema.loadTables(duckDb, false);
+      schema.loadTables(reference, false);
+      if (modified) {
+        Modifications.modifyTables(schema, cohash, true);
+        Modifications.modifyTables(schema, reference, false);
+      }
       for (long seed = FIRST_SEED; comparedCount < QUERY_COUNT; seed++) {
         GeneratedQuery query = QueryGenerator.generateQuery(schema, seed);
-        Optional<ResultTable> expected = executeReference(duckDb, query);
+        Optional<ResultTable> expected = executeReference(reference, query);
         assertThat(seed - FIRST_SEED - comparedCount)
-            .as("queries that DuckDB rejects")
+            .as("queries that the reference rejects")
             .isLessThan(QUERY_COUNT / 10 + 10);
         if (expected.isPresent()) {
           comparedCount++;
@@ -71,6 +81,7 @@ final class RandomQueryTest {
           if (failure.isPresent()) {
             failures.add(
                 "\n%s seed %d: %s\n%s\n".formatted(schema, seed, query.sql(), failure.get()));
+            System.out.println(failures.getLast());
           }
         }
       }
@@ -85,11 +96,12 @@ final class RandomQueryTest {
   }
 
   /** Returns empty for the few shapes that DuckDB does not implement. */
-  private static Optional<ResultTable> executeReference(Connection duckDb, GeneratedQuery query) {
+  private static Optional<ResultTable> executeReference(
+      Connection reference, GeneratedQuery query) {
     try {
-      return Optional.of(ResultTable.executeQuery(duckDb, query.sql()));
+      return Optional.of(ResultTable.executeQuery(reference, query.sql()));
     } catch (SQLException error) {
-      System.out.printf("DuckDB rejects %s: %s%n", query.sql(), error.getMessage());
+      System.out.printf("The reference rejects %s: %s%n", query.sql(), error.getMessage());
       return Optional.empty();
     }
   }
