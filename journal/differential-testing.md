@@ -1,0 +1,32 @@
+# Differential testing of SQL
+
+## The problem
+
+A distributed plan can be wrong in ways that still look plausible: a group returned once per
+partition, an unmatched row counted 4,000 times. Hand-written cases cover the faults that someone has
+thought of, so three references are used: PostgreSQL for 200 written queries and their result types,
+the TPC-H answers, and DuckDB for generated queries.
+
+DuckDB is the reference of the generator because it runs inside the test's JVM, so CI needs no server.
+It costs some expressiveness: the generator never compares or groups on a quotient, keeps doubles to
+multiples of 1/4, and orders a top-N by all columns. That hid one real fault
+([planner.md](planner.md), on subplans that are evaluated twice).
+
+The generator joins partitioned rows only on hierarchy keys, but correlates subqueries on anything. A
+refusal therefore counts as a failure, and most findings were refusals. The tables are small and skewed,
+with NULL in every kind of key, so that empty groups and unmatched rows are the usual case.
+
+## Findings
+
+| Fault | Found by |
+|---|---|
+| The binder looked up a qualified `GROUP BY` column without its qualifier | Written and generated queries |
+| An outer join stayed outer below an inner join on its optional side, and the join order then found no local key | Refusals, 1 in 130 queries |
+| The same below a window that was later removed or became a join | Refusals |
+| A union lost its partition key if one branch had two equal columns | A refusal |
+| A join on a column that is always NULL was taken for a join off the keys | Refusals |
+| Dropping a dependent group key defined its variable twice, and the estimator recursed without end | The run on a sample |
+| The estimator took a `count(*)` for an extreme and failed | The run on a sample |
+
+The run on a sample checks only that an answer arrives with its label. It is cheap, and reaches plan
+shapes that the coverage tests do not.
