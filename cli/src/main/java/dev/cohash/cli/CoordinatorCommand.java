@@ -14,7 +14,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "coordinator", description = "Runs a coordinator in the foreground.")
+@Command(
+    name = "coordinator",
+    description = "Runs a coordinator in the foreground.",
+    defaultValueProvider = ConfigurationFile.class)
 final class CoordinatorCommand implements Callable<Integer> {
   @Mixin private ServerOptions server;
 

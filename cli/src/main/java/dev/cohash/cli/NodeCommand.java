@@ -9,7 +9,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "node", description = "Runs a data node in the foreground.")
+@Command(
+    name = "node",
+    description = "Runs a data node in the foreground.",
+    defaultValueProvider = ConfigurationFile.class)
 final class NodeCommand implements Callable<Integer> {
   @Mixin private ServerOptions server;
 

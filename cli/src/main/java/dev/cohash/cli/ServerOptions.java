@@ -20,6 +20,12 @@ import picocli.CommandLine.Option;
 /** What the {@code coordinator} and {@code node} commands have in common. */
 final class ServerOptions {
   @Option(
+      names = ConfigurationFile.OPTION_NAME,
+      paramLabel = "FILE",
+      description = "A file of NAME = VALUE lines, for the options that the command line omits.")
+  @Nullable Path configurationFile;
+
+  @Option(
       names = "--id",
       required = true,
       showDefaultValue = Help.Visibility.NEVER,

@@ -1,5 +1,6 @@
 package dev.cohash.planner;
 
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
@@ -61,7 +62,7 @@ public final class Planner {
    * Returns a plan without subqueries in which every scan is below a Gather. The plan relies on the
    * NULL counts of {@code manifest}, so it is valid only at that load version.
    *
-   * @throws dev.cohash.common.error.SqlException 0A000 if the query cannot run on this layout
+   * @throws SqlException 0A000 if the query cannot run on this layout
    */
   public static QueryPlan planQuery(QueryPlan query, Catalog catalog, Manifest manifest) {
     PlannerContext context = new PlannerContext(catalog, manifest, query.variables());

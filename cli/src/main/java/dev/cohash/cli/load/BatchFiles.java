@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,10 @@ record BatchFiles(String name, boolean identifiedByContent, List<TableFile> file
     }
     checkArgument(!batches.isEmpty(), "%s holds no data files", String.join(", ", arguments));
     return batches;
+  }
+
+  BatchFiles selectFiles(Predicate<TableFile> filter) {
+    return new BatchFiles(name, identifiedByContent, files.stream().filter(filter).toList());
   }
 
   long getByteCount() {

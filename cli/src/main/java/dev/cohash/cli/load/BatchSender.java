@@ -56,7 +56,7 @@ final class BatchSender {
     }
     Hasher hasher = Hashing.sha256().newHasher();
     for (BatchFiles.TableFile file : batch.files()) {
-      hasher.putInt(catalog.getTable(file.tableName()).id()).putLong(file.byteCount());
+      hasher.putInt(catalog.getTable(file).id()).putLong(file.byteCount());
       MoreFiles.asByteSource(file.path()).copyTo(Funnels.asOutputStream(hasher));
     }
     return batch.name() + "@" + hasher.hash().toString().substring(0, FINGERPRINT_CHARS);
@@ -101,7 +101,7 @@ final class BatchSender {
     Map<String, Long> rowCounts = new LinkedHashMap<>();
     for (BatchFiles.TableFile file : batch.files()) {
       long rowCount = readFile(file, rows -> CopyWriter.copyRows(driver, rows, upsert));
-      rowCounts.merge(catalog.getTable(file.tableName()).name(), rowCount, Long::sum);
+      rowCounts.merge(catalog.getTable(file).name(), rowCount, Long::sum);
     }
     return new Upload(batchId, rowCounts);
   }
@@ -126,21 +126,19 @@ final class BatchSender {
 
   /** Opens {@code file}, and names it in every failure that its content causes. */
   private long readFile(BatchFiles.TableFile file, FileReader reader) throws SQLException {
-    try {
-      Table table = catalog.getTable(file.tableName());
-      try (RowSource source =
-          RowSource.openFile(
-              file.path(), table, options, bytes -> progress.setPosition(file, bytes))) {
-        FileRows rows = new FileRows(source, table, options);
-        List<String> absentNames = rows.listAbsentColumns().stream().map(Column::name).toList();
-        if (!absentNames.isEmpty()) {
-          progress.printWarning(
-              "%s: the columns %s are absent, and NULL".formatted(file.path(), absentNames));
-        }
-        long rowCount = reader.readFile(rows);
-        progress.setPosition(file, file.byteCount());
-        return rowCount;
+    Table table = catalog.getTable(file);
+    try (RowSource source =
+        RowSource.openFile(
+            file.path(), table, options, bytes -> progress.setPosition(file, bytes))) {
+      FileRows rows = new FileRows(source, table, options);
+      List<String> absentNames = rows.listAbsentColumns().stream().map(Column::name).toList();
+      if (!absentNames.isEmpty()) {
+        progress.printWarning(
+            "%s: the columns %s are absent, and NULL".formatted(file.path(), absentNames));
       }
+      long rowCount = reader.readFile(rows);
+      progress.setPosition(file, file.byteCount());
+      return rowCount;
     } catch (SqlException e) {
       throw BadRows.addFile(file, e);
     } catch (UncheckedIOException e) {

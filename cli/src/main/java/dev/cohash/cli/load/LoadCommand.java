@@ -3,13 +3,17 @@ package dev.cohash.cli.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cohash.cli.client.ConnectionOptions;
+import dev.cohash.common.catalog.Table;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -55,6 +59,15 @@ public final class LoadCommand implements Callable<Integer> {
   private int jobCount = 1;
 
   @Option(
+      names = "--first",
+      split = ",",
+      paramLabel = "TABLE",
+      showDefaultValue = Help.Visibility.NEVER,
+      description =
+          "Loads these tables of every directory before the rest, as batches of their own. Name the tables that other directories reference, so that commits can overlap.")
+  private List<String> firstTableNames = new ArrayList<>();
+
+  @Option(
       names = "--retries",
       paramLabel = "COUNT",
       description = "Retries of a batch after a transient failure, each on the next coordinator.")
@@ -89,8 +102,27 @@ public final class LoadCommand implements Callable<Integer> {
               ? new BatchChecker(coordinators, sender, maxErrorCount, progress)
                   .checkBatches(batches)
               : new LoadScheduler(coordinators, sender, upsert, progress)
-                  .loadBatches(batches, jobCount);
+                  .loadStages(splitStages(batches, catalog), jobCount);
       return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
     }
+  }
+
+  /** Returns the batches of the {@code --first} tables, and then those of the other tables. */
+  private List<List<BatchFiles>> splitStages(List<BatchFiles> batches, TargetCatalog catalog) {
+    checkArgument(
+        firstTableNames.isEmpty() || batches.getFirst().identifiedByContent(),
+        "--first applies to directories, not to files");
+    List<Table> firstTables = firstTableNames.stream().map(catalog::getTable).toList();
+    return Stream.of(true, false)
+        .map(
+            isFirst ->
+                batches.stream()
+                    .map(
+                        batch ->
+                            batch.selectFiles(
+                                file -> firstTables.contains(catalog.getTable(file)) == isFirst))
+                    .filter(batch -> !batch.files().isEmpty())
+                    .toList())
+        .toList();
   }
 }

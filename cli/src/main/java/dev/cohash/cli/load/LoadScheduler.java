@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class LoadScheduler {
   private final Coordinators coordinators;
   private final BatchSender sender;
+  private final boolean upsert;
   private final Progress progress;
   private final AtomicInteger finishedBatchCount = new AtomicInteger();
   private final AtomicLong rowCount = new AtomicLong();
@@ -30,12 +31,30 @@ final class LoadScheduler {
   LoadScheduler(Coordinators coordinators, BatchSender sender, boolean upsert, Progress progress) {
     this.coordinators = coordinators;
     this.sender = sender;
-    this.commitsInOrder = upsert;
+    this.upsert = upsert;
     this.progress = progress;
   }
 
-  /** Returns whether every batch is committed. */
-  boolean loadBatches(List<BatchFiles> batches, int jobCount) {
+  /** Loads one stage after the other, and returns whether every batch is committed. */
+  boolean loadStages(List<List<BatchFiles>> stages, int jobCount) {
+    stages.forEach(batches -> loadBatches(batches, jobCount));
+    int batchCount = stages.stream().mapToInt(List::size).sum();
+    if (batchCount > 1) {
+      progress.printResult(
+          String.format(
+              Locale.ROOT,
+              "%,d of %,d batches are committed; this run loaded %,d rows in %.1f s.%s",
+              finishedBatchCount.get(),
+              batchCount,
+              rowCount.get(),
+              progress.getElapsedSeconds(),
+              hasFailed ? " Repeat the command to resume." : ""));
+    }
+    return finishedBatchCount.get() == batchCount;
+  }
+
+  private void loadBatches(List<BatchFiles> batches, int jobCount) {
+    commitsInOrder = upsert;
     try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
       // True once every batch before the next one is committed; false if one is not.
       CompletableFuture<Boolean> prefix = CompletableFuture.completedFuture(true);
@@ -49,18 +68,6 @@ final class LoadScheduler {
       }
       prefix.join();
     }
-    if (batches.size() > 1) {
-      progress.printResult(
-          String.format(
-              Locale.ROOT,
-              "%,d of %,d batches are committed; this run loaded %,d rows in %.1f s.%s",
-              finishedBatchCount.get(),
-              batches.size(),
-              rowCount.get(),
-              progress.getElapsedSeconds(),
-              hasFailed ? " Repeat the command to resume." : ""));
-    }
-    return finishedBatchCount.get() == batches.size();
   }
 
   private boolean tryBatch(BatchFiles batch, CompletableFuture<Boolean> predecessors) {

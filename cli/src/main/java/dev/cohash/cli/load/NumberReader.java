@@ -9,7 +9,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites a number as SQL spells it, unless that needs a guess or loses digits. */
+/**
+ * Rewrites a number as SQL spells it, unless that needs a guess or loses digits. One instance reads
+ * one file.
+ */
 final class NumberReader {
   private static final String SEPARATOR_HINT =
       "Pass --decimal-separator . or --decimal-separator , to say how the file writes numbers.";
@@ -20,15 +23,23 @@ final class NumberReader {
   private static final Pattern WITH_SEPARATORS =
       Pattern.compile("[-+]?[\\d.," + SPACES + "]++(?:[eE][-+]?\\d++)?");
 
-  private final @Nullable Character decimalSeparator;
-  private final @Nullable Pattern localizedForm;
+  /** Matches a number whose only separator cannot be one of thousands. */
+  private static final Pattern UNAMBIGUOUS_FRACTION =
+      Pattern.compile("[-+]?(?:0[.,]\\d+|\\d+[.,](?:\\d{1,2}|\\d{4,}))");
+
+  private static final Pattern POINT_FORM = compileLocalizedForm('.');
+  private static final Pattern COMMA_FORM = compileLocalizedForm(',');
+
+  /** From the option or, in a file of unknown style, from the first number that shows it. */
+  private @Nullable Character decimalSeparator;
+
   private final RowSource.NumberStyle style;
   private final boolean rounds;
 
   NumberReader(FileOptions options, RowSource.NumberStyle style) {
     this.style = style;
     decimalSeparator = style == RowSource.NumberStyle.TYPED ? null : options.decimalSeparator;
-    localizedForm = decimalSeparator == null ? null : compileLocalizedForm(decimalSeparator);
+
     rounds = options.round;
   }
 
@@ -71,19 +82,27 @@ final class NumberReader {
       }
     }
     int scale = text.length() - pointIndex - 1;
+    boolean pointIsDecimal =
+        decimalSeparator == null ? style != RowSource.NumberStyle.UNKNOWN : decimalSeparator == '.';
     return pointIndex < 0
-        || (decimalSeparator == null && scale > 0 && scale != 3 && scale <= type.scale());
+        || (pointIsDecimal && scale > 0 && (scale <= type.scale() || !type.hasLongEncoding()));
   }
 
   private String removeSeparators(String text) {
     if (!WITH_SEPARATORS.matcher(text).matches()) {
       return text;
     }
-    if (localizedForm != null) {
-      Matcher parts = localizedForm.matcher(text);
+    if (decimalSeparator == null
+        && style == RowSource.NumberStyle.UNKNOWN
+        && UNAMBIGUOUS_FRACTION.matcher(text).matches()) {
+      decimalSeparator = text.contains(",") ? ',' : '.';
+    }
+    if (decimalSeparator != null) {
+      Matcher parts = (decimalSeparator == '.' ? POINT_FORM : COMMA_FORM).matcher(text);
       if (!parts.matches()) {
         throw createSeparatorError(
-            "the number does not fit --decimal-separator " + decimalSeparator);
+            "the number does not fit the file's decimal separator \"%s\""
+                .formatted(decimalSeparator));
       }
       return parts.group("whole").replaceAll("[.," + SPACES + "]", "")
           + parts.group("rest").replace(',', '.');

@@ -1,5 +1,8 @@
 package dev.cohash.cli.load;
 
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import com.google.common.base.Throwables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.catalog.Table;
@@ -36,7 +39,14 @@ final class ParquetSource implements RowSource {
   private static final int DECODER_THREAD_COUNT = 2;
   private static final int ROWS_PER_PROGRESS_REPORT = 1 << 14;
 
-  private final long byteCount;
+  /** Hardwood announces its decoder at level INFO. The field keeps the logger's level alive. */
+private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+static {
+LIBRARY_LOG.setLevel(Level.WARNING);
+}
+
+private final long byteCount;
   private final LongConsumer positionListener;
   private final HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
   private final ParquetFileReader file;
@@ -140,19 +150,22 @@ final class ParquetSource implements RowSource {
           ? Long.toUnsignedString(rows.getLong(index))
           : Integer.toUnsignedString(rows.getInt(index));
     }
-    Object value = rows.getValue(index);
+    if (column.type() == PhysicalType.BYTE_ARRAY && (column.logicalType() == null || column.logicalType() instanceof LogicalType.StringType)) {
+return decodeText(column, rows.getBinary(index));
+}
+Object value = column.type() == PhysicalType.INT96 ? rows.getTimestamp(index) : rows.getValue(index);
     return switch (value) {
       case BigDecimal decimal -> decimal.toPlainString();
       case String _, Number _, Boolean _, UUID _ -> value.toString();
       case LocalDate _ -> TextFormat.formatValue(DataType.DATE, value, ZoneOffset.UTC);
       case LocalDateTime _ -> TextFormat.formatValue(DataType.TIMESTAMP, value, ZoneOffset.UTC);
       case Instant _ -> TextFormat.formatValue(DataType.TIMESTAMPTZ, value, ZoneOffset.UTC);
-      case byte[] bytes when column.logicalType() == null -> decodeText(column, bytes);
+      case byte[] _ -> throw createTypeError(column.name(), "binary data");
       default -> throw createTypeError(column.name(), "of type " + column.logicalType());
     };
   }
 
-  /** Some writers do not annotate their strings. */
+  /** Fails on malformed UTF-8, which the library would replace. */
   private static String decodeText(ColumnSchema column, byte[] bytes) {
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
@@ -168,6 +181,6 @@ final class ParquetSource implements RowSource {
   }
 
   private static SqlException createReadError(Exception cause) {
-    return BadRows.createFormatError("the Parquet data is unreadable: " + cause.getMessage(), null);
+    return BadRows.createFormatError("the Parquet data is unreadable: " + Throwables.getRootCause(cause), null);
   }
 }

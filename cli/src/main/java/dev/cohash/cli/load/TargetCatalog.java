@@ -61,6 +61,14 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
     return new Table(id, name, columns, List.of(), List.of(), new Distribution.Replicated());
   }
 
+  Table getTable(BatchFiles.TableFile file) {
+    try {
+      return getTable(file.tableName());
+    } catch (SqlException e) {
+      throw BadRows.addFile(file, e);
+    }
+  }
+
   /** Returns the table of that name, or the only one that differs just in case and punctuation. */
   Table getTable(String name) {
     Table table = tables.get(name);

@@ -72,7 +72,7 @@ final class ValueReader {
     }
     if (type.kind().isNumber()) {
       return error.getSqlState() == SqlState.INVALID_TEXT_REPRESENTATION
-          ? "Save the column as plain numbers, without currency or percent signs."
+          ? "Save the column as plain numbers such as -1234.5, without units, signs after the digits or parentheses, and remove rows of totals."
           : null;
     }
     if (!type.kind().isTemporal()) {

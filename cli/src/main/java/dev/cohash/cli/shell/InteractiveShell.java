@@ -17,6 +17,8 @@ import org.jline.reader.LineReaderBuilder;
 import org.jline.reader.ParsedLine;
 import org.jline.reader.UserInterruptException;
 import org.jline.reader.impl.DefaultParser;
+import org.jline.reader.impl.history.DefaultHistory;
+import org.jspecify.annotations.Nullable;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 
@@ -57,7 +59,14 @@ final class InteractiveShell {
     }
   }
 
-  private final ShellSession session;
+  private static final class PasswordFreeHistory extends DefaultHistory {
+@Override
+protected boolean matchPatterns(@Nullable String ignoredPatterns, String line) {
+return line.toLowerCase(Locale.ROOT).contains("password");
+}
+}
+
+private final ShellSession session;
   private final Path historyFile;
 
   InteractiveShell(ShellSession session, Path historyFile) {
@@ -96,7 +105,7 @@ final class InteractiveShell {
         .parser(new SqlLineParser())
         .completer((_, line, candidates) -> listCandidates(line.word()).forEach(candidates::add))
         .variable(LineReader.HISTORY_FILE, historyFile)
-        .variable(LineReader.HISTORY_IGNORE, "*[pP][aA][sS][sS][wW][oO][rR][dD]*")
+        .history(new PasswordFreeHistory())
         .variable(LineReader.SECONDARY_PROMPT_PATTERN, "     .. ")
         .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
         .option(LineReader.Option.COMPLETE_MATCHER_TYPO, false)

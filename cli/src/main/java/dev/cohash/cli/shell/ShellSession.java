@@ -34,7 +34,7 @@ final class ShellSession implements AutoCloseable {
       End a statement with a semicolon. Tab completes names; Ctrl-C cancels; Ctrl-R searches history.""";
   private static final String RELATIONS_QUERY =
       """
-      SELECT table_schema AS "schema", table_name AS "name", lower(table_type) AS "kind"
+      SELECT table_schema AS "schema", table_name AS "name"
       FROM information_schema.tables WHERE table_schema NOT IN ('pg_catalog', 'information_schema')
       ORDER BY 1 DESC, 2""";
   private static final String COLUMNS_QUERY =
@@ -75,7 +75,10 @@ final class ShellSession implements AutoCloseable {
           runStatement(text);
         }
       } catch (SQLException e) {
-        printer.printMessage(e.getMessage() + " (SQLSTATE " + e.getSQLState() + ")");
+        printer.printMessage(
+            "ERROR %s: %s"
+                .formatted(
+                    e.getSQLState(), String.valueOf(e.getMessage()).replaceFirst("^ERROR: ", "")));
         return false;
       } finally {
         running = false;

@@ -28,6 +28,9 @@ final class IntervalFormat {
     if (Objects.equals(valueText, lowText) && Objects.equals(valueText, highText)) {
       return valueText == null ? null : formatText(valueText);
     }
+    if (lowText != null && lowText.equals(highText)) {
+      return formatText(lowText);
+    }
     BigDecimal value = parseNumber(valueText);
     BigDecimal low = parseNumber(lowText);
     BigDecimal high = parseNumber(highText);

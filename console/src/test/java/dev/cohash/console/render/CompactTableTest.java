@@ -1,0 +1,88 @@
+package dev.cohash.console.render;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class CompactTableTest {
+  private static final String LABEL_NAMES =
+      " _answer _status _groups_possibly_missing _partitions_included _partitions_total _load_version";
+  private static final Label EXACT = new Label("exact", 8, 8, 1, null, false);
+  private static final Label APPROXIMATE = new Label("approximate", 4, 8, 1, "4 down", true);
+
+  @Test
+  void foldsBoundsOfColumnsThatShareAName() {
+    CompactTable table =
+        createTable(
+            APPROXIMATE,
+            "sum sum sum_low sum_high sum_low_2 sum_high_2",
+            "present",
+            "10",
+            "50",
+            "8",
+            "12",
+            "45",
+            "55");
+
+    assertThat(table.rows().getFirst().cells()).containsExactly("10 ± 2", "50 ± 5");
+  }
+
+  @Test
+  void foldsBoundsOfAggregatesThatAreNamedLikeBounds() {
+    CompactTable table =
+        createTable(
+            APPROXIMATE,
+            "p p_low p_high p_low_1 p_high_1 p_low_low p_low_high p_high_low p_high_high",
+            "present",
+            "20",
+            "10",
+            "30",
+            "19",
+            "21",
+            "8",
+            "12",
+            "27",
+            "33");
+
+    assertThat(table.rows().getFirst().cells()).containsExactly("20 ± 1", "10 ± 2", "30 ± 3");
+  }
+
+  @Test
+  void keepsStoredColumnsThatAreNamedLikeBounds() {
+    CompactTable table =
+        createTable(EXACT, "price price_low price_high", "present", "20", "10", "30");
+
+    assertThat(table.rows().getFirst().cells()).containsExactly("20", "10", "30");
+  }
+
+  @Test
+  void showsAnUnknownValueAsNeitherNullNorZero() {
+    CompactTable table =
+        createTable(APPROXIMATE, "key n n_low n_high", "possibly_missing", "7", null, null, null);
+
+    assertThat(table.rows())
+        .containsExactly(new CompactTable.Row("possibly_missing", List.of("7", "?")));
+  }
+
+  @Test
+  void keepsEveryColumnWithoutTheLabelNotice() {
+    CompactTable table = createTable(null, "n n_low n_high", "present", "10", "8", "12");
+
+    assertThat(table.columns()).hasSize(9);
+  }
+
+  private static CompactTable createTable(
+      Label label, String names, String status, String... values) {
+    List<String> row = new ArrayList<>(Arrays.asList(values));
+    row.addAll(List.of("approximate", status, "t", "4", "8", "1"));
+    List<TextResult.Column> columns =
+        Stream.of((names + LABEL_NAMES).split(" ", -1))
+            .map(name -> new TextResult.Column(name, true))
+            .toList();
+    return CompactTable.fromResult(new TextResult(columns, List.of(row), label));
+  }
+}

@@ -1,0 +1,257 @@
+package dev.cohash.system.command;
+
+import static dev.cohash.system.Sql.execute;
+import static dev.cohash.system.Sql.queryColumn;
+import static dev.cohash.system.Sql.queryRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.cohash.system.TestCluster;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How {@code cohash load} reads files. */
+class FileLoaderTest {
+  private static final String HEADER = "id,name,price,weight,day,changed_at\n";
+  private static final String ROW = "1,Crème,1234.50,1.5,2024-02-01,2024-02-01 09:30:00\n";
+  private static final String EXPECTED_ROW =
+      "[1, Crème, 1234.50, 1.5, 2024-02-01, 2024-02-01 09:30:00]";
+
+  private static TestCluster cluster;
+  private static Connection connection;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) throws IOException, SQLException {
+    cluster = TestCluster.start(clusterDirectory, 2, 4);
+    connection = cluster.openConnection();
+    execute(connection, "SET cohash.answer_mode = exact");
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException, SQLException {
+    connection.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    execute(
+        connection,
+        """
+        DROP TABLE IF EXISTS prices;
+        CREATE TABLE prices (id numeric(20,0) PRIMARY KEY, name text, price numeric(10,2),
+          weight double precision, day date, changed_at timestamp) DISTRIBUTED BY (id)""");
+  }
+
+  static Stream<Arguments> listEquivalentFiles() {
+    return Stream.of(
+        arguments(
+            "\uFEFFPrice list\r\n\r\n" + (HEADER + ",,,,,\n" + ROW).replace("\n", "\r\n"), ""),
+        arguments(
+            "Changed At,DAY,weight,price,name,ID,\n2024-02-01T09:30:00Z,1 Feb 2024,1.5,1234.5,Crème,1.0,",
+            ""),
+        arguments((HEADER + ROW).replace(",", " , "), ""),
+        arguments((HEADER + ROW).replace(',', '\t'), ""),
+        arguments("sep=;\n" + (HEADER + ROW).replace(',', ';').replace('.', ','), ""),
+        arguments(
+            HEADER.replace(',', ';') + "1;Crème;1.234,50;1,5;01.02.2024;01.02.2024 09:30",
+            "--decimal-separator=, --date-order=dmy"),
+        arguments(
+            HEADER + "1,Crème,\"1,234.50\",1.5,2/1/2024,2/1/2024 9:30 AM",
+            "--decimal-separator=. --date-order=mdy"),
+        arguments(
+            HEADER + "1,Crème,1234.4999999,1.5,2024-02-01 18:00,2024-02-01 09:30+01",
+            "--round --time-zone=Europe/Paris"),
+        arguments("\"a,b\"," + HEADER + "x," + ROW, "--ignore-column=a,b"),
+        arguments(ROW, "--no-header"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listEquivalentFiles")
+  void readsEquivalentFile(String text, String options) throws Exception {
+    assertLoaded(loadText(text, options));
+
+    assertThat(listRows()).containsExactly(EXPECTED_ROW);
+  }
+
+  static Stream<Arguments> listRefusedFiles() {
+    return Stream.of(
+        arguments(
+            "id;weight\n1;1.234\n",
+            "line 2, column \"weight\", value (1.234): the number is ambiguous"),
+        arguments("id;weight\n1;1,234\n", "--decimal-separator"),
+        arguments("id;price\n1;4,5\n2;4.5\n", "line 3, column \"price\", value (4.5)"),
+        arguments("id,price\n1,\"4,5\"\n", "--decimal-separator"),
+        arguments("id,price\n1,1.234\n", "would round the value to 1.23"),
+        arguments("id,price\n1.23457E+11,1\n", "the exponent hides the last digits"),
+        arguments("id,price\n1,N/A\n", "--null"),
+        arguments("id,day\n1,01/02/2024\n", "--date-order"),
+        arguments("id,day\n1,45323\n", "spreadsheet's day number"),
+        arguments("id,day\n1,2024-02-01 18:00\n", "would lose the time of day"),
+        arguments("id,changed_at\n1,2024-02-01 18:00:00-05\n", "would lose the offset"),
+        arguments("id,name,prize\n1,a,2\n", "\"prize\" is not one of the columns"),
+        arguments("id,name,Name\n1,a,b\n", "names column \"name\" twice"),
+        arguments("name,price\na,2\n", "lacks the required columns [id]"),
+        arguments("id,name,\n1,a,b\n", "line 2 has a value in field 3"),
+        arguments("id,name\n1,a\nid,name\n2,b\n", "line 3 repeats the header"),
+        arguments("id,name\n1,a\n\\.\n2,b\n", "line 3: missing data"),
+        arguments("id,name\n1,\"a\n2,b\n", "malformed CSV in the record at line 2"),
+        arguments(ROW, "no line near the top names the columns"),
+        arguments("PK\u0003\u0004", "workbook"),
+        arguments("PAR1 and no footer", "Parquet data is unreadable"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRefusedFiles")
+  void namesTheCauseAndLoadsNothing(String text, String expectedMessage) throws Exception {
+    CommandResult result = loadText(text, "");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("prices.csv", expectedMessage);
+    assertThat(listRows()).isEmpty();
+  }
+
+  @Test
+  void readsThousandsOnceTheFileHasShownItsDecimalSeparator() throws Exception {
+    assertLoaded(loadText("id;price\n1;4,50\n2;1.234\n", ""));
+
+    assertThat(queryColumn(connection, "SELECT price FROM prices ORDER BY id"))
+        .containsExactly("4.50", "1234.00");
+  }
+
+  @Test
+  void keepsTextUnchanged() throws Exception {
+    assertLoaded(
+        loadText(
+            "id,name\n1,\"\"\n2,\n3,\\N\n4,\"a,\"\"b\"\"\r\nc\"\n5, 007 \n6,\\.\n7,NULL\n", ""));
+
+    assertThat(queryColumn(connection, "SELECT name FROM prices ORDER BY id"))
+        .containsExactly("", null, "\\N", "a,\"b\"\r\nc", " 007 ", "\\.", "NULL");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"windows-1252", "UTF-16"})
+  void readsAnotherEncodingOnlyWhenItIsNamed(String encoding) throws Exception {
+    Path file =
+        Files.writeString(directory.resolve("prices.csv"), HEADER + ROW, Charset.forName(encoding));
+
+    assertThat(runLoad(file).errorOutput()).contains("not valid UTF-8", "--encoding");
+    assertLoaded(runLoad(file, "--encoding", encoding));
+    assertThat(listRows()).containsExactly(EXPECTED_ROW);
+  }
+
+  @Test
+  void readsGzipUnlessItIsTruncated() throws Exception {
+    Path file = directory.resolve("prices.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write((HEADER + ROW).getBytes(UTF_8));
+    }
+    byte[] bytes = Files.readAllBytes(file);
+    Path truncatedFile =
+        Files.write(directory.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 12));
+
+    assertThat(runLoad("prices=" + truncatedFile).errorOutput()).contains("truncated");
+    assertLoaded(runLoad(file));
+    assertThat(listRows()).containsExactly(EXPECTED_ROW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snappy", "zstd", "gzip", "lz4_raw", "uncompressed"})
+  void readsParquet(String compression) throws Exception {
+    Path file = directory.resolve("prices.parquet");
+    try (Connection writer = DriverManager.getConnection("jdbc:duckdb:")) {
+      execute(
+          writer,
+          """
+          COPY (SELECT changed_at::timestamp_ms AS changed_at, [1] AS tags, id::ubigint AS id, name,
+              price::decimal(30,2) AS price, weight::float AS weight, day::date AS day
+            FROM (VALUES (1, 'Crème', 1234.5, 1.5, '2024-02-01', '2024-02-01 09:30:00'),
+              (18446744073709551615, '', NULL, NULL, NULL, NULL)) t(id, name, price, weight, day, changed_at))
+          TO '%s' (COMPRESSION %s)"""
+              .formatted(file, compression));
+    }
+
+    assertThat(runLoad(file).errorOutput()).contains("\"tags\"", "--ignore-column");
+    assertLoaded(runLoad(file, "--ignore-column=tags"));
+    assertThat(listRows())
+        .containsExactly(EXPECTED_ROW, "[18446744073709551615, , null, null, null, null]");
+  }
+
+  @Test
+  void checkListsEveryBadRowInOrder() throws Exception {
+    CommandResult result = loadText("id,price\n1,x\n2,3\n4\n,5\n6,1e9\n", "--check");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output())
+        .containsSubsequence(
+            "line 2, column \"price\"",
+            "line 4: missing",
+            "line 5, column \"id\"",
+            "line 6",
+            "Errors: 4.");
+  }
+
+  @Test
+  void checkFindsAKeyViolationAtItsLineAndLoadsNothing() throws Exception {
+    String text = "Title\nid,name\n1,\"a\r\nb\n\"\n\n2,c\n";
+
+    assertThat(loadText(text, "--check").output()).contains("Errors: 0.", "Keys are valid.");
+    assertThat(loadText(text + "2,d\n", "--check").output())
+        .contains("line 8, column \"id\"", "Errors: 1.");
+    assertThat(listRows()).isEmpty();
+  }
+
+  @Test
+  void upsertReplacesOnlyWholeRows() throws Exception {
+    assertLoaded(loadText("id,name\n1,old\n", ""));
+
+    assertThat(loadText(HEADER + ROW, "").errorOutput()).contains("line 2, column \"id\"");
+    assertThat(loadText("id,price\n1,5\n", "--upsert").exitCode()).isEqualTo(1);
+    assertLoaded(loadText(HEADER + ROW, "--upsert"));
+    assertThat(listRows()).containsExactly(EXPECTED_ROW);
+  }
+
+  private CommandResult loadText(String text, String options) throws IOException {
+    Path file = Files.writeString(directory.resolve("prices.csv"), text);
+    return runLoad(
+        Stream.concat(
+                Stream.of(file), Stream.of(options.split(" ", -1)).filter(word -> !word.isEmpty()))
+            .toArray());
+  }
+
+  private static CommandResult runLoad(Object... arguments) {
+    return CommandResult.runCommand("load", cluster.getSqlUrl(), arguments);
+  }
+
+  private static void assertLoaded(CommandResult result) {
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  private static List<String> listRows() throws SQLException {
+    return queryRows(connection, "SELECT * FROM prices ORDER BY id").stream()
+        .map(row -> row.values().toString())
+        .toList();
+  }
+}

@@ -1,0 +1,217 @@
+package dev.cohash.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import com.google.common.base.Splitter;
+import dev.cohash.system.SalesFixture;
+import dev.cohash.system.TestCluster;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogType;
+
+/** The web console in headless Chromium. */
+class WebConsoleTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static ChromeDriver browser;
+
+  @BeforeAll
+  static void logIn() throws IOException, SQLException {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(findProgram("chromium"))
+            .addArguments(
+                "--headless",
+                "--window-size=1440,900",
+                "--disable-gpu",
+                "--disable-quic",
+                "--disable-dev-shm-usage",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync")
+            .setExperimentalOption(
+                "prefs", Map.of("download.default_directory", directory.toString()));
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox"); // Chromium does not start as root otherwise.
+    }
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findProgram("chromedriver"))
+                .build(),
+            options);
+    cluster = SalesFixture.startCluster(directory.resolve("cluster"));
+    browser.get(cluster.getHttpUrl());
+    findElement("#user").sendKeys("admin");
+    findElement("#password").sendKeys("wrong", Keys.ENTER);
+    awaitText("#login-error", "password authentication failed");
+    findElement("#password").sendKeys(TestCluster.PASSWORD, Keys.ENTER);
+    awaitText("#current-user", "admin");
+    browser.manage().logs().get(LogType.BROWSER); // Discards the report of the refused login.
+  }
+
+  @AfterAll
+  static void stopProcesses() throws IOException {
+    if (browser != null) {
+      browser.quit();
+    }
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @BeforeEach
+  void openQueryPage() {
+    browser.get(cluster.getHttpUrl());
+    findElement("#deadline option[value='1min']").click();
+  }
+
+  @AfterEach
+  void checkForScriptErrorsAndPolicyViolations() {
+    assertThat(browser.manage().logs().get(LogType.BROWSER))
+        .allMatch(entry -> entry.getMessage().contains("responded with a status of 400"));
+  }
+
+  @Test
+  void showsAnEstimateExportsItAndRunsItAgainExactly() throws IOException {
+    findElement("#sample option[value='25']").click();
+    runSql(SalesFixture.REVENUE_QUERY);
+
+    awaitText(".banner", "Approximate");
+    assertThat(findElement(".banner").getText()).contains("50 of 200 partitions");
+    assertThat(listTexts("#results td.numeric"))
+        .hasSize(2)
+        .allMatch(text -> text.matches("[\\d,]+ ± [\\d,]+"));
+    assertThat(listTexts(".chart .error-bar")).hasSize(2);
+    List<String> lines = exportCsv("approximate-result.csv");
+    assertThat(lines.get(0)).contains("\"revenue_low\",\"revenue_high\",\"_answer\",\"_status\"");
+    assertThat(lines.get(1))
+        .matches("\"north\"(,[\\d.]+){3},\"approximate\",\"present\",\".\",50,200,1");
+
+    findElement(".run-exactly").click();
+
+    awaitText(".banner", "Exact");
+    assertThat(listTexts("#results td.numeric")).containsExactly("2001000.00", "2000000.00");
+    assertThat(listTexts(".chart .bar")).hasSize(2);
+    assertThat(listTexts(".chart .error-bar")).isEmpty();
+    assertThat(exportCsv("exact-result.csv").get(1))
+        .isEqualTo("\"north\",2001000.00,\"exact\",\"false\",200,200,1");
+  }
+
+  @Test
+  void marksUncertainAndPossiblyMissingRows() {
+    findElement("#sample option[value='25']").click();
+    // Each of the 80 groups is at the threshold, so estimates fall on both sides of it.
+    runSql("SELECT id % 80 AS bucket, count(*) FROM sales GROUP BY 1 HAVING count(*) >= 50");
+
+    awaitText(".banner", "Approximate");
+    assertThat(listTexts("#results .badge")).contains("uncertain", "possibly missing");
+    assertThat(listTexts(".possibly_missing td.numeric:nth-child(2)")).noneMatch("0"::equals);
+  }
+
+  @Test
+  void keepsValuesAsTextOnThePageAndInTheExport() throws IOException {
+    runSql("SELECT '<b>x</b>' AS \"<i>y</i>\", '=1+1' AS \"@a\", -5 AS n, ' -1+1' AS m");
+
+    awaitText("#results td", "<b>x</b>");
+    assertThat(listTexts("#results b, #results i")).isEmpty();
+    assertThat(exportCsv("query-result.csv"))
+        .containsExactly(
+            "\uFEFF\"<i>y</i>\",\"'@a\",\"n\",\"m\"", "\"<b>x</b>\",\"'=1+1\",-5,\"' -1+1\"");
+  }
+
+  @Test
+  void showsAnErrorWithItsState() {
+    runSql("SELECT * FROM absent");
+
+    awaitText(".error", "42P01");
+  }
+
+  @Test
+  void insertsAColumnFromTheSchemaBrowser() {
+    awaitText("#schema", "sales");
+    findElement("#sql").clear();
+    findElement("#schema-filter").sendKeys("sales.amo");
+    findElement("#schema button").click();
+
+    assertThat(findElement("#sql").getDomProperty("value")).isEqualTo("amount");
+  }
+
+  @Test
+  void showsPartitionHealthLoadsAndSlowQueries() {
+    runSql("SELECT max(amount) AS largest FROM sales");
+    awaitText(".banner", "Exact");
+    cluster.stopNode(1);
+    try {
+      findElement("#cluster-tab").click();
+
+      awaitText(".tiles", "1 of 2");
+      assertThat(browser.findElements(By.cssSelector(".partition-map .warning"))).hasSize(200);
+      awaitText("#loads", "first-sales");
+      awaitText("#slow-queries", "AS largest");
+    } finally {
+      cluster.startNode(1);
+      cluster.awaitReplication();
+    }
+  }
+
+  private static void runSql(String sql) {
+    findElement("#sql").clear();
+    findElement("#sql").sendKeys(sql, Keys.chord(Keys.CONTROL, Keys.ENTER));
+  }
+
+  private static List<String> exportCsv(String fileName) throws IOException {
+    findElement(".export").click();
+    Path file = directory.resolve(fileName);
+    await().atMost(TIMEOUT).ignoreExceptions().until(() -> Files.size(file) > 0);
+    return Files.readAllLines(file);
+  }
+
+  private static void awaitText(String selector, String expected) {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(() -> assertThat(findElement(selector).getText()).contains(expected));
+  }
+
+  private static WebElement findElement(String selector) {
+    return browser.findElement(By.cssSelector(selector));
+  }
+
+  private static List<String> listTexts(String selector) {
+    return browser.findElements(By.cssSelector(selector)).stream()
+        .map(WebElement::getText)
+        .toList();
+  }
+
+  private static File findProgram(String name) {
+    return Splitter.on(File.pathSeparator)
+        .splitToStream(System.getenv("PATH"))
+        .map(pathEntry -> new File(pathEntry, name))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseGet(() -> abort(name + " is not on the PATH; install chromium and chromium-driver"));
+  }
+}
