@@ -72,10 +72,11 @@ final class ClusterCommand {
     LocalCluster cluster = LocalCluster.startCluster(directory.path, spec);
     getOutput()
         .printf(
-            "%d coordinators and %d nodes are running. Connect with:%n  psql %s%n",
+            "%d coordinators and %d nodes are running. Connect with:%n  psql %s%n  or in a browser, with the same user and password: %s%n",
             spec.coordinatorCount(),
             cluster.getProcessIds(ProcessEntry.Role.NODE).size(),
-            cluster.getSqlUrls().getFirst());
+            cluster.getSqlUrls().getFirst(),
+            cluster.getConsoleUrl());
   }
 
   @Command(name = "stop", description = "Stops every process, paused ones too.")

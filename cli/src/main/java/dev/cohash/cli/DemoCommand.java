@@ -69,8 +69,8 @@ final class DemoCommand implements Callable<Integer> {
       if (keepRunning) {
         temporary.detachCluster();
         output.printf(
-            "The cluster is running.%n  Connect: psql %s%n  Stop:    bin/cohash cluster stop --directory %s%n",
-            cluster.getSqlUrls().getFirst(), cluster.getDirectory());
+            "The cluster is running.%n  Connect: psql %s%n  Console: %s%n  Stop:    bin/cohash cluster stop --directory %s%n",
+            cluster.getSqlUrls().getFirst(), cluster.getConsoleUrl(), cluster.getDirectory());
       }
     }
     return 0;

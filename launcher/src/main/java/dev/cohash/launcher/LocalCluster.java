@@ -123,6 +123,11 @@ public final class LocalCluster {
         .toList();
   }
 
+  /** Returns the address of the first coordinator's web console. */
+  public String getConsoleUrl() throws IOException {
+    return requireNonNull(getProcesses().getFirst().httpUrl());
+  }
+
   /** Starts those of {@code processIds} that are not running, and returns their ids at once. */
   public List<String> startProcesses(Collection<String> processIds) throws IOException {
     return withLock(() -> launchProcesses(processIds));

@@ -1,7 +1,7 @@
 package dev.cohash.planner;
 
-import dev.cohash.common.error.SqlException;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.PlanNode;

@@ -1,10 +1,8 @@
 package dev.cohash.cli.load;
 
-import java.util.logging.Level;
-import java.util.logging.Logger;
-import com.google.common.base.Throwables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.format.TextFormat;
@@ -32,6 +30,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file. Ignored columns are not read, so they may have any type. */
@@ -40,13 +40,13 @@ final class ParquetSource implements RowSource {
   private static final int ROWS_PER_PROGRESS_REPORT = 1 << 14;
 
   /** Hardwood announces its decoder at level INFO. The field keeps the logger's level alive. */
-private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
 
-static {
-LIBRARY_LOG.setLevel(Level.WARNING);
-}
+  static {
+    LIBRARY_LOG.setLevel(Level.WARNING);
+  }
 
-private final long byteCount;
+  private final long byteCount;
   private final LongConsumer positionListener;
   private final HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
   private final ParquetFileReader file;
@@ -150,10 +150,13 @@ private final long byteCount;
           ? Long.toUnsignedString(rows.getLong(index))
           : Integer.toUnsignedString(rows.getInt(index));
     }
-    if (column.type() == PhysicalType.BYTE_ARRAY && (column.logicalType() == null || column.logicalType() instanceof LogicalType.StringType)) {
-return decodeText(column, rows.getBinary(index));
-}
-Object value = column.type() == PhysicalType.INT96 ? rows.getTimestamp(index) : rows.getValue(index);
+    if (column.type() == PhysicalType.BYTE_ARRAY
+        && (column.logicalType() == null
+            || column.logicalType() instanceof LogicalType.StringType)) {
+      return decodeText(column, rows.getBinary(index));
+    }
+    Object value =
+        column.type() == PhysicalType.INT96 ? rows.getTimestamp(index) : rows.getValue(index);
     return switch (value) {
       case BigDecimal decimal -> decimal.toPlainString();
       case String _, Number _, Boolean _, UUID _ -> value.toString();
@@ -181,6 +184,7 @@ Object value = column.type() == PhysicalType.INT96 ? rows.getTimestamp(index) : 
   }
 
   private static SqlException createReadError(Exception cause) {
-    return BadRows.createFormatError("the Parquet data is unreadable: " + Throwables.getRootCause(cause), null);
+    return BadRows.createFormatError(
+        "the Parquet data is unreadable: " + Throwables.getRootCause(cause), null);
   }
 }

@@ -18,9 +18,9 @@ import org.jline.reader.ParsedLine;
 import org.jline.reader.UserInterruptException;
 import org.jline.reader.impl.DefaultParser;
 import org.jline.reader.impl.history.DefaultHistory;
-import org.jspecify.annotations.Nullable;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** The line editor: multi-line statements, history, completion and Ctrl-C. */
 final class InteractiveShell {
@@ -60,13 +60,13 @@ final class InteractiveShell {
   }
 
   private static final class PasswordFreeHistory extends DefaultHistory {
-@Override
-protected boolean matchPatterns(@Nullable String ignoredPatterns, String line) {
-return line.toLowerCase(Locale.ROOT).contains("password");
-}
-}
+    @Override
+    protected boolean matchPatterns(@Nullable String ignoredPatterns, String line) {
+      return line.toLowerCase(Locale.ROOT).contains("password");
+    }
+  }
 
-private final ShellSession session;
+  private final ShellSession session;
   private final Path historyFile;
 
   InteractiveShell(ShellSession session, Path historyFile) {

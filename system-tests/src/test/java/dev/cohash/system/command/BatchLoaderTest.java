@@ -136,7 +136,8 @@ class BatchLoaderTest {
     try (Connection writer = DriverManager.getConnection("jdbc:duckdb:")) {
       execute(
           writer,
-          "COPY (SELECT NULL::bigint AS customer_id, repeat(md5(i::text), 8) AS note FROM range(1000000) t(i)) TO '%s' %s".formatted(file, format.equals("csv") ? "" : "(ROW_GROUP_SIZE 4096)"));
+          "COPY (SELECT NULL::bigint AS customer_id, repeat(md5(i::text), 8) AS note FROM range(1000000) t(i)) TO '%s' %s"
+              .formatted(file, format.equals("csv") ? "" : "(ROW_GROUP_SIZE 4096)"));
     }
 
     Process process =

@@ -31,6 +31,7 @@ record CommandResult(int exitCode, String output, String errorOutput) {
                 Path.of(System.getProperty("java.home"), "bin", "java"),
                 "--enable-native-access=ALL-UNNAMED",
                 "-Xmx" + maxHeapSize,
+                "-XX:+ExitOnOutOfMemoryError",
                 "--class-path=" + System.getProperty("java.class.path"),
                 Main.class.getName()),
             Stream.of(arguments))

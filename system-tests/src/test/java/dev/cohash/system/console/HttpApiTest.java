@@ -91,9 +91,7 @@ class HttpApiTest {
   @Test
   void requiresAPasswordOrALiveToken() {
     Map<String, String> body = Map.of("sql", "SELECT 1");
-    String token =
-        "Bearer "
-            + MAPPER.readTree(postJson("login", ADMIN, Map.of()).body()).get("token").asString();
+    String token = createToken(ADMIN);
 
     assertThat(postJson("sql", token, body).statusCode()).isEqualTo(200);
     postJson("logout", token, Map.of());
@@ -213,6 +211,30 @@ class HttpApiTest {
   }
 
   @Test
+  void appliesRolesAndHidesOtherUsersQueries() {
+    String query = "SELECT count(*) FROM sales WHERE region = '%s'";
+    Map<String, String> settings = Map.of("cohash.deadline", "2min");
+    runSql(
+        Map.of(
+            "sql",
+            "CREATE ROLE maria PASSWORD 'pässword:1'; " + query.formatted("secret"),
+            "settings",
+            settings));
+    String token = createToken(encodeCredentials("maria", "pässword:1"));
+    postJson("sql", token, Map.of("sql", query.formatted("own"), "settings", settings));
+    Map<String, String> listing = Map.of("sql", "SELECT * FROM cohash.queries");
+
+    assertThat(postJson("sql", token, listing).body())
+        .contains("'own'", "\"admin\"")
+        .doesNotContain("secret");
+    assertThat(postJson("sql", ADMIN, listing).body()).contains("'own'", "'secret'");
+    assertThat(postJson("sql", token, Map.of("sql", "DROP TABLE sales")).statusCode())
+        .isEqualTo(403);
+    runSql(Map.of("sql", "ALTER ROLE maria PASSWORD 'another one'"));
+    assertThat(postJson("sql", token, listing).statusCode()).isEqualTo(401);
+  }
+
+  @Test
   void servesHealthChecksAndThePageWithoutCredentials() {
     assertThat(sendRequest(createRequest("/health/live")).statusCode()).isEqualTo(200);
     assertThat(sendRequest(createRequest("/health/ready")).statusCode()).isEqualTo(200);
@@ -223,6 +245,14 @@ class HttpApiTest {
                 .orElseThrow())
         .contains("default-src 'none'")
         .doesNotContain("unsafe");
+  }
+
+  private static String createToken(String authorization) {
+    return "Bearer "
+        + MAPPER
+            .readTree(postJson("login", authorization, Map.of()).body())
+            .get("token")
+            .asString();
   }
 
   private static JsonNode runSql(Map<String, ?> body) {
