@@ -40,21 +40,18 @@ final class BatchCommitter {
 
   private final LoadContext context;
   private final SpoolFile rowSpool;
-  private final List<DeletedKeys.Chunk> deletions;
-  private final List<RowChunk.Spooled> chunks;
+  private final BatchContents contents;
   private final @Nullable BatchIdentity identity;
   private @Nullable Long openStagingId;
 
   BatchCommitter(
       LoadContext context,
       SpoolFile rowSpool,
-      List<DeletedKeys.Chunk> deletions,
-      List<RowChunk.Spooled> chunks,
+      BatchContents contents,
       @Nullable BatchIdentity identity) {
     this.context = context;
     this.rowSpool = rowSpool;
-    this.deletions = deletions;
-    this.chunks = chunks;
+    this.contents = contents;
     this.identity = identity;
   }
 
@@ -101,7 +98,7 @@ final class BatchCommitter {
           case CommitResult.DigestMismatch(long loadVersion) -> {
             return reportRepeat(loadVersion, false);
           }
-          case CommitResult.Conflict _ -> {}
+          case CommitResult.Conflict(long loadVersion) -> checkRetryable(loadVersion, state);
         }
       }
       throw LoadContext.createRetryableError(
@@ -115,6 +112,14 @@ final class BatchCommitter {
     var _ = routeRows(readState(), (_, _, _, _) -> {});
   }
 
+  /** With no batch after the checked version, only a stale read can have caused the conflict. */
+  private static void checkRetryable(long conflictVersion, ClusterState checkedState) {
+    if (conflictVersion == checkedState.getLoadVersion()) {
+      throw LoadContext.createRetryableError(
+          "could not serialize access: a concurrent batch may have changed rows that this transaction read and then updated or deleted");
+    }
+  }
+
   private ClusterState readState() {
     StateRead read = context.metadata().readState(READ_TIMEOUT);
     if (!read.linearizable()) {
@@ -122,8 +127,8 @@ final class BatchCommitter {
           "no quorum of coordinators responded within %d s".formatted(READ_TIMEOUT.toSeconds()));
     }
     Stream.concat(
-            deletions.stream().map(DeletedKeys.Chunk::table),
-            chunks.stream().map(RowChunk.Spooled::table))
+            contents.deletions().stream().map(DeletedKeys.Chunk::table),
+            contents.chunks().stream().map(RowChunk.Spooled::table))
         .distinct()
         .forEach(table -> checkTableUnchanged(table, read.state()));
     return read.state();
@@ -157,7 +162,7 @@ final class BatchCommitter {
               .stageDeltas();
       LOG.info(
           "Staged {} rows as {} bytes for {} partitions: routing {} ms, encoding {} ms, staging {} ms",
-          chunks.stream().mapToLong(RowChunk.Spooled::rowCount).sum(),
+          contents.chunks().stream().mapToLong(RowChunk.Spooled::rowCount).sum(),
           deltaSpool.getSize(),
           staged.size(),
           (routedNanos - startNanos) / 1_000_000,
@@ -174,7 +179,7 @@ final class BatchCommitter {
 
   private BatchRouter.Routing routeRows(ClusterState state, BatchRouter.RowSink sink) {
     try (BatchRouter router = new BatchRouter(context, state, rowSpool)) {
-      return router.routeChunks(deletions, chunks, sink);
+      return router.routeChunks(contents, sink);
     }
   }
 

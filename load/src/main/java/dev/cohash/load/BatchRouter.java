@@ -71,7 +71,7 @@ final class BatchRouter implements AutoCloseable {
   private final Set<Integer> upsertedTableIds = new HashSet<>();
 
   private long routeDigest;
-  private KeyRanges tableKeyRanges = KeyRanges.EMPTY;
+  private final Map<Integer, KeyRanges> keyRanges = new HashMap<>();
 
   BatchRouter(LoadContext context, ClusterState state, SpoolFile rowSpool) {
     this.context = context;
@@ -83,20 +83,22 @@ final class BatchRouter implements AutoCloseable {
   }
 
   /** Routes the deletions, which take effect first, and then the rows. */
-  Routing routeChunks(
-      List<DeletedKeys.Chunk> deletions, List<RowChunk.Spooled> chunks, RowSink sink) {
-    routeDeletions(deletions, sink);
+  Routing routeChunks(BatchContents contents, RowSink sink) {
+    routeDeletions(contents.deletions(), sink);
     List<TableWrite> tableWrites = new ArrayList<>();
     for (Table table : state.catalog().tables()) {
       List<RowChunk.Spooled> tableChunks =
-          chunks.stream().filter(chunk -> chunk.table().id() == table.id()).toList();
-      tableKeyRanges = KeyRanges.EMPTY;
+          contents.chunks().stream().filter(chunk -> chunk.table().id() == table.id()).toList();
       if (!tableChunks.isEmpty()) {
         emitChunks(tableChunks, indexChunks(table, tableChunks), sink);
       }
       if (!tableChunks.isEmpty() || deletedKeys.affectsTable(table)) {
         tableWrites.add(
-            new TableWrite(table.id(), tableKeyRanges, deletedKeys.affectsTable(table)));
+            new TableWrite(
+                table.id(),
+                keyRanges.getOrDefault(table.id(), KeyRanges.EMPTY),
+                deletedKeys.affectsTable(table),
+                contents.readVersions().getOrDefault(table.id(), TableWrite.NO_READ_VERSION)));
       }
     }
     return new Routing(tableWrites, routeDigest);
@@ -127,6 +129,7 @@ final class BatchRouter implements AutoCloseable {
           .forEach(rowIndex -> index.putIfAbsent(fingerprints, rowIndex, 0));
       int[] partitions = locator.locateKeys(table, keys);
       digestRoutes(partitions);
+      keyRanges.merge(table.id(), coverKeys(keys), KeyRanges::computeUnion);
       sink.addRows(table.id(), RowRole.DELETED_KEY, keys, partitions);
     }
     indexes.forEach(deletedKeys::addTable);
@@ -237,12 +240,15 @@ final class BatchRouter implements AutoCloseable {
         resolveConflict(chunk, partitions, rowIndex, "it already exists");
       }
     }
-    long[] rangeValues =
-        keys.columns().getFirst() instanceof LongVector column
-                && keys.types().getFirst().kind().isInteger()
-            ? Arrays.copyOf(column.values(), rowCount)
-            : PartitionHash.hashRows(keys, 0);
-    return new RoutedChunk(chunk, partitions, fingerprints, KeyRanges.coverValues(rangeValues));
+    return new RoutedChunk(chunk, partitions, fingerprints, coverKeys(keys));
+  }
+
+  private static KeyRanges coverKeys(Batch keys) {
+    return KeyRanges.coverValues(
+        (keys.columns().getFirst() instanceof LongVector column
+                && keys.types().getFirst().kind().isInteger())
+            ? Arrays.copyOf(column.values(), keys.rowCount())
+            : PartitionHash.hashRows(keys, 0));
   }
 
   private SpoolFile.Extent indexChunk(RoutedChunk routed, KeyIndex index) {
@@ -259,7 +265,7 @@ final class BatchRouter implements AutoCloseable {
         resolveConflict(routed.chunk(), partitions, rowIndex, "it occurs earlier in this batch");
       }
     }
-    tableKeyRanges = tableKeyRanges.computeUnion(routed.keyRanges());
+    keyRanges.merge(routed.chunk().table().id(), routed.keyRanges(), KeyRanges::computeUnion);
     return scratchSpool.appendBytes(digestRoutes(partitions));
   }
 

@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class LoadBatch implements AutoCloseable {
   private final SpoolFile spool;
   private final ContentDigest digest = new ContentDigest();
   private final List<DeletedKeys.Chunk> deletions = new ArrayList<>();
+  private final Map<Integer, Long> readVersions = new HashMap<>();
   private final List<RowChunk.Spooled> chunks = new ArrayList<>();
 
   /** Rows of consecutive INSERT statements, which would otherwise each be a chunk. */
@@ -100,16 +103,33 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   /**
-   * Deletes the stored rows with the primary keys {@code keys}, and their descendants. The keys are
-   * not part of the batch's digest, since a resent batch finds none of them.
+   * Upserts {@code rows} that were computed from the rows stored at {@code readVersion}. The commit
+   * fails with SQLSTATE 40001 if a later batch may have written the same keys.
    */
-  public void deleteRows(Table table, Batch keys) {
+  public void mergeRows(Table table, Batch rows, long readVersion) {
+    if (!deletions.isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an upsert that reads stored rows is not supported after DELETE in one transaction, since it would still see the deleted rows",
+          "Commit the DELETE first.");
+    }
+    readVersions.merge(table.id(), readVersion, Math::min);
+    insertRows(table, rows, ConflictAction.REPLACE);
+  }
+
+  /**
+   * Deletes the stored rows with the primary keys {@code keys}, and their descendants; {@code
+   * readVersion} is as in {@link #mergeRows}. The keys are not part of the batch's digest, since a
+   * resent batch finds none of them.
+   */
+  public void deleteRows(Table table, Batch keys, long readVersion) {
     if (!chunks.isEmpty() || pendingInserts != null) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "DELETE after INSERT or COPY in one transaction is not supported, since it would not see their rows",
           "Put the DELETE first, or in a transaction of its own.");
     }
+    readVersions.merge(table.id(), readVersion, Math::min);
     for (int start = 0; start < keys.rowCount(); start += INSERT_CHUNK_ROWS) {
       Batch chunk =
           keys.selectRows(
@@ -125,13 +145,16 @@ public final class LoadBatch implements AutoCloseable {
     flushInserts();
     BatchIdentity identity =
         batchId == null ? null : new BatchIdentity(batchId, digest.formatDigest());
-    return new BatchCommitter(context, spool, deletions, chunks, identity).commitBatch();
+    return new BatchCommitter(
+            context, spool, new BatchContents(deletions, chunks, readVersions), identity)
+        .commitBatch();
   }
 
   /** Fails as {@link #commitBatch} would on a key violation, and stores nothing. */
   public void checkKeys() {
     flushInserts();
-    new BatchCommitter(context, spool, deletions, chunks, null).checkKeys();
+    new BatchCommitter(context, spool, new BatchContents(deletions, chunks, readVersions), null)
+        .checkKeys();
   }
 
   /** Returns the number of rows added so far. */

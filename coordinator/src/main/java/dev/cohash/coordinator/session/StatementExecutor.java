@@ -4,6 +4,7 @@ import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -184,16 +185,24 @@ final class StatementExecutor {
 
   private StatementResult insertRows(Statement.Insert insert, Execution execution) {
     checkWritable(AccessLevel.LOADER, "INSERT", execution);
-    Batch rows = queryRunner.runExactQuery(insert.source(), execution.read()).rows();
-    transaction.getBatch().insertRows(insert.table(), rows, insert.onConflict());
-    return new Command("INSERT 0 " + rows.rowCount());
+    Answer source = queryRunner.runExactQuery(insert.source(), execution.read());
+    if (insert.onConflict() == ConflictAction.REPLACE && source.label() != null) {
+      transaction.getBatch().mergeRows(insert.table(), source.rows(), source.label().loadVersion());
+    } else {
+      transaction.getBatch().insertRows(insert.table(), source.rows(), insert.onConflict());
+    }
+    return new Command("INSERT 0 " + source.rows().rowCount());
   }
 
   private StatementResult deleteRows(Statement.Delete delete, Execution execution) {
     checkWritable(AccessLevel.LOADER, "DELETE", execution);
-    Batch keys = queryRunner.runExactQuery(delete.keys(), execution.read()).rows();
-    transaction.getBatch().deleteRows(delete.table(), keys);
-    return new Command("DELETE " + keys.rowCount());
+    Answer keys = queryRunner.runExactQuery(delete.keys(), execution.read());
+    long readVersion =
+        keys.label() == null
+            ? execution.read().state().getLoadVersion()
+            : keys.label().loadVersion();
+    transaction.getBatch().deleteRows(delete.table(), keys.rows(), readVersion);
+    return new Command("DELETE " + keys.rows().rowCount());
   }
 
   private void checkWritable(AccessLevel requiredLevel, String commandName, Execution execution) {

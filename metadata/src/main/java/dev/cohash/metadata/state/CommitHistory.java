@@ -96,18 +96,26 @@ final class CommitHistory {
 
   /** Returns whether a batch after the checked version may invalidate the commit's key checks. */
   boolean hasConflict(BatchCommit commit, Catalog catalog) {
-    if (!footprints.isEmpty() && commit.checkedVersion() + 1 < footprints.firstKey()) {
+    return commit.tableWrites().stream()
+        .anyMatch(proposed -> hasConflict(proposed, commit.checkedVersion(), catalog));
+  }
+
+  private boolean hasConflict(TableWrite proposed, long checkedVersion, Catalog catalog) {
+    long firstVersion = Math.min(checkedVersion, proposed.readVersion()) + 1;
+    if (!footprints.isEmpty() && firstVersion < footprints.firstKey()) {
       return true;
     }
-    for (List<TableWrite> footprint : footprints.tailMap(commit.checkedVersion(), false).values()) {
-      for (TableWrite committed : footprint) {
-        for (TableWrite proposed : commit.tableWrites()) {
-          if ((committed.tableId() == proposed.tableId()
-                  && committed.keys().overlapsWith(proposed.keys()))
-              || isAffectedByRemoval(committed, proposed, catalog)
-              || isAffectedByRemoval(proposed, committed, catalog)) {
-            return true;
-          }
+    for (Map.Entry<Long, List<TableWrite>> footprint :
+        footprints.tailMap(firstVersion, true).entrySet()) {
+      for (TableWrite committed : footprint.getValue()) {
+        boolean overlaps =
+            committed.tableId() == proposed.tableId()
+                && committed.keys().overlapsWith(proposed.keys());
+        boolean involvesRemoval =
+            isAffectedByRemoval(committed, proposed, catalog)
+                || isAffectedByRemoval(proposed, committed, catalog);
+        if (overlaps || (involvesRemoval && footprint.getKey() > checkedVersion)) {
+          return true;
         }
       }
     }

@@ -172,6 +172,27 @@ class CorrectionTest {
   }
 
   @Test
+  void losesNoUpdateToATransactionThatReadAnOlderRow() throws SQLException {
+    String increment =
+        "INSERT INTO lines VALUES (%d, 1, 'a', 100) ON CONFLICT (order_id, position) DO UPDATE SET amount = lines.amount + excluded.amount";
+    try (Connection other = cluster.openConnection()) {
+      for (String write :
+          List.of(
+              increment.formatted(10), "DELETE FROM lines WHERE order_id = 10 AND amount < 200")) {
+        execute(other, "BEGIN; " + write);
+        execute(connection, increment.formatted(10));
+        assertSqlState("40001", () -> execute(other, "COMMIT"))
+            .hasMessageContaining("could not serialize");
+      }
+      execute(other, "BEGIN; DELETE FROM lines WHERE order_id = 30; ");
+      execute(connection, increment.formatted(20));
+      execute(other, "COMMIT");
+    }
+
+    assertThat(sumAmounts("status")).containsExactly("open 315");
+  }
+
+  @Test
   void catchesUpANodeThatMissedCorrections() throws SQLException {
     cluster.stopNode(0);
     execute(connection, "DELETE FROM orders WHERE order_id = 11");
@@ -235,7 +256,7 @@ class CorrectionTest {
           execute(writer, sql);
           commitCount++;
         } catch (SQLException e) {
-          assertThat(e.getSQLState()).as(e.getMessage()).isIn("23503", "0A000");
+          assertThat(e.getSQLState()).as(e.getMessage()).isIn("23503", "0A000", "40001");
         }
       }
     }
