@@ -2,6 +2,7 @@ package dev.cohash.cli;
 
 import dev.cohash.bench.BenchCommand;
 import dev.cohash.bench.GenerateCommand;
+import dev.cohash.bench.verify.VerifyCommand;
 import dev.cohash.cli.load.LoadCommand;
 import dev.cohash.cli.shell.SqlCommand;
 import dev.cohash.common.error.SqlException;
@@ -31,7 +32,8 @@ import picocli.CommandLine.ScopeType;
       SqlCommand.class,
       LoadCommand.class,
       GenerateCommand.class,
-      BenchCommand.class
+      BenchCommand.class,
+      VerifyCommand.class
     })
 public final class Main {
   private Main() {}

@@ -13,7 +13,8 @@ public record LabeledAnswer(
     boolean exact,
     int includedPartitionCount,
     int totalPartitionCount,
-    long loadVersion) {
+    long loadVersion,
+    String notice) {
   private static final Pattern NOTICE =
       Pattern.compile(
           "(?<kind>exact|approximate) answer: (?<included>\\d+) of (?<total>\\d+) partitions at load version (?<version>\\d+)");
@@ -22,7 +23,8 @@ public record LabeledAnswer(
     try (Statement statement = connection.createStatement()) {
       ResultTable table = ResultTable.readResult(statement.executeQuery(sql));
       SQLWarning warning = statement.getWarnings();
-      Matcher notice = NOTICE.matcher(warning == null ? "" : String.valueOf(warning.getMessage()));
+      String message = warning == null ? "" : String.valueOf(warning.getMessage());
+      Matcher notice = NOTICE.matcher(message);
       if (!notice.find()) {
         throw new SQLException("the answer has no label notice", "XX000");
       }
@@ -31,7 +33,8 @@ public record LabeledAnswer(
           notice.group("kind").equals("exact"),
           Integer.parseInt(notice.group("included")),
           Integer.parseInt(notice.group("total")),
-          Long.parseLong(notice.group("version")));
+          Long.parseLong(notice.group("version")),
+          message);
     }
   }
 }

@@ -74,6 +74,6 @@ class AnswerCheckTest {
                             .map(value -> value.isEmpty() ? null : value)
                             .toList())
                 .toList());
-    return new AnswerCheck(new LabeledAnswer(table, exact, includedCount, 10, 1), TRUTH);
+    return new AnswerCheck(new LabeledAnswer(table, exact, includedCount, 10, 1, ""), TRUTH);
   }
 }

@@ -210,7 +210,8 @@ final class InProcessWarehouse implements AutoCloseable {
         label.isExact(),
         label.includedPartitionCount(),
         label.totalPartitionCount(),
-        label.loadVersion());
+        label.loadVersion(),
+        label.formatNotice());
   }
 
   Answer executeQuery(String sql, AnswerMode mode, Map<MissingReason, BitSet> missing) {

@@ -1,0 +1,67 @@
+package dev.cohash.bench.verify;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One entry of a history. Times are on the clients' one monotonic clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+sealed interface Event {
+  record Span(long startMicros, long endMicros) {}
+
+  record Failure(String sqlState, String message) {
+    boolean indicatesLostConnection() {
+      return sqlState.startsWith("08");
+    }
+  }
+
+  /** Precedes the first attempt to send a batch. */
+  record Batch(long batchIndex, List<Mutation> mutations) implements Event {}
+
+  enum Outcome {
+    ACKNOWLEDGED,
+    /** Acknowledged with the notice that the batch id had committed earlier. */
+    REPEATED,
+    /** This attempt is known to have stored nothing. */
+    FAILED,
+    UNKNOWN
+  }
+
+  /** {@code loadVersion} is that of the notice of a repeat. */
+  record Attempt(
+      long batchIndex,
+      int coordinatorIndex,
+      Span span,
+      Outcome outcome,
+      @Nullable Long loadVersion,
+      @Nullable Failure failure)
+      implements Event {}
+
+  /** The version at which the cluster says, after the run, that a batch committed; or null. */
+  record Resolution(long batchIndex, @Nullable Long loadVersion) implements Event {}
+
+  record Request(
+      @JsonIgnore ModelQuery query,
+      boolean requiresExact,
+      int samplePercent,
+      @Nullable Long pinnedVersion,
+      int deadlineMillis) {
+    @JsonProperty
+    String getQueryName() {
+      return query.name();
+    }
+  }
+
+  /** Exactly one of {@code answer} and {@code failure} is null. */
+  record Query(
+      Request request,
+      int coordinatorIndex,
+      Span span,
+      @Nullable Answer answer,
+      @Nullable Failure failure)
+      implements Event {}
+
+  record Fault(long timeMicros, String description) implements Event {}
+}

@@ -1,0 +1,60 @@
+package dev.cohash.bench.verify;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import com.google.errorprone.annotations.FormatMethod;
+import dev.cohash.bench.TextTable;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The violations and counts that the checks of one history produce. */
+final class Findings {
+  private static final int MAX_PRINTED_VIOLATION_COUNT = 5;
+
+  enum Promise {
+    P1,
+    P2,
+    P3,
+    P4,
+    P5,
+    CONVERGENCE
+  }
+
+  private final ListMultimap<Promise, String> violations =
+      MultimapBuilder.enumKeys(Promise.class).arrayListValues().build();
+  private final Multiset<String> counts = TreeMultiset.create();
+
+  @FormatMethod
+  void addViolation(Promise promise, String format, @Nullable Object... arguments) {
+    violations.put(promise, format.formatted(arguments));
+  }
+
+  void incrementCount(String name) {
+    counts.add(name);
+  }
+
+  int getCount(String name) {
+    return counts.count(name);
+  }
+
+  Set<Promise> getViolatedPromises() {
+    return violations.keySet();
+  }
+
+  String formatReport() {
+    TextTable table = new TextTable("event", "count");
+    counts.entrySet().forEach(entry -> table.addRow(entry.getElement(), entry.getCount()));
+    StringBuilder report = new StringBuilder(table + "\n");
+    for (Promise promise : Promise.values()) {
+      List<String> messages = violations.get(promise);
+      report.append("%s: %d violations%n".formatted(promise, messages.size()));
+      messages.stream()
+          .limit(MAX_PRINTED_VIOLATION_COUNT)
+          .forEach(message -> report.append("  ").append(message).append('\n'));
+    }
+    return report.toString();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.cohash.bench.verify;
+
+import static dev.cohash.bench.verify.Findings.Promise.P4;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Replays the committed batches on a {@link Model} in version order, and checks every answer and
+ * every constraint violation against the model at its version.
+ */
+final class HistoryChecker {
+  /** A failure that the constraints must explain at one of {@code versions}. */
+  private record Rejection(Event.Attempt attempt, String sqlState, Range<Long> versions) {}
+
+  private final History history;
+  private final Findings findings;
+  private final int partitionCount;
+  private final Map<Long, Event.Batch> batches;
+  private final CommitOrder order;
+  private final Model model = new Model();
+  private final CoverageChecker coverage = new CoverageChecker();
+  private final NavigableMap<Long, List<Event.Query>> queriesByVersion = new TreeMap<>();
+  private final List<Rejection> unexplainedRejections = new ArrayList<>();
+
+  HistoryChecker(History history, int partitionCount, Findings findings) {
+    this.history = history;
+    this.findings = findings;
+    this.partitionCount = partitionCount;
+    batches = Maps.uniqueIndex(history.getEvents(Event.Batch.class), Event.Batch::batchIndex);
+    order = new CommitOrder(history, findings);
+  }
+
+  void checkHistory(boolean enforcesDeadlines) {
+    for (Event.Query query : history.getEvents(Event.Query.class)) {
+      RefusalChecker.checkQuery(query, enforcesDeadlines, findings);
+      Answer answer = query.answer();
+      if (answer != null) {
+        countAnswer(query.request(), answer);
+        order.checkQueryVersion(query, answer);
+        queriesByVersion
+            .computeIfAbsent(answer.label().loadVersion(), _ -> new ArrayList<>())
+            .add(query);
+      }
+    }
+    history.getEvents(Event.Attempt.class).forEach(this::collectRejection);
+    long previousVersion = 0;
+    for (Map.Entry<Long, CommitOrder.Commit> entry : order.getCommits().entrySet()) {
+      checkVersions(previousVersion, entry.getKey());
+      long batchIndex = entry.getValue().batchIndex();
+      Set<String> errorStates = model.applyBatch(getMutations(batchIndex));
+      if (!errorStates.isEmpty()) {
+        findings.addViolation(
+            P4,
+            "batch %d committed at version %d despite %s",
+            batchIndex,
+            entry.getKey(),
+            errorStates);
+      }
+      previousVersion = entry.getKey();
+    }
+    checkVersions(previousVersion, Long.MAX_VALUE);
+    unexplainedRejections.forEach(
+        rejection -> findings.addViolation(P4, "a valid batch was rejected: %s", rejection));
+    coverage.checkCoverage(findings);
+  }
+
+  String formatReport() {
+    return coverage.formatReport() + "\n" + findings.formatReport();
+  }
+
+  private void countAnswer(Event.Request request, Answer answer) {
+    String kind =
+        answer.label().exact()
+            ? "exact"
+            : !answer.hasQuorum()
+                ? "without a quorum"
+                : request.samplePercent() < 100 ? "sampled" : "approximate";
+    findings.incrementCount("answers " + kind);
+    if (request.pinnedVersion() != null) {
+      findings.incrementCount("answers pinned");
+    }
+  }
+
+  private void collectRejection(Event.Attempt attempt) {
+    Event.Failure failure = attempt.failure();
+    if (failure != null && failure.sqlState().startsWith("23")) {
+      unexplainedRejections.add(
+          new Rejection(attempt, failure.sqlState(), order.findPossibleVersions(attempt.span())));
+    }
+  }
+
+  /** The model has the contents of the versions from {@code start} to before {@code end}. */
+  private void checkVersions(long start, long end) {
+    Range<Long> versions = Range.closedOpen(start, end);
+    unexplainedRejections.removeIf(
+        rejection ->
+            rejection.versions().isConnected(versions)
+                && !rejection.versions().intersection(versions).isEmpty()
+                && model
+                    .checkBatch(getMutations(rejection.attempt().batchIndex()))
+                    .contains(rejection.sqlState()));
+    Map<ModelQuery, Map<String, ModelQuery.Aggregate>> trueResults = new HashMap<>();
+    for (List<Event.Query> queries : queriesByVersion.subMap(start, end).values()) {
+      for (Event.Query query : queries) {
+        AnswerChecker checker =
+            new AnswerChecker(
+                query,
+                trueResults.computeIfAbsent(
+                    query.request().query(), definition -> definition.aggregateGroups(model)),
+                findings);
+        checker.checkAnswer(partitionCount);
+        coverage.addAnswer(query.request(), checker.getCoveringCount(), checker.getIntervalCount());
+      }
+    }
+  }
+
+  private List<Mutation> getMutations(long batchIndex) {
+    return requireNonNull(batches.get(batchIndex)).mutations();
+  }
+}

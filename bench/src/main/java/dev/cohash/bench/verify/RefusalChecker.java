@@ -1,0 +1,56 @@
+package dev.cohash.bench.verify;
+
+import static dev.cohash.bench.verify.Findings.Promise.P3;
+
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Checks P3: a query returns by its deadline, and fails only for a documented reason. */
+final class RefusalChecker {
+  /** The deadline excludes the network and the client, which this clock includes. */
+  private static final int DELIVERY_MILLIS = 100;
+
+  private static final Set<String> REFUSAL_STATES = Set.of("53000", "57P03");
+  private static final Set<String> EXPIRED_VERSION_STATES = Set.of("22023", "55000");
+  private static final Pattern RESPONSE_COUNTS =
+      Pattern.compile("(\\d+) of (\\d+) partitions responded");
+
+  private RefusalChecker() {}
+
+  static void checkQuery(Event.Query query, boolean enforcesDeadlines, Findings findings) {
+    Event.Request request = query.request();
+    Event.Failure failure = query.failure();
+    if (failure != null) {
+      findings.incrementCount("queries failed with " + failure.sqlState());
+      if (failure.indicatesLostConnection()) {
+        return;
+      }
+      if (!isJustified(request, failure)) {
+        findings.addViolation(P3, "%s, %s: %s", request.getQueryName(), query.span(), failure);
+      }
+    }
+    long elapsedMillis = (query.span().endMicros() - query.span().startMicros()) / 1_000;
+    boolean isAbandoned = failure != null && failure.message().contains("within the deadline");
+    if (isAbandoned || elapsedMillis > request.deadlineMillis() + DELIVERY_MILLIS) {
+      findings.incrementCount("queries past their deadline");
+      if (enforcesDeadlines) {
+        findings.addViolation(
+            P3,
+            "%s, %s: missed the deadline of %d ms",
+            request.getQueryName(),
+            query.span(),
+            request.deadlineMillis());
+      }
+    }
+  }
+
+  private static boolean isJustified(Event.Request request, Event.Failure failure) {
+    Matcher counts = RESPONSE_COUNTS.matcher(failure.message());
+    if (counts.find() && !request.requiresExact()) {
+      return 100 * Long.parseLong(counts.group(1)) < Long.parseLong(counts.group(2));
+    }
+    return REFUSAL_STATES.contains(failure.sqlState())
+        || (request.pinnedVersion() != null && EXPIRED_VERSION_STATES.contains(failure.sqlState()));
+  }
+}
