@@ -22,7 +22,12 @@ import java.util.TreeMap;
  */
 final class CommitOrder {
   private static final Set<String> LOAD_FAILURE_STATES =
-      Set.of(Model.UNIQUE_VIOLATION, Model.FOREIGN_KEY_VIOLATION, "40001", "53000", "57P03");
+      Set.of(
+          Model.UNIQUE_VIOLATION,
+          Model.FOREIGN_KEY_VIOLATION,
+          Model.SERIALIZATION_FAILURE,
+          "53000",
+          "57P03");
 
   /** {@code startMicros} is that of the first attempt that may have committed. */
   record Commit(long batchIndex, long startMicros) {}
@@ -133,6 +138,7 @@ final class CommitOrder {
         "load attempts " + attempt.outcome() + (failure == null ? "" : " " + failure.sqlState()));
     if (failure != null
         && !failure.indicatesLostConnection()
+        && !RefusalChecker.indicatesUnavailableVersion(failure)
         && !LOAD_FAILURE_STATES.contains(failure.sqlState())) {
       findings.addViolation(P4, "undocumented failure: %s", attempt);
     }

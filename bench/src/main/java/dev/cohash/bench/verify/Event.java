@@ -17,8 +17,9 @@ sealed interface Event {
     }
   }
 
-  /** Precedes the first attempt to send a batch. */
-  record Batch(long batchIndex, List<Mutation> mutations) implements Event {}
+  /** Precedes the first attempt to send a batch. Its statements read {@code pinnedVersion}. */
+  record Batch(long batchIndex, @Nullable Long pinnedVersion, List<Mutation> mutations)
+      implements Event {}
 
   enum Outcome {
     ACKNOWLEDGED,

@@ -2,12 +2,12 @@ package dev.cohash.bench.verify;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.cohash.bench.TextTable;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The violations and counts that the checks of one history produce. */
@@ -25,7 +25,7 @@ final class Findings {
 
   private final ListMultimap<Promise, String> violations =
       MultimapBuilder.enumKeys(Promise.class).arrayListValues().build();
-  private final Multiset<String> counts = TreeMultiset.create();
+  private final Map<String, Integer> counts = new TreeMap<>();
 
   @FormatMethod
   void addViolation(Promise promise, String format, @Nullable Object... arguments) {
@@ -33,11 +33,11 @@ final class Findings {
   }
 
   void incrementCount(String name) {
-    counts.add(name);
+    counts.merge(name, 1, Integer::sum);
   }
 
   int getCount(String name) {
-    return counts.count(name);
+    return counts.getOrDefault(name, 0);
   }
 
   Set<Promise> getViolatedPromises() {
@@ -46,7 +46,7 @@ final class Findings {
 
   String formatReport() {
     TextTable table = new TextTable("event", "count");
-    counts.entrySet().forEach(entry -> table.addRow(entry.getElement(), entry.getCount()));
+    counts.forEach(table::addRow);
     StringBuilder report = new StringBuilder(table + "\n");
     for (Promise promise : Promise.values()) {
       List<String> messages = violations.get(promise);

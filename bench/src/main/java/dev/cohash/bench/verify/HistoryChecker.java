@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Replays the committed batches on a {@link Model} in version order, and checks every answer and
@@ -29,6 +30,7 @@ final class HistoryChecker {
   private final Model model = new Model();
   private final CoverageChecker coverage = new CoverageChecker();
   private final NavigableMap<Long, List<Event.Query>> queriesByVersion = new TreeMap<>();
+  private final Map<Long, List<Consumer<Model>>> pinnedEffects = new HashMap<>();
   private final List<Rejection> unexplainedRejections = new ArrayList<>();
 
   HistoryChecker(History history, int partitionCount, Findings findings) {
@@ -56,7 +58,7 @@ final class HistoryChecker {
     for (Map.Entry<Long, CommitOrder.Commit> entry : order.getCommits().entrySet()) {
       checkVersions(previousVersion, entry.getKey());
       long batchIndex = entry.getValue().batchIndex();
-      Set<String> errorStates = model.applyBatch(getMutations(batchIndex));
+      Set<String> errorStates = model.applyBatch(getEffects(batchIndex));
       if (!errorStates.isEmpty()) {
         findings.addViolation(
             P4,
@@ -101,12 +103,17 @@ final class HistoryChecker {
   /** The model has the contents of the versions from {@code start} to before {@code end}. */
   private void checkVersions(long start, long end) {
     Range<Long> versions = Range.closedOpen(start, end);
+    for (Event.Batch batch : batches.values()) {
+      if (batch.pinnedVersion() != null && versions.contains(batch.pinnedVersion())) {
+        pinnedEffects.put(batch.batchIndex(), computeEffects(batch));
+      }
+    }
     unexplainedRejections.removeIf(
         rejection ->
             rejection.versions().isConnected(versions)
                 && !rejection.versions().intersection(versions).isEmpty()
                 && model
-                    .checkBatch(getMutations(rejection.attempt().batchIndex()))
+                    .checkBatch(getEffects(rejection.attempt().batchIndex()))
                     .contains(rejection.sqlState()));
     Map<ModelQuery, Map<String, ModelQuery.Aggregate>> trueResults = new HashMap<>();
     for (List<Event.Query> queries : queriesByVersion.subMap(start, end).values()) {
@@ -123,7 +130,13 @@ final class HistoryChecker {
     }
   }
 
-  private List<Mutation> getMutations(long batchIndex) {
-    return requireNonNull(batches.get(batchIndex)).mutations();
+  private List<Consumer<Model>> getEffects(long batchIndex) {
+    return pinnedEffects.containsKey(batchIndex)
+        ? pinnedEffects.get(batchIndex)
+        : computeEffects(requireNonNull(batches.get(batchIndex)));
+  }
+
+  private List<Consumer<Model>> computeEffects(Event.Batch batch) {
+    return batch.mutations().stream().map(mutation -> mutation.computeEffect(model)).toList();
   }
 }

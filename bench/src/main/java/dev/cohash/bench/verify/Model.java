@@ -9,13 +9,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The tables as they would be if the batches ran one at a time. It shares no code with Cohash. */
 final class Model {
   static final String UNIQUE_VIOLATION = "23505";
   static final String FOREIGN_KEY_VIOLATION = "23503";
+  static final String SERIALIZATION_FAILURE = "40001";
 
   private final Map<ModelTable, Map<Row, Row>> rowsByKey = new EnumMap<>(ModelTable.class);
   private final Deque<Runnable> undoLog = new ArrayDeque<>();
@@ -23,13 +24,13 @@ final class Model {
   private long keylessRowCount;
 
   /** Applies a batch unless it violates a constraint. Returns the SQLSTATEs of its violations. */
-  Set<String> applyBatch(List<Mutation> mutations) {
-    return runBatch(mutations, true);
+  Set<String> applyBatch(List<Consumer<Model>> effects) {
+    return runBatch(effects, true);
   }
 
   /** Returns what {@link #applyBatch} would, and changes nothing. */
-  Set<String> checkBatch(List<Mutation> mutations) {
-    return runBatch(mutations, false);
+  Set<String> checkBatch(List<Consumer<Model>> effects) {
+    return runBatch(effects, false);
   }
 
   Collection<Row> getRows(ModelTable table) {
@@ -59,22 +60,31 @@ final class Model {
     setRow(table, key, row);
   }
 
-  /** Deletes the rows that match {@code predicate}, and their descendants. */
-  void deleteRows(ModelTable table, Predicate<Row> predicate) {
+  /** Deletes {@code rows} and their descendants, which is a violation if one has been replaced. */
+  void deleteRows(ModelTable table, List<Row> rows) {
     Set<Row> keys = new HashSet<>();
-    getRows(table).stream().filter(predicate).map(table::getKey).forEach(keys::add);
-    keys.forEach(key -> setRow(table, key, null));
+    for (Row row : rows) {
+      Row key = table.getKey(row);
+      Row stored = findRow(table, key);
+      if (stored != null && !stored.equals(row)) {
+        errorStates.add(SERIALIZATION_FAILURE);
+      }
+      keys.add(key);
+      setRow(table, key, null);
+    }
     for (ModelTable child : ModelTable.values()) {
       if (child.getParent() == table && !keys.isEmpty()) {
-        deleteRows(child, row -> keys.contains(child.getParentKey(row)));
+        deleteRows(
+            child,
+            getRows(child).stream().filter(row -> keys.contains(child.getParentKey(row))).toList());
       }
     }
   }
 
-  private Set<String> runBatch(List<Mutation> mutations, boolean keepsChanges) {
+  private Set<String> runBatch(List<Consumer<Model>> effects, boolean keepsChanges) {
     errorStates.clear();
     undoLog.clear();
-    mutations.forEach(mutation -> mutation.applyTo(this));
+    effects.forEach(effect -> effect.accept(this));
     if (!keepsChanges || !errorStates.isEmpty()) {
       undoLog.forEach(Runnable::run);
     }

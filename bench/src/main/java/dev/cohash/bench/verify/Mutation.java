@@ -3,12 +3,22 @@ package dev.cohash.bench.verify;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.function.Consumer;
 
 /** One statement of a batch: its SQL text, and its effect on the model. */
 sealed interface Mutation {
   String formatSql();
 
-  void applyTo(Model model);
+  /** Reads what the statement reads from {@code snapshot}, and returns its effect at the commit. */
+  Consumer<Model> computeEffect(Model snapshot);
+
+  /**
+   * Returns whether the effect depends on the version that the statement reads. The client pins
+   * that version, since it could not otherwise learn it.
+   */
+  default boolean dependsOnSnapshot() {
+    return this instanceof DeleteRows || this instanceof CountAccounts;
+  }
 
   enum ConflictAction {
     ERROR,
@@ -29,7 +39,11 @@ sealed interface Mutation {
     }
 
     @Override
-    public void applyTo(Model model) {
+    public Consumer<Model> computeEffect(Model snapshot) {
+      return this::applyTo;
+    }
+
+    private void applyTo(Model model) {
       for (Row row : rows) {
         if (onConflict == ConflictAction.ERROR) {
           model.insertRow(table, row);
@@ -55,7 +69,11 @@ sealed interface Mutation {
     }
 
     @Override
-    public void applyTo(Model model) {
+    public Consumer<Model> computeEffect(Model snapshot) {
+      return this::applyTo;
+    }
+
+    private void applyTo(Model model) {
       Row stored = model.findRow(table, table.getKey(row));
       model.putRow(
           table,
@@ -80,10 +98,15 @@ sealed interface Mutation {
     }
 
     @Override
-    public void applyTo(Model model) {
-      model.deleteRows(
-          table,
-          row -> row.getText(0).startsWith(keyPrefix) && row.getLastValue() % divisor == remainder);
+    public Consumer<Model> computeEffect(Model snapshot) {
+      List<Row> rows =
+          snapshot.getRows(table).stream()
+              .filter(
+                  row ->
+                      row.getText(0).startsWith(keyPrefix)
+                          && row.getLastValue() % divisor == remainder)
+              .toList();
+      return model -> model.deleteRows(table, rows);
     }
   }
 
@@ -98,12 +121,12 @@ sealed interface Mutation {
     }
 
     @Override
-    public void applyTo(Model model) {
+    public Consumer<Model> computeEffect(Model snapshot) {
       long accountCount =
-          model.getRows(ModelTable.ACCOUNTS).stream()
+          snapshot.getRows(ModelTable.ACCOUNTS).stream()
               .filter(row -> row.getText(0).equals(tenant))
               .count();
-      model.insertRow(ModelTable.EVENTS, Row.createRow(batchIndex, accountCount));
+      return model -> model.insertRow(ModelTable.EVENTS, Row.createRow(batchIndex, accountCount));
     }
   }
 }

@@ -89,7 +89,7 @@ final class RecordingClient implements AutoCloseable {
     Long version = null;
     Failure failure = null;
     try {
-      writeBatch(batch.batchIndex(), batch.mutations());
+      writeBatch(batch);
       outcome = commits ? Outcome.UNKNOWN : Outcome.FAILED;
       version = parseVersion(executeSql(commits ? "COMMIT" : "ROLLBACK"));
       if (commits) {
@@ -118,12 +118,14 @@ final class RecordingClient implements AutoCloseable {
    */
   Event.Resolution resolveBatch(long batchIndex) throws SQLException {
     writeBatch(
-        batchIndex,
-        List.of(
-            new Mutation.CopyRows(
-                ModelTable.REGIONS,
-                Mutation.ConflictAction.ERROR,
-                List.of(Row.createRow(0L, 0L), Row.createRow(0L, 0L)))));
+        new Event.Batch(
+            batchIndex,
+            null,
+            List.of(
+                new Mutation.CopyRows(
+                    ModelTable.REGIONS,
+                    Mutation.ConflictAction.ERROR,
+                    List.of(Row.createRow(0L, 0L), Row.createRow(0L, 0L))))));
     try {
       executeSql("COMMIT");
     } catch (SQLException e) {
@@ -149,9 +151,11 @@ final class RecordingClient implements AutoCloseable {
     connection = null;
   }
 
-  private void writeBatch(long batchIndex, List<Mutation> mutations) throws SQLException {
-    executeSql("BEGIN; SET LOCAL cohash.batch_id = '@%d'".formatted(batchIndex));
-    for (Mutation mutation : mutations) {
+  private void writeBatch(Event.Batch batch) throws SQLException {
+    executeSql(
+        "BEGIN; SET LOCAL cohash.batch_id = '@%d'; SET LOCAL cohash.load_version = '%s'"
+            .formatted(batch.batchIndex(), Objects.toString(batch.pinnedVersion(), "latest")));
+    for (Mutation mutation : batch.mutations()) {
       if (mutation instanceof Mutation.CopyRows copy) {
         try {
           getConnection()

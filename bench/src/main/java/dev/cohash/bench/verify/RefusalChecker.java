@@ -12,7 +12,6 @@ final class RefusalChecker {
   private static final int DELIVERY_MILLIS = 100;
 
   private static final Set<String> REFUSAL_STATES = Set.of("53000", "57P03");
-  private static final Set<String> EXPIRED_VERSION_STATES = Set.of("22023", "55000");
   private static final Pattern RESPONSE_COUNTS =
       Pattern.compile("(\\d+) of (\\d+) partitions responded");
 
@@ -45,12 +44,17 @@ final class RefusalChecker {
     }
   }
 
+  /** A coordinator that restarted lacks old versions, and one without a quorum lacks new ones. */
+  static boolean indicatesUnavailableVersion(Event.Failure failure) {
+    return failure.sqlState().equals("22023") && failure.message().contains("load version");
+  }
+
   private static boolean isJustified(Event.Request request, Event.Failure failure) {
     Matcher counts = RESPONSE_COUNTS.matcher(failure.message());
     if (counts.find() && !request.requiresExact()) {
       return 100 * Long.parseLong(counts.group(1)) < Long.parseLong(counts.group(2));
     }
     return REFUSAL_STATES.contains(failure.sqlState())
-        || (request.pinnedVersion() != null && EXPIRED_VERSION_STATES.contains(failure.sqlState()));
+        || (request.pinnedVersion() != null && indicatesUnavailableVersion(failure));
   }
 }

@@ -22,12 +22,14 @@ final class Traffic {
   private final long firstVersion;
   private final long endNanos;
   private final AtomicLong lastBatchIndex = new AtomicLong();
+  private final AtomicLong lastVersion;
 
   /** Batch 0 has committed at {@code firstVersion}. */
   Traffic(RecordingClient.Target target, long seed, long firstVersion, Duration duration) {
     this.target = target;
     this.seed = seed;
     this.firstVersion = firstVersion;
+    lastVersion = new AtomicLong(firstVersion);
     endNanos = System.nanoTime() + duration.toNanos();
   }
 
@@ -58,7 +60,12 @@ final class Traffic {
         ClientPool readers = new ClientPool(target)) {
       for (; isRunning(); batchCount++) {
         long batchIndex = lastBatchIndex.incrementAndGet();
-        Event.Batch batch = new Event.Batch(batchIndex, Workload.generateBatch(seed, batchIndex));
+        List<Mutation> mutations = Workload.generateBatch(seed, batchIndex);
+        Event.Batch batch =
+            new Event.Batch(
+                batchIndex,
+                mutations.stream().anyMatch(Mutation::dependsOnSnapshot) ? lastVersion.get() : null,
+                mutations);
         target.history().addEvent(batch);
         if (random.nextInt(20) == 0) {
           var _ = chooseElement(loaders.getClients(), random).sendBatch(batch, false);
@@ -87,6 +94,7 @@ final class Traffic {
         return true;
       }
       if (attempt.failure().sqlState().startsWith("23")
+          || (batch.pinnedVersion() != null && !attempt.failure().indicatesLostConnection())
           || (attempt.outcome() == Outcome.UNKNOWN && random.nextInt(5) == 0)) {
         return false;
       }
@@ -99,7 +107,6 @@ final class Traffic {
   private long runReader(int coordinatorIndex, SplittableRandom random)
       throws InterruptedException {
     long queryCount = 0;
-    long lastVersion = firstVersion;
     try (RecordingClient client = new RecordingClient(target, coordinatorIndex)) {
       for (; isRunning(); queryCount++) {
         int mode = random.nextInt(5);
@@ -111,14 +118,14 @@ final class Traffic {
                         mode == 0,
                         mode >= 3 ? chooseElement(List.of(5, 20, 50, 90), random) : 100,
                         random.nextInt(5) == 0
-                            ? Math.max(firstVersion, lastVersion - random.nextInt(20))
+                            ? Math.max(firstVersion, lastVersion.get() - random.nextInt(20))
                             : null,
                         DEADLINE_MILLIS))
                 .answer();
         if (answer == null) {
           Thread.sleep(ClientPool.RETRY_INTERVAL);
         } else {
-          lastVersion = Math.max(lastVersion, answer.label().loadVersion());
+          lastVersion.accumulateAndGet(answer.label().loadVersion(), Math::max);
         }
         Thread.sleep(random.nextInt(2 * MEAN_QUERY_PAUSE_MILLIS));
       }

@@ -123,7 +123,7 @@ final class VerificationRun implements AutoCloseable {
     for (ModelTable table : ModelTable.values()) {
       pool.retryAction(timeout, client -> client.executeSql(table.formatDefinition()));
     }
-    Event.Batch batch = new Event.Batch(0, Workload.generateBatch(seed, 0));
+    Event.Batch batch = new Event.Batch(0, null, Workload.generateBatch(seed, 0));
     target.history().addEvent(batch);
     return pool.retryAction(
         timeout,
