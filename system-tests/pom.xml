@@ -9,6 +9,11 @@
   <artifactId>cohash-system-tests</artifactId>
   <description>Tests that span modules, most of them against real processes.</description>
 
+  <properties>
+    <!-- One test class at a time for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.cohash</groupId>
