@@ -96,7 +96,9 @@ final class BatchRouter implements AutoCloseable {
         tableWrites.add(
             new TableWrite(
                 table.id(),
-                keyRanges.getOrDefault(table.id(), KeyRanges.EMPTY),
+                deletedKeys.cascadesTo(table)
+                    ? KeyRanges.ALL
+                    : keyRanges.getOrDefault(table.id(), KeyRanges.EMPTY),
                 deletedKeys.affectsTable(table),
                 contents.readVersions().getOrDefault(table.id(), TableWrite.NO_READ_VERSION)));
       }

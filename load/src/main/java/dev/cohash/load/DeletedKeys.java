@@ -38,6 +38,11 @@ final class DeletedKeys {
     return listLineage(table).stream().anyMatch(member -> indexes.containsKey(member.id()));
   }
 
+  /** Returns whether rows of {@code table} may be deleted with an ancestor, under unknown keys. */
+  boolean cascadesTo(Table table) {
+    return listLineage(table).stream().skip(1).anyMatch(member -> indexes.containsKey(member.id()));
+  }
+
   /** Returns the outputs that {@link #markDeletedRows} needs of rows of {@code table}. */
   List<FindKeys.Output> listKeyOutputs(Table table) {
     return listLineage(table).stream()

@@ -6,6 +6,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.BatchBuilder;
 import dev.cohash.load.copy.CopyParser;
@@ -84,8 +85,42 @@ public final class LoadBatch implements AutoCloseable {
 
   /** Adds {@code rows}, which have all columns of {@code table}. Errors call row n line n. */
   public void insertRows(Table table, Batch rows, ConflictAction onConflict) {
-    new RowChunk(table, onConflict, rows, LongStream.rangeClosed(1, rows.rowCount()).toArray())
-        .checkNotNullConstraints();
+    RowChunk chunk = createChunk(table, rows, onConflict);
+    digest.addRows(chunk);
+    appendInserts(chunk);
+  }
+
+  /**
+   * Adds the {@code rows} that {@code query} computed from the rows stored at {@code readVersion}.
+   * If they are upserts, the commit fails with SQLSTATE 40001 if a later batch may have written the
+   * same keys. The batch's digest covers the query, since a resent batch computes other rows.
+   */
+  public void insertQueryResult(
+      Table table, Batch rows, ConflictAction onConflict, QueryPlan query, long readVersion) {
+    if (onConflict == ConflictAction.REPLACE) {
+      if (!deletions.isEmpty()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "an upsert that reads stored rows is not supported after DELETE in one transaction, since it would still see the deleted rows",
+            "Commit the DELETE first.");
+      }
+      readVersions.merge(table.id(), readVersion, Math::min);
+    }
+    digest.addStatement("INSERT " + onConflict, table, query);
+    appendInserts(createChunk(table, rows, onConflict));
+  }
+
+  private static RowChunk createChunk(Table table, Batch rows, ConflictAction onConflict) {
+    RowChunk chunk =
+        new RowChunk(table, onConflict, rows, LongStream.rangeClosed(1, rows.rowCount()).toArray());
+    chunk.checkNotNullConstraints();
+    return chunk;
+  }
+
+  private void appendInserts(RowChunk chunk) {
+    Table table = chunk.table();
+    Batch rows = chunk.rows();
+    ConflictAction onConflict = chunk.onConflict();
     for (int start = 0; start < rows.rowCount(); start += INSERT_CHUNK_ROWS) {
       if (pendingInserts == null
           || !pendingInserts.table().equals(table)
@@ -103,26 +138,10 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   /**
-   * Upserts {@code rows} that were computed from the rows stored at {@code readVersion}. The commit
-   * fails with SQLSTATE 40001 if a later batch may have written the same keys.
-   */
-  public void mergeRows(Table table, Batch rows, long readVersion) {
-    if (!deletions.isEmpty()) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "an upsert that reads stored rows is not supported after DELETE in one transaction, since it would still see the deleted rows",
-          "Commit the DELETE first.");
-    }
-    readVersions.merge(table.id(), readVersion, Math::min);
-    insertRows(table, rows, ConflictAction.REPLACE);
-  }
-
-  /**
    * Deletes the stored rows with the primary keys {@code keys}, and their descendants; {@code
-   * readVersion} is as in {@link #mergeRows}. The keys are not part of the batch's digest, since a
-   * resent batch finds none of them.
+   * query} and {@code readVersion} are as in {@link #insertQueryResult}.
    */
-  public void deleteRows(Table table, Batch keys, long readVersion) {
+  public void deleteRows(Table table, Batch keys, QueryPlan query, long readVersion) {
     if (!chunks.isEmpty() || pendingInserts != null) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -130,6 +149,7 @@ public final class LoadBatch implements AutoCloseable {
           "Put the DELETE first, or in a transaction of its own.");
     }
     readVersions.merge(table.id(), readVersion, Math::min);
+    digest.addStatement("DELETE", table, query);
     for (int start = 0; start < keys.rowCount(); start += INSERT_CHUNK_ROWS) {
       Batch chunk =
           keys.selectRows(
@@ -175,12 +195,12 @@ public final class LoadBatch implements AutoCloseable {
   private void flushInserts() {
     if (pendingInserts != null) {
       chunks.add(
-          spoolChunk(
-              new RowChunk(
+          new RowChunk(
                   pendingInserts.table(),
                   pendingInserts.onConflict(),
                   pendingInserts.rows().build(),
-                  pendingInserts.lineNumbers().build().toArray())));
+                  pendingInserts.lineNumbers().build().toArray())
+              .writeChunk(spool));
       pendingInserts = null;
     }
   }

@@ -11,6 +11,7 @@ import java.util.Arrays;
  */
 public record KeyRanges(long[] bounds) {
   public static final KeyRanges EMPTY = new KeyRanges(new long[0]);
+  public static final KeyRanges ALL = new KeyRanges(new long[] {Long.MIN_VALUE, Long.MAX_VALUE});
 
   static final int MAX_RANGE_COUNT = 8192;
 

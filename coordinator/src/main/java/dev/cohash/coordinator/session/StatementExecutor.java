@@ -4,7 +4,6 @@ import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -186,8 +185,15 @@ final class StatementExecutor {
   private StatementResult insertRows(Statement.Insert insert, Execution execution) {
     checkWritable(AccessLevel.LOADER, "INSERT", execution);
     Answer source = queryRunner.runExactQuery(insert.source(), execution.read());
-    if (insert.onConflict() == ConflictAction.REPLACE && source.label() != null) {
-      transaction.getBatch().mergeRows(insert.table(), source.rows(), source.label().loadVersion());
+    if (source.label() != null) {
+      transaction
+          .getBatch()
+          .insertQueryResult(
+              insert.table(),
+              source.rows(),
+              insert.onConflict(),
+              insert.source(),
+              source.label().loadVersion());
     } else {
       transaction.getBatch().insertRows(insert.table(), source.rows(), insert.onConflict());
     }
@@ -201,7 +207,7 @@ final class StatementExecutor {
         keys.label() == null
             ? execution.read().state().getLoadVersion()
             : keys.label().loadVersion();
-    transaction.getBatch().deleteRows(delete.table(), keys.rows(), readVersion);
+    transaction.getBatch().deleteRows(delete.table(), keys.rows(), delete.keys(), readVersion);
     return new Command("DELETE " + keys.rows().rowCount());
   }
 

@@ -35,6 +35,9 @@ class CorrectionTest {
   private static final String UPSERT_LINE =
       "INSERT INTO lines VALUES %s ON CONFLICT (order_id, position) DO UPDATE SET sku = excluded.sku, amount = excluded.amount";
 
+  private static final String INCREMENT_LINE =
+      "INSERT INTO lines VALUES (%d, 1, 'a', 100) ON CONFLICT (order_id, position) DO UPDATE SET amount = lines.amount + excluded.amount";
+
   private static TestCluster cluster;
   private Connection connection;
 
@@ -173,23 +176,54 @@ class CorrectionTest {
 
   @Test
   void losesNoUpdateToATransactionThatReadAnOlderRow() throws SQLException {
-    String increment =
-        "INSERT INTO lines VALUES (%d, 1, 'a', 100) ON CONFLICT (order_id, position) DO UPDATE SET amount = lines.amount + excluded.amount";
     try (Connection other = cluster.openConnection()) {
       for (String write :
           List.of(
-              increment.formatted(10), "DELETE FROM lines WHERE order_id = 10 AND amount < 200")) {
+              INCREMENT_LINE.formatted(10),
+              "DELETE FROM lines WHERE order_id = 10 AND amount < 200")) {
         execute(other, "BEGIN; " + write);
-        execute(connection, increment.formatted(10));
+        execute(connection, INCREMENT_LINE.formatted(10));
         assertSqlState("40001", () -> execute(other, "COMMIT"))
             .hasMessageContaining("could not serialize");
       }
       execute(other, "BEGIN; DELETE FROM lines WHERE order_id = 30; ");
-      execute(connection, increment.formatted(20));
+      execute(connection, INCREMENT_LINE.formatted(20));
       execute(other, "COMMIT");
     }
 
     assertThat(sumAmounts("status")).containsExactly("open 315");
+  }
+
+  @Test
+  void doesNotRestoreARowThatACascadeDeletedAfterItWasRead() throws SQLException {
+    try (Connection other = cluster.openConnection()) {
+      execute(other, "BEGIN; " + INCREMENT_LINE.formatted(20));
+      execute(connection, "DELETE FROM orders WHERE order_id = 20");
+      execute(connection, "INSERT INTO orders VALUES (20, 2, 'open')");
+
+      assertSqlState("40001", () -> execute(other, "COMMIT"));
+    }
+
+    assertThat(sumAmounts("status")).containsExactly("open 23");
+  }
+
+  @Test
+  void recognizesAResentBatchByTheQueriesThatComputedItsRows() throws SQLException {
+    String batch = "BEGIN; SET LOCAL cohash.batch_id = '%s'; %s; COMMIT";
+    for (int sendCount = 0; sendCount < 2; sendCount++) {
+      execute(connection, batch.formatted("increment", INCREMENT_LINE.formatted(10)));
+      execute(connection, batch.formatted("erase", "DELETE FROM orders WHERE order_id = 20"));
+    }
+
+    assertSqlState(
+        "23505",
+        () -> execute(connection, batch.formatted("increment", INCREMENT_LINE.formatted(11))));
+    assertSqlState(
+        "23505",
+        () ->
+            execute(
+                connection, batch.formatted("erase", "DELETE FROM orders WHERE order_id = 30")));
+    assertThat(sumAmounts("status")).containsExactly("open 123");
   }
 
   @Test
