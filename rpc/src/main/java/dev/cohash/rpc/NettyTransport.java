@@ -1,5 +1,6 @@
 package dev.cohash.rpc;
 
+import io.netty.channel.ChannelPromise;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -218,12 +219,9 @@ public final class NettyTransport implements Transport {
       connection.writeFrame(Frame.encodeFrame(Kind.HELLO, 0, hello));
       connections.put(route, connection);
       // Resolving a host name blocks, so it stays off the event loop.
-      Thread.startVirtualThread(
-          () ->
-              channel
-                  .connect(
-                      new InetSocketAddress(route.destination().host(), route.destination().port()))
-                  .addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+      ChannelPromise connected = channel.newPromise().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      Address address = route.destination();
+      Thread.startVirtualThread(() -> channel.connect(new InetSocketAddress(address.host(), address.port()), connected));
       return connection;
     }
   }

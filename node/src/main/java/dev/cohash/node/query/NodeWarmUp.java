@@ -1,5 +1,6 @@
 package dev.cohash.node.query;
 
+import dev.cohash.rpc.ChannelSecurity;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import com.google.common.io.MoreFiles;
@@ -50,10 +51,12 @@ public final class NodeWarmUp implements AutoCloseable {
   private static final PartitionSet PARTITIONS = PartitionSet.fromIndexes(0, 1);
 
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
-  private final Thread thread;
+  private final ChannelSecurity security;
+ private final Thread thread;
 
   /** Starts in the background. It creates and deletes {@code scratchDirectory}. */
-  public NodeWarmUp(Transport transport, List<Address> coordinators, Path scratchDirectory) {
+  public NodeWarmUp(Transport transport, ChannelSecurity security, List<Address> coordinators, Path scratchDirectory) {
+ this.security = security;
     thread =
         Thread.ofPlatform()
             .daemon()
@@ -119,12 +122,12 @@ public final class NodeWarmUp implements AutoCloseable {
         Map.of(REPLICATED_PARTITION_INDEX, CONTENT_ID, 0, CONTENT_ID, 1, CONTENT_ID));
   }
 
-  private static void runFragments(ReplicaStore store, List<byte[]> fragments)
+  private void runFragments(ReplicaStore store, List<byte[]> fragments)
       throws InterruptedException, ExecutionException, TimeoutException {
     try (EngineBackend backend =
             new EngineBackend(store, _ -> CompletableFuture.completedFuture(null));
-        Transport server = NettyTransport.start(Address.createLoopback(0));
-        Transport client = NettyTransport.start(Address.createLoopback(0))) {
+        Transport server = new NettyTransport(Address.createLoopback(0), security);
+        Transport client = new NettyTransport(Address.createLoopback(0), security)) {
       new QueryService(server, backend, new SplittableRandom(), false);
       Requester requester =
           new Requester(client, new FailureDetector(client, () -> true), new SplittableRandom());
