@@ -43,7 +43,11 @@ public final class DataNode implements AutoCloseable {
     resources.register(store::close);
     Transport transport = new NettyTransport(config.address(), config.security());
     NodeWarmUp warmUp =
-        new NodeWarmUp(transport, config.security(), config.coordinators(), config.dataDirectory().resolve("warm-up"));
+        new NodeWarmUp(
+            transport,
+            config.security(),
+            config.coordinators(),
+            config.dataDirectory().resolve("warm-up"));
     resources.register(warmUp::close);
     ReplicationService replication =
         ReplicationService.start(

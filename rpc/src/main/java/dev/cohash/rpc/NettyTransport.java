@@ -1,6 +1,5 @@
 package dev.cohash.rpc;
 
-import io.netty.channel.ChannelPromise;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -219,9 +219,11 @@ public final class NettyTransport implements Transport {
       connection.writeFrame(Frame.encodeFrame(Kind.HELLO, 0, hello));
       connections.put(route, connection);
       // Resolving a host name blocks, so it stays off the event loop.
-      ChannelPromise connected = channel.newPromise().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      ChannelPromise connected =
+          channel.newPromise().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       Address address = route.destination();
-      Thread.startVirtualThread(() -> channel.connect(new InetSocketAddress(address.host(), address.port()), connected));
+      Thread.startVirtualThread(
+          () -> channel.connect(new InetSocketAddress(address.host(), address.port()), connected));
       return connection;
     }
   }

@@ -98,8 +98,9 @@ public final class PeakReport {
     List<String> sections = new ArrayList<>(List.of(formatQueries().toString()));
     addList(
         sections,
-        "Slowest queries",
+        "Slowest queries with a healthy replica of every partition",
         outcomes.stream()
+            .filter(Outcome::healthy)
             .map(Outcome::query)
             .sorted(Comparator.comparingLong(QueryRecord::latencyNanos).reversed())
             .limit(5)

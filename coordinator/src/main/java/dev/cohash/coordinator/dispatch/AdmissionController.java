@@ -48,6 +48,7 @@ final class AdmissionController {
     final Demand demand;
     final double weight;
     final long arrivalNanos;
+    double sampleFraction;
     double completedFraction;
 
     Entry(Applicant applicant, Demand demand, double weight, long arrivalNanos) {
@@ -71,6 +72,13 @@ final class AdmissionController {
   private final List<Entry> running = new ArrayList<>();
   private final Map<String, Double> outstandingByUser = new HashMap<>();
   private double outstandingWork;
+
+  /**
+   * Estimates the share of nodes that have work, as the largest unfinished share of any query. The
+   * time spent waiting for a few slow nodes then hardly lowers the throughput.
+   */
+  private double utilization;
+
   private long measurementTimeNanos;
   private boolean isTickScheduled;
 
@@ -97,7 +105,8 @@ final class AdmissionController {
   }
 
   private void measureProgress() {
-    boolean wasBusy = outstandingWork > 0;
+    double previousUtilization = utilization;
+    utilization = 0;
     double completedWork = 0;
     outstandingWork = 0;
     outstandingByUser.clear();
@@ -109,12 +118,13 @@ final class AdmissionController {
     }
     long nowNanos = eventLoop.getTimeNanos();
     throughput.recordInterval(
-        Duration.ofNanos(nowNanos - measurementTimeNanos), wasBusy, completedWork);
+        Duration.ofNanos(nowNanos - measurementTimeNanos), previousUtilization, completedWork);
     measurementTimeNanos = nowNanos;
   }
 
   private void addOutstandingWork(Entry entry, double fraction) {
     outstandingWork += entry.weight * fraction;
+    utilization = Math.clamp(fraction / entry.sampleFraction, utilization, 1);
     outstandingByUser.merge(entry.demand.user(), entry.weight * fraction, Double::sum);
   }
 
@@ -149,7 +159,9 @@ final class AdmissionController {
   }
 
   private boolean hasSpareSlot() {
-    return running.stream().filter(entry -> entry.applicant.getOutstandingFraction() > 0).count()
+    return running.stream()
+            .filter(entry -> entry.applicant.getOutstandingFraction() > entry.sampleFraction / 4)
+            .count()
         < 2;
   }
 
@@ -163,6 +175,7 @@ final class AdmissionController {
     if (isHopeless) {
       entry.applicant.refuseQuery();
     } else {
+      entry.sampleFraction = fraction;
       running.add(entry);
       addOutstandingWork(entry, fraction);
       entry.applicant.admitQuery(fraction);

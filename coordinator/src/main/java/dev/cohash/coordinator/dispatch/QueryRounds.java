@@ -137,7 +137,9 @@ final class QueryRounds implements AdmissionController.Applicant {
       if (task.isReplicatedOnly()) {
         dispatch = new ReplicatedDispatch(context, task, deadlineNanos, this::checkRound);
       } else if (sample != null) {
-        dispatch = new TreeDispatch(context, sample, task, deadlineNanos, this::checkRound);
+        dispatch =
+            new TreeDispatch(
+                context, sample, task, deadlineNanos, demand.minFraction() == 1, this::checkRound);
       } else {
         return;
       }

@@ -2,9 +2,9 @@ package dev.cohash.coordinator.dispatch;
 
 import java.time.Duration;
 
-/** Work completed per second in which there was work, weighted toward the last second. */
+/** The work that the nodes complete per second when all are busy, weighted toward recent time. */
 final class ThroughputEstimator {
-  private static final double DECAY_SECONDS = 1;
+  private static final double DECAY_SECONDS = 2;
 
   /** The weight that old measurements keep through any idle period. */
   private static final double MIN_BUSY_SECONDS = 0.2;
@@ -16,11 +16,12 @@ final class ThroughputEstimator {
     work = initialWorkPerSecond * busySeconds;
   }
 
-  void recordInterval(Duration interval, boolean wasBusy, double completedWork) {
+  /** Adds an interval in which {@code utilization}, a share of the nodes, had work. */
+  void recordInterval(Duration interval, double utilization, double completedWork) {
     double seconds = interval.toNanos() / 1e9;
     double decay = Math.max(Math.exp(-seconds / DECAY_SECONDS), MIN_BUSY_SECONDS / busySeconds);
     work = work * decay + completedWork;
-    busySeconds = busySeconds * decay + (wasBusy ? seconds : 0);
+    busySeconds = busySeconds * decay + utilization * seconds;
   }
 
   double getWorkPerSecond() {

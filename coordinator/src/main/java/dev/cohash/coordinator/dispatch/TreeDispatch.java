@@ -37,15 +37,25 @@ final class TreeDispatch implements Dispatch {
   /** From this time on, the sample replaces stalled partitions as well as unavailable ones. */
   private final long stallDeadlineNanos;
 
+  /** From this time on, the round does not wait for a few partitions that are only stalled. */
+  private final long earlyEndNanos;
+
   private PartitionSet requested = PartitionSet.EMPTY;
   private int outstandingCount;
 
   TreeDispatch(
-      QueryContext query, PlannedSample sample, Task task, long deadlineNanos, Runnable listener) {
+      QueryContext query,
+      PlannedSample sample,
+      Task task,
+      long deadlineNanos,
+      boolean requiresExact,
+      Runnable listener) {
     this.query = query;
     this.sample = sample;
     detector = query.requester().getDetector();
-    stallDeadlineNanos = query.getTimeNanos() + (deadlineNanos - query.getTimeNanos()) / 4;
+    long timeoutNanos = deadlineNanos - query.getTimeNanos();
+    stallDeadlineNanos = query.getTimeNanos() + timeoutNanos / 4;
+    earlyEndNanos = requiresExact ? deadlineNanos : deadlineNanos - timeoutNanos / 3;
     group =
         new AttemptGroup(
             query.requester(),
@@ -65,8 +75,17 @@ final class TreeDispatch implements Dispatch {
 
   @Override
   public boolean isFinished() {
-    return group.getIncluded().getCount() >= sample.getTargetCount()
-        || unavailable.getPartitions().containsAll(group.getPending());
+    int missingCount = sample.getTargetCount() - group.getIncluded().getCount();
+    PartitionSet awaited = group.getPending().minus(unavailable.getPartitions());
+    if (query.getTimeNanos() - earlyEndNanos > 0 && 100 * missingCount < sample.getTargetCount()) {
+      awaited = awaited.minus(getStalled().minus(group.getRunning()));
+    }
+    return missingCount <= 0 || awaited.isEmpty();
+  }
+
+  private PartitionSet getStalled() {
+    return PartitionSet.collectUnion(
+        group.getActiveAttempts(), attempt -> attempt.getProgress().stalled());
   }
 
   @Override
@@ -149,10 +168,7 @@ final class TreeDispatch implements Dispatch {
   private boolean requestSample() {
     PartitionSet missing = unavailable.getPartitions();
     if (query.getTimeNanos() - stallDeadlineNanos > 0) {
-      missing =
-          missing.plus(
-              PartitionSet.collectUnion(
-                  group.getActiveAttempts(), attempt -> attempt.getProgress().stalled()));
+      missing = missing.plus(getStalled());
     }
     sample.replacePartitions(missing.minus(group.getIncluded()), this::isReachable);
     if (requested.containsAll(sample.getPartitions())) {

@@ -125,6 +125,7 @@ class DispatchScenarioTest {
   @Test
   void hedgesOnlyTheStalledPartition() {
     SimulatedCluster cluster = createCluster(16);
+    cluster.configureBackends(backend -> backend.partitionNanos = _ -> 80_000);
     cluster.injectDelays(5, Map.of(5, 10_000));
     cluster.simulation.runFor(ofMillis(1));
     SimulatedQuery query = cluster.runQuery();
@@ -141,6 +142,7 @@ class DispatchScenarioTest {
     SimulatedQuery query = cluster.runQuery();
     assertThat(query.getIncludedCount()).isEqualTo(PARTITION_COUNT - 1);
     assertThat(query.getMissing(MissingReason.LATE).stream()).containsExactly(5);
+    assertThat(query.getLatency()).isLessThan(ofSeconds(2));
   }
 
   @Test

@@ -110,6 +110,17 @@ class OverloadTest {
   }
 
   @Test
+  void oneSlowNodeDoesNotShrinkSamples() {
+    setCapacity(40);
+    cluster.backends[5].partitionRowCount = 1_000;
+    cluster.backends[5].partitionNanos = _ -> Duration.ofMillis(25).toNanos();
+    List<SimulatedQuery> queries =
+        scheduleQueries(4, ofSeconds(60), _ -> "analyst", PARTITIONED_FRAGMENT);
+    cluster.simulation.runFor(ofSeconds(63));
+    assertThat(queries).allMatch(query -> query.getMissing(MissingReason.SAMPLED).isEmpty());
+  }
+
+  @Test
   void heavyUserDoesNotStarveOthers() {
     setCapacity(20);
     List<SimulatedQuery> heavy = scheduleQueries(10, ofSeconds(40), _ -> "heavy", HEAVY_FRAGMENT);

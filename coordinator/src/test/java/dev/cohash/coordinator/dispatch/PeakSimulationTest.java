@@ -47,7 +47,9 @@ class PeakSimulationTest {
       boolean changesDownNodes = second % 45 == 0;
       cluster.simulation.scheduleTask(ofSeconds(second), () -> changeFaults(changesDownNodes));
     }
-    for (double time = 0.01; time < SECONDS; time += random.nextExponential() / QUERIES_PER_SECOND) {
+    for (double time = 0.01;
+        time < SECONDS;
+        time += random.nextExponential() / QUERIES_PER_SECOND) {
       cluster.simulation.scheduleTask(
           Duration.ofNanos((long) (time * 1e9)),
           () -> {

@@ -101,8 +101,11 @@ final class LocalAttempt implements ResultSource {
   }
 
   @Override
-  public boolean isFinished() {
-    return getPartitions(State.FINISHED).plus(unavailable).containsAll(required);
+  public boolean isReportDue() {
+    PartitionSet finished = getPartitions(State.FINISHED);
+    PartitionSet remaining = required.minus(finished).minus(unavailable);
+    // Finished results do not wait for a blocked partition, which is being hedged.
+    return remaining.isEmpty() || (!finished.isEmpty() && delayed.containsAll(remaining));
   }
 
   @Override

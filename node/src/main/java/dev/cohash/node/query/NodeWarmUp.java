@@ -1,6 +1,5 @@
 package dev.cohash.node.query;
 
-import dev.cohash.rpc.ChannelSecurity;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import com.google.common.io.MoreFiles;
@@ -8,6 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.Address;
+import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.Transport;
@@ -52,11 +52,15 @@ public final class NodeWarmUp implements AutoCloseable {
 
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final ChannelSecurity security;
- private final Thread thread;
+  private final Thread thread;
 
   /** Starts in the background. It creates and deletes {@code scratchDirectory}. */
-  public NodeWarmUp(Transport transport, ChannelSecurity security, List<Address> coordinators, Path scratchDirectory) {
- this.security = security;
+  public NodeWarmUp(
+      Transport transport,
+      ChannelSecurity security,
+      List<Address> coordinators,
+      Path scratchDirectory) {
+    this.security = security;
     thread =
         Thread.ofPlatform()
             .daemon()

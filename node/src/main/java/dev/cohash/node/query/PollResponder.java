@@ -96,7 +96,7 @@ final class PollResponder {
     }
     if (merged != null || mergeError != null || source.getError() != null) {
       sendReport(merged);
-    } else if (!isMerging && source.isFinished()) {
+    } else if (!isMerging && source.isReportDue()) {
       PartialResult result = prepareResult();
       if (!isMerging) {
         sendReport(result);

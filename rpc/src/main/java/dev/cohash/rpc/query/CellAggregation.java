@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class CellAggregation implements ResultSource {
   private static final long MIN_STRAGGLER_DELAY_NANOS = Duration.ofMillis(150).toNanos();
 
-  /** For comparison: "wait" only fails over; "retry" repeats all that is unfinished at a timeout. */
+  /**
+   * For comparison: "wait" only fails over; "retry" repeats all that is unfinished at a timeout.
+   */
   private static final String POLICY = System.getProperty("cohash.hedgePolicy", "budget");
 
   private static final long RETRY_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
@@ -94,6 +96,11 @@ public final class CellAggregation implements ResultSource {
   }
 
   @Override
+  public boolean isReportDue() {
+    return isFinished();
+  }
+
+  /** Returns whether every required partition has a result or is unavailable. */
   public boolean isFinished() {
     return unavailable.getPartitions().containsAll(group.getPending());
   }
@@ -168,7 +175,8 @@ public final class CellAggregation implements ResultSource {
       case "wait" -> {}
       case "retry" -> {
         if (eventLoop.getTimeNanos() - startNanos > RETRY_TIMEOUT_NANOS) {
-          Map<Address, PartitionSet> retries = ReplicaAssigner.assignPartitions(findCandidates(pending.minus(unassigned)));
+          Map<Address, PartitionSet> retries =
+              ReplicaAssigner.assignPartitions(findCandidates(pending.minus(unassigned)));
           retries.forEach(this::startAttempt);
         }
       }

@@ -12,8 +12,8 @@ public interface ResultSource {
   /** Returns the finished results, which are disjoint subsets of the required partitions. */
   List<PartialResult> getResults();
 
-  /** Returns whether every required partition is finished or unavailable. */
-  boolean isFinished();
+  /** Returns whether waiting longer would add nothing to the next report. */
+  boolean isReportDue();
 
   Progress getProgress();
 
