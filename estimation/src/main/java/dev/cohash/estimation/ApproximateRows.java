@@ -314,7 +314,7 @@ final class ApproximateRows {
   /** Returns the outputs of {@code node} that are keys of its last Aggregate. */
   private static Set<Variable> findGroupKeys(PlanNode node) {
     if (node instanceof PlanNode.Aggregate aggregate) {
-      return Set.copyOf(aggregate.keys());
+      return new HashSet<>(aggregate.keys());
     }
     Set<Variable> keys = new HashSet<>();
     node.getInputs().forEach(input -> keys.addAll(findGroupKeys(input)));

@@ -113,6 +113,8 @@ public final class QuantileBounder {
   }
 
   /**
+   * Returns the window functions that the terms of the bounds read.
+   *
    * @param value a double; rows in which it is NULL are not ranked
    * @param weight the number of rows that a row stands for
    * @param clusterSquares if not null, sums within a group to the sum of its squared cluster sizes

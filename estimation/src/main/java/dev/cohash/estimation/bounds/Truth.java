@@ -61,6 +61,7 @@ record Truth(
     return combineConjuncts(disjuncts.stream().map(Truth::negateTruth).toList()).negateTruth();
   }
 
+  @SuppressWarnings("ArgumentSelectionDefectChecker") // Negation exchanges the two outcomes.
   Truth negateTruth() {
     return new Truth(negatePredicate(estimate), mayBeFalse, mayBeTrue, mayBeNull, unseen);
   }

@@ -10,6 +10,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.estimation.bounds.Range;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ import java.util.stream.IntStream;
 public final class ManifestProfile {
   /** A partition is an outlier if a family or a value in it is this many times the typical one. */
   public static final double OUTLIER_FACTOR = 20;
+
+  /** The typical largest family is at most this many median deviations of the partition size. */
+  private static final double FAMILY_DEVIATIONS = 2;
 
   // Weak keys compare by identity. A value must not refer to its key, so the partitions are copied.
   private static final LoadingCache<Manifest, ManifestProfile> CACHE =
@@ -39,6 +43,7 @@ public final class ManifestProfile {
   private final PartitionSummary overallSummary;
   private final Map<Covariate, Distribution> distributions = new ConcurrentHashMap<>();
   private final Map<Integer, TableStatistics> typicalTables = new ConcurrentHashMap<>();
+  private final Map<Integer, Double> familyInflations = new ConcurrentHashMap<>();
 
   private ManifestProfile(Manifest manifest) {
     partitions = List.copyOf(manifest.partitions());
@@ -60,6 +65,30 @@ public final class ManifestProfile {
   /** Returns an imaginary partition that has the median of each statistic. */
   public PartitionSummary getTypicalSummary() {
     return tableId -> typicalTables.computeIfAbsent(tableId, this::computeTypicalTable);
+  }
+
+  /**
+   * Returns by what factor the family statistics of a table typically overstate the largest family.
+   * They add up over batches, whereas the spread of the partition sizes does not depend on batches,
+   * and under a random hash it is at least about the size of the largest family.
+   */
+  public double getFamilyInflation(int tableId) {
+    return familyInflations.computeIfAbsent(tableId, this::computeFamilyInflation);
+  }
+
+  private double computeFamilyInflation(int tableId) {
+    double[] rowCounts = getDistribution(Covariate.createRowCount(tableId)).values();
+    double median = Quantiles.median().compute(rowCounts);
+    double deviation =
+        Quantiles.median()
+            .computeInPlace(
+                Arrays.stream(rowCounts).map(count -> Math.abs(count - median)).toArray());
+    return deviation == 0
+        ? 1
+        : Math.max(
+            1,
+            (double) getTypicalSummary().getTable(tableId).maxFamilyRowCount()
+                / (FAMILY_DEVIATIONS * deviation));
   }
 
   public Distribution getDistribution(Covariate covariate) {

@@ -149,6 +149,11 @@ public final class RowSource {
     return Covariate.createRowCount(rowCounts.getGrainTable(plan));
   }
 
+  /** See {@link ManifestProfile#getFamilyInflation}. */
+  public double getFamilyInflation() {
+    return profile.getFamilyInflation(rowCounts.getGrainTable(plan));
+  }
+
   /** Returns the manifest sum of the column that {@code argument} is, or else the row count. */
   public Covariate getSumCovariate(Expression argument) {
     if (Expressions.stripLosslessCasts(facts.inlineProjections(argument))

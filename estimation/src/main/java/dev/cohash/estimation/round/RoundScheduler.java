@@ -44,7 +44,7 @@ public final class RoundScheduler {
   private static final int MIN_INCLUDED_PERCENT = 1;
 
   /** The share of the time that is kept for merging, estimating and replying. */
-  private static final double RESERVED_SHARE = 0.2;
+  private static final double RESERVED_SHARE = 0.25;
 
   private static final long MAX_RESERVED_NANOS = TimeUnit.SECONDS.toNanos(10);
 

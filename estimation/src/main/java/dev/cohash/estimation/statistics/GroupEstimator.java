@@ -41,7 +41,6 @@ public final class GroupEstimator {
   private final AggregateDecomposition decomposition;
   private final PartitionSample sample;
   private final Function<AggregateCall, AggregateCall> origins;
-  private final BoundingContext context;
 
   /** Null if only hard bounds are requested. */
   private final @Nullable ScoreInterval interval;
@@ -69,7 +68,7 @@ public final class GroupEstimator {
     this.decomposition = decomposition;
     this.sample = sample;
     this.origins = origins;
-    this.context = context;
+
     interval = ScoreInterval.createInterval(context);
     valueSets = new ValueSetEstimator(decomposition, sample, origins, context);
     groups = valueSets.readGroups(mergedRows);

@@ -78,10 +78,24 @@ record MeasureProfile(
         outlierRange = outlierRange.addRange(values.spanRange(Range.ZERO));
       }
     }
+    Range recordedFamily = rangeOfRows.apply(typical, Extent.FAMILY);
+    Range largestFamily = rangeOfRows.apply(sample.getOrdinaryMissingSummary(), Extent.FAMILY);
+    // A family is no smaller than a row. One that dominates its partition is not inflated at all.
+    Range typicalFamily =
+        recordedFamily
+            .scaleRange(1 / source.getFamilyInflation())
+            .spanRange(rowRange.intersectRange(recordedFamily));
+    if (Double.isFinite(recordedFamily.getMagnitude())) {
+      Range excess =
+          new Range(
+              Math.min(0, largestFamily.low() - recordedFamily.low()),
+              Math.max(0, largestFamily.high() - recordedFamily.high()));
+      largestFamily = largestFamily.intersectRange(typicalFamily.addRange(excess.scaleRange(2)));
+    }
     return new MeasureProfile(
         skipsRows || rowRange.isEmpty() ? rowRange.spanRange(Range.ZERO) : rowRange,
-        rangeOfRows.apply(typical, Extent.FAMILY),
-        rangeOfRows.apply(sample.getOrdinaryMissingSummary(), Extent.FAMILY),
+        typicalFamily,
+        largestFamily,
         outlierRange,
         heavyKeyRange,
         sample.getHardRange(rangeOfRows),

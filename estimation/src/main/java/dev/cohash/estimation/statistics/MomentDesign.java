@@ -31,6 +31,8 @@ public record MomentDesign(
     BitSet outliers) {
 
   /**
+   * Chooses the moments of one Aggregate.
+   *
    * @param totals the SUM and COUNT calls that add up over partitions, in terms of {@code source}
    * @param query the whole plan, whose expressions over the totals are linearized
    */

@@ -12,10 +12,10 @@ final class TotalEstimator {
   private static final int MIN_PARTITIONS_FOR_RESIDUALS = 5;
 
   /** A missing family this many times the typical largest one is allowed for by itself. */
-  private static final double LARGE_FAMILY_FACTOR = 5;
+  private static final double LARGE_FAMILY_FACTOR = 3;
 
   /** This many contributions to a group show how large one can be. */
-  private static final double CONCLUSIVE_CONTRIBUTION_COUNT = 50;
+  private static final double CONCLUSIVE_CONTRIBUTION_COUNT = 100;
 
   /** Below this share of unexplained squares, the covariate nearly determines the total. */
   private static final double NEGLIGIBLE_RESIDUAL_SHARE = 0.01;

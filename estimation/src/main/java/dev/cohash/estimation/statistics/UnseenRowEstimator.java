@@ -51,7 +51,9 @@ public final class UnseenRowEstimator {
 
   private double getFamilySize() {
     return Math.max(
-        1, source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY));
+        1,
+        source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY)
+            / source.getFamilyInflation());
   }
 
   /**

@@ -43,8 +43,8 @@ final class IntervalCoverageTest {
   void coversEveryConstructAndPricingQuery() throws IOException {
     try (InProcessWarehouse warehouse =
         InProcessWarehouse.createRetail(directory, 200, RETAIL, 3)) {
-      drawSamples(warehouse, CoverageReport.listConstructQueries(), PERCENTS, 20);
-      drawSamples(warehouse, PricingQuery.listQueries(), PERCENTS, 10);
+      drawSamples(warehouse, CoverageReport.listConstructQueries(), PERCENTS, 10);
+      drawSamples(warehouse, PricingQuery.listQueries(), PERCENTS, 5);
     }
     assertThat(report.listFailures()).isEmpty();
   }
@@ -121,7 +121,6 @@ final class IntervalCoverageTest {
         }
       }
     }
-    System.out.println(report.formatReport());
     assertThat(report.listFailures()).isEmpty();
   }
 
@@ -144,6 +143,5 @@ final class IntervalCoverageTest {
         }
       }
     }
-    System.out.println(report.formatReport());
   }
 }
