@@ -1,5 +1,6 @@
 package dev.cohash.engine.expression;
 
+import dev.cohash.engine.expression.scalar.TextLimit;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
@@ -46,8 +47,14 @@ class CallNode extends Node {
       }
     }
     VectorBuilder builder = new VectorBuilder(call.type());
+    long characterCount = 0;
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      builder.appendValue(computeRow(rowIndex));
+      Object value = computeRow(rowIndex);
+      if (value instanceof String text) {
+        characterCount += text.length();
+        TextLimit.checkLength(characterCount);
+      }
+      builder.appendValue(value);
     }
     return builder.build();
   }

@@ -51,6 +51,8 @@ final class OversizedQueryTest {
         "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id * 1000003 + step) FROM facts, steps",
         "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY id ORDER BY step) r FROM facts, steps) t",
         "SELECT repeat(id::text, 100000) FROM facts",
+ "SELECT replace(repeat('a', 1000000), 'a', repeat('b', 2000))",
+ "SELECT regexp_replace(repeat('a', 1000000), 'a', repeat(id::text, 2000), 'g') FROM facts",
         "SELECT count(*) FROM facts WHERE id IN (SELECT id * 1000003 + step FROM facts, steps)",
         """
         SELECT * FROM (SELECT id % 50000 FROM facts GROUP BY 1) a, (SELECT id % 60000 FROM facts GROUP BY 1) b

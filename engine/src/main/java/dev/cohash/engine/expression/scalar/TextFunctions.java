@@ -48,9 +48,7 @@ final class TextFunctions {
       case LPAD -> createPadding(text, arguments) + sliceText(text, 0, arguments.getInt(1));
       case RPAD -> sliceText(text, 0, arguments.getInt(1)) + createPadding(text, arguments);
       case REPLACE ->
-          arguments.getText(1).isEmpty()
-              ? text
-              : text.replace(arguments.getText(1), arguments.getText(2));
+          replaceText(text, arguments.getText(1), arguments.getText(2));
       case TRANSLATE -> translateText(text, arguments.getText(1), arguments.getText(2));
       case STRPOS -> {
         int index = text.indexOf(arguments.getText(1));
@@ -130,6 +128,18 @@ final class TextFunctions {
           SqlState.SUBSTRING_ERROR, "substring length %d is negative".formatted(length));
     }
     return sliceText(text, start, start + length);
+  }
+
+  private static String replaceText(String text, String target, String replacement) {
+    if (target.isEmpty()) {
+      return text;
+    }
+    long length = text.length();
+    for (int index = text.indexOf(target); index >= 0; index = text.indexOf(target, index + target.length())) {
+      length += replacement.length() - target.length();
+    }
+    TextLimit.checkLength(length);
+    return text.replace(target, replacement);
   }
 
   private static String repeatText(String text, long count) {
