@@ -75,6 +75,8 @@ final class JvmOptions {
   private static String formatMaxHeap(int memoryDivisor, long minHeapMib) {
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    return "-Xmx%dm".formatted(Math.clamp(memoryMib / memoryDivisor, minHeapMib, MAX_HEAP_MIB));
+    // A test that fills the heaps lowers their size with this property.
+    long maxHeapMib = Math.max(minHeapMib, Long.getLong("cohash.maxHeapMib", MAX_HEAP_MIB));
+    return "-Xmx%dm".formatted(Math.clamp(memoryMib / memoryDivisor, minHeapMib, maxHeapMib));
   }
 }

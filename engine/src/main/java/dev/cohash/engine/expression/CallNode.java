@@ -1,6 +1,5 @@
 package dev.cohash.engine.expression;
 
-import dev.cohash.engine.expression.scalar.TextLimit;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
@@ -9,6 +8,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.expression.scalar.Arguments;
 import dev.cohash.engine.expression.scalar.ScalarFunctions;
+import dev.cohash.engine.expression.scalar.TextLimit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

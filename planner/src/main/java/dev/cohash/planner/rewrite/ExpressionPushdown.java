@@ -26,9 +26,9 @@ import java.util.Optional;
  */
 public final class ExpressionPushdown {
   /** Each pushed expression is a further column that the join gathers for every row. */
- private static final int MAX_PUSHED_EXPRESSION_COUNT = 32;
+  private static final int MAX_PUSHED_EXPRESSION_COUNT = 32;
 
- private final PlannerContext context;
+  private final PlannerContext context;
   private final Map<Expression, Variable> pushedExpressions = new HashMap<>();
   private PlanNode input;
 
@@ -68,7 +68,9 @@ public final class ExpressionPushdown {
 
   /** Returns a variable for {@code expression}, if an input of a join below can compute it. */
   private Optional<Expression> pushExpression(Expression expression) {
-    if (pushedExpressions.size() < MAX_PUSHED_EXPRESSION_COUNT && !pushedExpressions.containsKey(expression) && !ErrorAnalysis.canFail(expression)) {
+    if (pushedExpressions.size() < MAX_PUSHED_EXPRESSION_COUNT
+        && !pushedExpressions.containsKey(expression)
+        && !ErrorAnalysis.canFail(expression)) {
       String name =
           expression instanceof Call call
               ? ExpressionPrinter.getFunctionName(call.function())

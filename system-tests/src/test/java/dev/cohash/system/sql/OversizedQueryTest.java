@@ -26,13 +26,20 @@ final class OversizedQueryTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException, SQLException {
-    cluster = ProcessCluster.start(directory, new ClusterSpec(2, 16, 1));
+    System.setProperty("cohash.maxHeapMib", "256");
+    try {
+      cluster = ProcessCluster.start(directory, new ClusterSpec(2, 16, 1));
+    } finally {
+      System.clearProperty("cohash.maxHeapMib");
+    }
     connection = cluster.openConnection(0);
     Sql.execute(connection, "SET cohash.deadline = '10min'");
     Sql.execute(connection, "CREATE TABLE facts (id bigint PRIMARY KEY) DISTRIBUTED BY (id)");
     Sql.execute(connection, "CREATE TABLE steps (step bigint PRIMARY KEY) DISTRIBUTED REPLICATED");
-    Sql.execute(connection, "INSERT INTO facts SELECT * FROM generate_series(1, %d)".formatted(ROW_COUNT));
-    Sql.execute(connection, "INSERT INTO steps SELECT * FROM generate_series(1, %d)".formatted(ROW_COUNT));
+    Sql.execute(
+        connection, "INSERT INTO facts SELECT * FROM generate_series(1, %d)".formatted(ROW_COUNT));
+    Sql.execute(
+        connection, "INSERT INTO steps SELECT * FROM generate_series(1, %d)".formatted(ROW_COUNT));
   }
 
   @AfterAll
@@ -51,8 +58,8 @@ final class OversizedQueryTest {
         "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id * 1000003 + step) FROM facts, steps",
         "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY id ORDER BY step) r FROM facts, steps) t",
         "SELECT repeat(id::text, 100000) FROM facts",
- "SELECT replace(repeat('a', 1000000), 'a', repeat('b', 2000))",
- "SELECT regexp_replace(repeat('a', 1000000), 'a', repeat(id::text, 2000), 'g') FROM facts",
+        "SELECT replace(repeat('a', 1000000), 'a', repeat('b', 2000))",
+        "SELECT regexp_replace(repeat('a', 1000000), 'a', repeat(id::text, 2000), 'g') FROM facts",
         "SELECT count(*) FROM facts WHERE id IN (SELECT id * 1000003 + step FROM facts, steps)",
         """
         SELECT * FROM (SELECT id % 50000 FROM facts GROUP BY 1) a, (SELECT id % 60000 FROM facts GROUP BY 1) b
@@ -61,9 +68,11 @@ final class OversizedQueryTest {
   void failsWithoutExhaustingAnyProcess(String sql) throws IOException, SQLException {
     assertThatExceptionOfType(SQLException.class)
         .isThrownBy(() -> Sql.execute(connection, sql))
-        .satisfies(error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("54000"));
+        .satisfies(
+            error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("54000"));
 
-    assertThat(cluster.processes().getProcesses()).allMatch(process -> process.findProcess().isPresent());
+    assertThat(cluster.processes().getProcesses())
+        .allMatch(process -> process.findProcess().isPresent());
     assertThat(Sql.queryRows(connection, "SELECT count(*) FROM facts").getFirst())
         .containsEntry("count", String.valueOf(ROW_COUNT))
         .containsEntry("_answer", "exact");

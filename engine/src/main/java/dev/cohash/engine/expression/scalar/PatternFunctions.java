@@ -98,8 +98,9 @@ final class PatternFunctions {
       if (group < 0) {
         output.append(character);
       } else if (group <= matcher.groupCount() && matcher.group(group) != null) {
-        output.append(matcher.group(group)); }
- TextLimit.checkLength(output.length());
+        output.append(matcher.group(group));
+      }
+      TextLimit.checkLength(output.length());
       if (group >= 0 || (isEscape && replacement.charAt(index + 1) == '\\')) {
         index++;
       }

@@ -47,8 +47,7 @@ final class TextFunctions {
       case RTRIM -> trimEnd(text, arguments);
       case LPAD -> createPadding(text, arguments) + sliceText(text, 0, arguments.getInt(1));
       case RPAD -> sliceText(text, 0, arguments.getInt(1)) + createPadding(text, arguments);
-      case REPLACE ->
-          replaceText(text, arguments.getText(1), arguments.getText(2));
+      case REPLACE -> replaceText(text, arguments.getText(1), arguments.getText(2));
       case TRANSLATE -> translateText(text, arguments.getText(1), arguments.getText(2));
       case STRPOS -> {
         int index = text.indexOf(arguments.getText(1));
@@ -135,7 +134,9 @@ final class TextFunctions {
       return text;
     }
     long length = text.length();
-    for (int index = text.indexOf(target); index >= 0; index = text.indexOf(target, index + target.length())) {
+    for (int index = text.indexOf(target);
+        index >= 0;
+        index = text.indexOf(target, index + target.length())) {
       length += replacement.length() - target.length();
     }
     TextLimit.checkLength(length);
