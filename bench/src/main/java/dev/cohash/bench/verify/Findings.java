@@ -36,10 +36,6 @@ final class Findings {
     counts.merge(name, 1, Integer::sum);
   }
 
-  int getCount(String name) {
-    return counts.getOrDefault(name, 0);
-  }
-
   Set<Promise> getViolatedPromises() {
     return violations.keySet();
   }

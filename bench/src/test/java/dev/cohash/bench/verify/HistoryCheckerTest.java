@@ -1,0 +1,248 @@
+package dev.cohash.bench.verify;
+
+import static dev.cohash.bench.verify.Findings.Promise.P1;
+import static dev.cohash.bench.verify.Findings.Promise.P2;
+import static dev.cohash.bench.verify.Findings.Promise.P3;
+import static dev.cohash.bench.verify.Findings.Promise.P4;
+import static dev.cohash.bench.verify.Findings.Promise.P5;
+import static dev.cohash.bench.verify.Row.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.bench.verify.Answer.Estimate;
+import dev.cohash.bench.verify.Answer.Group;
+import dev.cohash.bench.verify.Answer.Label;
+import dev.cohash.bench.verify.Event.Failure;
+import dev.cohash.bench.verify.Event.Outcome;
+import dev.cohash.bench.verify.Event.Request;
+import dev.cohash.bench.verify.Event.Span;
+import dev.cohash.bench.verify.Findings.Promise;
+import dev.cohash.bench.verify.Mutation.ConflictAction;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each history starts with version 1: one event of value 10, and the account ('a', 1). */
+class HistoryCheckerTest {
+  private static final int PARTITION_COUNT = 200;
+  private static final Request FULL = new Request(ModelQuery.EVENT_TOTAL, false, 100, null, 3_000);
+  private static final Request SAMPLED =
+      new Request(ModelQuery.EVENT_TOTAL, false, 50, null, 3_000);
+  private static final Label HALF = new Label(false, 100, PARTITION_COUNT, 1);
+  private static final Estimate UNKNOWN = new Estimate(null, null, null);
+  private static final Mutation INSERT_EVENT =
+      new Mutation.CopyRows(ModelTable.EVENTS, ConflictAction.ERROR, List.of(createRow(0L, 10L)));
+  private static final Mutation INSERT_ACCOUNT =
+      new Mutation.CopyRows(
+          ModelTable.ACCOUNTS, ConflictAction.ERROR, List.of(createRow("a", 1L, 0L, 2L)));
+
+  private final History history = new History();
+  private long timeMicros;
+  private long batchCount;
+
+  @BeforeEach
+  void commitFirstBatch() {
+    addBatch(Outcome.ACKNOWLEDGED, null, 1L, null, INSERT_EVENT, INSERT_ACCOUNT);
+  }
+
+  @Test
+  void acceptsVersionGapsUnknownOutcomesAndJustifiedFailures() {
+    addBatch(Outcome.UNKNOWN, "08006", 5L, null, INSERT_EVENT);
+    addBatch(Outcome.UNKNOWN, "08007", null, null, INSERT_EVENT);
+    addBatch(Outcome.FAILED, "23505", null, null, INSERT_EVENT, INSERT_ACCOUNT);
+    addExactAnswer(FULL, 4, 1, 10);
+    addExactAnswer(FULL, 9, 2, 20);
+    addExactAnswer(new Request(ModelQuery.EVENT_TOTAL, false, 100, 1L, 3_000), 1, 1, 10);
+    addFailure("53000", "1 of 200 partitions responded before the deadline");
+
+    assertThat(findViolations()).isEmpty();
+  }
+
+  @Test
+  void reportsAnExactAnswerThatCountsARowTwice() {
+    addExactAnswer(FULL, 1, 2, 20);
+
+    assertThat(findViolations()).containsExactly(P1);
+  }
+
+  @Test
+  void reportsAnExactLabelWithoutEveryPartition() {
+    addAnswer(FULL, new Label(true, 199, PARTITION_COUNT, 1), createExact(1), createExact(10));
+
+    assertThat(findViolations()).containsExactly(P1);
+  }
+
+  @Test
+  void reportsAWrongValueWithAnIntervalOfZeroWidth() {
+    addAnswer(FULL, HALF, createExact(1), createExact(11));
+
+    assertThat(findViolations()).containsExactly(P1);
+  }
+
+  @Test
+  void reportsLowCoverageOfSampledAnswers() {
+    for (int index = 0; index < 100; index++) {
+      addAnswer(SAMPLED, HALF, createExact(1), new Estimate(12.0, index % 2 == 0 ? 9.0 : 11.0, null));
+    }
+
+    assertThat(findViolations()).containsExactly(P2);
+  }
+
+  @Test
+  void reportsARefusalDespiteOnePercentOfPartitions() {
+    addFailure("53000", "2 of 200 partitions responded before the deadline");
+
+    assertThat(findViolations()).containsExactly(P3);
+  }
+
+  @Test
+  void reportsAnInternalError() {
+    addFailure("XX000", "internal error");
+
+    assertThat(findViolations()).containsExactly(P3);
+  }
+
+  @Test
+  void reportsALateResponseOnlyIfDeadlinesAreEnforced() {
+    history.addEvent(
+        new Event.Query(FULL, 0, new Span(100, 4_000_000), null, new Failure("53000", "")));
+    Findings findings = new Findings();
+
+    new HistoryChecker(history, PARTITION_COUNT, findings).checkHistory(true);
+
+    assertThat(findings.getViolatedPromises()).containsExactly(P3);
+    assertThat(findViolations()).isEmpty();
+  }
+
+  @Test
+  void reportsAReadThatMissesAnAcknowledgedBatch() {
+    addBatch(Outcome.ACKNOWLEDGED, null, 2L, null, INSERT_EVENT);
+    addExactAnswer(FULL, 1, 1, 10);
+
+    assertThat(findViolations()).containsExactly(P4);
+  }
+
+  @Test
+  void reportsAReadThatIsOlderThanAnEarlierRead() {
+    addBatch(Outcome.UNKNOWN, "08006", 2L, null, INSERT_EVENT);
+    addExactAnswer(FULL, 2, 2, 20);
+    addExactAnswer(FULL, 1, 1, 10);
+
+    assertThat(findViolations()).containsExactly(P4);
+  }
+
+  @Test
+  void reportsAReadOfABatchThatWasNotYetSent() {
+    addExactAnswer(FULL, 2, 2, 20);
+    addBatch(Outcome.ACKNOWLEDGED, null, 2L, null, INSERT_EVENT);
+
+    assertThat(findViolations()).containsExactly(P4);
+  }
+
+  @Test
+  void reportsALostBatch() {
+    addBatch(Outcome.ACKNOWLEDGED, null, null, null, INSERT_EVENT);
+
+    assertThat(findViolations()).containsExactly(P4);
+  }
+
+  @Test
+  void reportsAFailedBatchThatCommitted() {
+    addBatch(Outcome.FAILED, "40001", 2L, null, INSERT_EVENT);
+
+    assertThat(findViolations()).containsExactly(P4);
+  }
+
+  @Test
+  void reportsAResentBatchThatCommittedAgain() {
+    history.addEvent(new Event.Attempt(0, 0, advanceTime(), Outcome.ACKNOWLEDGED, null, null));
+
+    assertThat(findViolations()).containsExactly(P4);
+  }
+
+  @Test
+  void reportsACommittedDuplicateKey() {
+    addBatch(Outcome.ACKNOWLEDGED, null, 2L, null, INSERT_ACCOUNT);
+
+    assertThat(findViolations()).containsExactly(P4);
+  }
+
+  @Test
+  void reportsARejectionThatNoVersionExplains() {
+    addBatch(Outcome.ACKNOWLEDGED, null, 2L, 1L, new Mutation.DeleteRows(ModelTable.ACCOUNTS, "a", 2, 0));
+    addBatch(Outcome.FAILED, "23505", null, null, INSERT_ACCOUNT);
+
+    assertThat(findViolations()).containsExactly(P4);
+  }
+
+  @Test
+  void reportsADeleteOfARowThatChangedAfterItWasRead() {
+    addBatch(Outcome.ACKNOWLEDGED, null, 2L, null, new Mutation.IncrementRow(ModelTable.ACCOUNTS, createRow("a", 1L, 0L, 1L)));
+    addBatch(Outcome.ACKNOWLEDGED, null, 3L, 1L, new Mutation.DeleteRows(ModelTable.ACCOUNTS, "a", 2, 0));
+
+    assertThat(findViolations()).containsExactly(P4);
+  }
+
+  @Test
+  void reportsAnUnseenGroupShownAsZero() {
+    addAnswer(FULL, HALF, new Estimate(0.0, 0.0, null), UNKNOWN);
+
+    assertThat(findViolations()).containsExactly(P5);
+  }
+
+  @Test
+  void requiresTheFlagWhenAGroupIsAbsent() {
+    addGroup(FULL, new Group(null, UNKNOWN, UNKNOWN, Answer.POSSIBLY_MISSING, true, HALF));
+    assertThat(findViolations()).isEmpty();
+
+    addGroup(FULL, new Group(null, UNKNOWN, UNKNOWN, Answer.POSSIBLY_MISSING, false, HALF));
+    assertThat(findViolations()).containsExactly(P5);
+  }
+
+  private Set<Promise> findViolations() {
+    Findings findings = new Findings();
+    new HistoryChecker(history, PARTITION_COUNT, findings).checkHistory(false);
+    return findings.getViolatedPromises();
+  }
+
+  private void addBatch(
+      Outcome outcome,
+      @Nullable String sqlState,
+      @Nullable Long commitVersion,
+      @Nullable Long pinnedVersion,
+      Mutation... mutations) {
+    long batchIndex = batchCount++;
+    Failure failure = sqlState == null ? null : new Failure(sqlState, "");
+    history.addEvent(new Event.Batch(batchIndex, pinnedVersion, List.of(mutations)));
+    history.addEvent(new Event.Attempt(batchIndex, 0, advanceTime(), outcome, null, failure));
+    history.addEvent(new Event.Resolution(batchIndex, commitVersion));
+  }
+
+  private void addExactAnswer(Request request, long version, double rowCount, double total) {
+    Label label = new Label(true, PARTITION_COUNT, PARTITION_COUNT, version);
+    addAnswer(request, label, createExact(rowCount), createExact(total));
+  }
+
+  private void addAnswer(Request request, Label label, Estimate rowCount, Estimate total) {
+    addGroup(request, new Group(ModelQuery.ALL_ROWS, rowCount, total, Answer.PRESENT, false, label));
+  }
+
+  private void addGroup(Request request, Group group) {
+    Answer answer = new Answer(group.label(), true, List.of(group));
+    history.addEvent(new Event.Query(request, 0, advanceTime(), answer, null));
+  }
+
+  private void addFailure(String sqlState, String message) {
+    history.addEvent(new Event.Query(FULL, 0, advanceTime(), null, new Failure(sqlState, message)));
+  }
+
+  private Span advanceTime() {
+    timeMicros += 10;
+    return new Span(timeMicros - 5, timeMicros);
+  }
+
+  private static Estimate createExact(double value) {
+    return new Estimate(value, value, value);
+  }
+}
