@@ -158,11 +158,11 @@ final class ProcessFaultInjector {
     cluster.awaitStarted(cluster.startProcesses(processIds));
   }
 
-  /** Returns one process or more, and all of them only if there is just one. */
+  /** Returns one process in half of the calls, so that loads go on; otherwise up to all but one. */
   private List<String> chooseSubset(Role role) throws IOException {
     List<String> processIds = new ArrayList<>(cluster.getProcessIds(role));
     Collections.shuffle(processIds, random);
-    return processIds.subList(0, 1 + random.nextInt(Math.max(1, processIds.size() - 1)));
+    return processIds.subList(0, random.nextBoolean() ? 1 : random.nextInt(1, processIds.size()));
   }
 
   private static void copyDirectory(Path source, Path destination) throws IOException {

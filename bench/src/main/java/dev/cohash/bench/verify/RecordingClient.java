@@ -30,6 +30,7 @@ final class RecordingClient implements AutoCloseable {
   private final History history;
   private final int coordinatorIndex;
   private @Nullable Connection connection;
+  private String sessionSettings = "";
 
   RecordingClient(Target target, int coordinatorIndex) {
     this.target = target;
@@ -58,13 +59,17 @@ final class RecordingClient implements AutoCloseable {
     Answer answer = null;
     Failure failure = null;
     try {
-      executeSql(
+      String settings =
           "SET cohash.answer_mode = %s; SET cohash.sample_percent = %d; SET cohash.load_version = '%s'; SET cohash.deadline = '%dms'"
               .formatted(
                   request.requiresExact() ? "exact" : "best_effort",
                   request.samplePercent(),
                   Objects.toString(request.pinnedVersion(), "latest"),
-                  request.deadlineMillis()));
+                  request.deadlineMillis());
+      if (!settings.equals(sessionSettings)) {
+        executeSql(settings);
+        sessionSettings = settings;
+      }
       startMicros = history.getTimeMicros();
       answer =
           Answer.convertAnswer(
@@ -149,6 +154,7 @@ final class RecordingClient implements AutoCloseable {
       // The connection was already broken.
     }
     connection = null;
+    sessionSettings = "";
   }
 
   private void writeBatch(Event.Batch batch) throws SQLException {

@@ -10,12 +10,25 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The concurrent loaders and readers of a run. */
 final class Traffic {
-  private static final int LOADER_COUNT = 4;
-  private static final int READERS_PER_COORDINATOR = 2;
+  private static final int CLIENTS_PER_ROLE = 2;
+  private static final int MEAN_IDLE_MILLIS = 1_500;
   private static final int MAX_ATTEMPT_COUNT = 20;
-  private static final int MEAN_LOAD_PAUSE_MILLIS = 400;
+  private static final int MEAN_LOAD_PAUSE_MILLIS = 600;
   private static final int MEAN_QUERY_PAUSE_MILLIS = 100;
   private static final int DEADLINE_MILLIS = 3_000;
+
+  interface Role {
+    void runClient(int coordinatorIndex, SplittableRandom random) throws InterruptedException;
+  }
+
+  record Client(Role role, int coordinatorIndex, SplittableRandom random)
+      implements Callable<Client> {
+    @Override
+    public Client call() throws InterruptedException {
+      role.runClient(coordinatorIndex, random);
+      return this;
+    }
+  }
 
   private final RecordingClient.Target target;
   private final long seed;
@@ -38,27 +51,25 @@ final class Traffic {
   }
 
   /** Returns a task for each client, which ends with the run's duration. */
-  List<Callable<Long>> createTasks() {
+  List<Client> createClients() {
     SplittableRandom seeds = new SplittableRandom(seed);
-    List<Callable<Long>> tasks = new ArrayList<>();
-    for (int index = 0; index < LOADER_COUNT; index++) {
-      SplittableRandom random = seeds.split();
-      tasks.add(() -> runLoader(random));
+    List<Client> clients = new ArrayList<>();
+    for (int coordinatorIndex = 0; coordinatorIndex < target.sqlUrls().size(); coordinatorIndex++) {
+      for (int index = 0; index < CLIENTS_PER_ROLE; index++) {
+        clients.add(new Client(this::runLoader, coordinatorIndex, seeds.split()));
+        clients.add(new Client(this::runReader, coordinatorIndex, seeds.split()));
+        clients.add(new Client(this::runIdleReader, coordinatorIndex, seeds.split()));
+      }
     }
-    for (int index = 0; index < READERS_PER_COORDINATOR * target.sqlUrls().size(); index++) {
-      SplittableRandom random = seeds.split();
-      int coordinatorIndex = index / READERS_PER_COORDINATOR;
-      tasks.add(() -> runReader(coordinatorIndex, random));
-    }
-    return tasks;
+    return clients;
   }
 
-  /** Returns the number of batches sent. */
-  private long runLoader(SplittableRandom random) throws InterruptedException {
-    long batchCount = 0;
-    try (ClientPool loaders = new ClientPool(target);
-        ClientPool readers = new ClientPool(target)) {
-      for (; isRunning(); batchCount++) {
+  /** Each loader prefers one coordinator, so that the others go on while that one is paused. */
+  private void runLoader(int coordinatorIndex, SplittableRandom random)
+      throws InterruptedException {
+    try (ClientPool pool = new ClientPool(target)) {
+      RecordingClient preferred = pool.getClients().get(coordinatorIndex);
+      while (isRunning()) {
         long batchIndex = lastBatchIndex.incrementAndGet();
         List<Mutation> mutations = Workload.generateBatch(seed, batchIndex);
         Event.Batch batch =
@@ -68,28 +79,38 @@ final class Traffic {
                 mutations);
         target.history().addEvent(batch);
         if (random.nextInt(20) == 0) {
-          var _ = chooseElement(loaders.getClients(), random).sendBatch(batch, false);
-        } else if (sendUntilDecided(batch, loaders, random)) {
-          // A stale read is most likely just after the acknowledgement, on another coordinator.
-          var _ =
-              chooseElement(readers.getClients(), random)
-                  .runQuery(
-                      new Event.Request(ModelQuery.EVENT_TOTAL, false, 100, null, DEADLINE_MILLIS));
-          if (random.nextInt(10) == 0) {
-            var _ = chooseElement(loaders.getClients(), random).sendBatch(batch, true);
-          }
+          var _ = preferred.sendBatch(batch, false);
+        } else if (sendUntilDecided(batch, preferred, pool, random) && random.nextInt(10) == 0) {
+          var _ = chooseElement(pool.getClients(), random).sendBatch(batch, true);
         }
         Thread.sleep(random.nextInt(2 * MEAN_LOAD_PAUSE_MILLIS));
       }
     }
-    return batchCount;
+  }
+
+  /**
+   * Is usually idle when a pause of its coordinator begins. Its next query then waits in the
+   * socket, and is the first thing that the coordinator reads with its outdated state.
+   */
+  private void runIdleReader(int coordinatorIndex, SplittableRandom random)
+      throws InterruptedException {
+    try (RecordingClient client = new RecordingClient(target, coordinatorIndex)) {
+      while (isRunning()) {
+        var _ =
+            client.runQuery(
+                new Event.Request(ModelQuery.EVENT_TOTAL, false, 100, null, DEADLINE_MILLIS));
+        Thread.sleep(random.nextInt(2 * MEAN_IDLE_MILLIS));
+      }
+    }
   }
 
   /** Returns whether the batch was acknowledged. Some stay undecided, as after a client's crash. */
-  private boolean sendUntilDecided(Event.Batch batch, ClientPool loaders, SplittableRandom random)
+  private boolean sendUntilDecided(
+      Event.Batch batch, RecordingClient preferred, ClientPool pool, SplittableRandom random)
       throws InterruptedException {
     for (int index = 0; index == 0 || (index < MAX_ATTEMPT_COUNT && isRunning()); index++) {
-      Event.Attempt attempt = chooseElement(loaders.getClients(), random).sendBatch(batch, true);
+      RecordingClient client = index == 0 ? preferred : chooseElement(pool.getClients(), random);
+      Event.Attempt attempt = client.sendBatch(batch, true);
       if (attempt.failure() == null) {
         return true;
       }
@@ -103,12 +124,10 @@ final class Traffic {
     return false;
   }
 
-  /** Returns the number of queries sent. */
-  private long runReader(int coordinatorIndex, SplittableRandom random)
+  private void runReader(int coordinatorIndex, SplittableRandom random)
       throws InterruptedException {
-    long queryCount = 0;
     try (RecordingClient client = new RecordingClient(target, coordinatorIndex)) {
-      for (; isRunning(); queryCount++) {
+      while (isRunning()) {
         int mode = random.nextInt(5);
         Answer answer =
             client
@@ -130,7 +149,6 @@ final class Traffic {
         Thread.sleep(random.nextInt(2 * MEAN_QUERY_PAUSE_MILLIS));
       }
     }
-    return queryCount;
   }
 
   private static <T> T chooseElement(List<T> elements, SplittableRandom random) {

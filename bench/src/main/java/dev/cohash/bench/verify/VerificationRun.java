@@ -58,13 +58,14 @@ final class VerificationRun implements AutoCloseable {
     Traffic traffic = new Traffic(target, seed, createTables(), duration);
     progress.printf("Sending loads and queries for %d s%n", duration.toSeconds());
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      List<Future<Long>> clients = traffic.createTasks().stream().map(executor::submit).toList();
+      List<Future<Traffic.Client>> clients =
+          traffic.createClients().stream().map(executor::submit).toList();
       try {
         faults.injectFaults(traffic);
       } catch (IOException e) {
         findings.addViolation(CONVERGENCE, "no recovery from a fault: %s", e.getMessage());
       }
-      for (Future<Long> client : clients) {
+      for (Future<Traffic.Client> client : clients) {
         client.get();
       }
     }

@@ -83,7 +83,8 @@ class HistoryCheckerTest {
   @Test
   void reportsLowCoverageOfSampledAnswers() {
     for (int index = 0; index < 100; index++) {
-      addAnswer(SAMPLED, HALF, createExact(1), new Estimate(12.0, index % 2 == 0 ? 9.0 : 11.0, null));
+      addAnswer(
+          SAMPLED, HALF, createExact(1), new Estimate(12.0, index % 2 == 0 ? 9.0 : 11.0, null));
     }
 
     assertThat(findViolations()).containsExactly(P2);
@@ -170,7 +171,12 @@ class HistoryCheckerTest {
 
   @Test
   void reportsARejectionThatNoVersionExplains() {
-    addBatch(Outcome.ACKNOWLEDGED, null, 2L, 1L, new Mutation.DeleteRows(ModelTable.ACCOUNTS, "a", 2, 0));
+    addBatch(
+        Outcome.ACKNOWLEDGED,
+        null,
+        2L,
+        1L,
+        new Mutation.DeleteRows(ModelTable.ACCOUNTS, "a", 2, 0));
     addBatch(Outcome.FAILED, "23505", null, null, INSERT_ACCOUNT);
 
     assertThat(findViolations()).containsExactly(P4);
@@ -178,8 +184,18 @@ class HistoryCheckerTest {
 
   @Test
   void reportsADeleteOfARowThatChangedAfterItWasRead() {
-    addBatch(Outcome.ACKNOWLEDGED, null, 2L, null, new Mutation.IncrementRow(ModelTable.ACCOUNTS, createRow("a", 1L, 0L, 1L)));
-    addBatch(Outcome.ACKNOWLEDGED, null, 3L, 1L, new Mutation.DeleteRows(ModelTable.ACCOUNTS, "a", 2, 0));
+    addBatch(
+        Outcome.ACKNOWLEDGED,
+        null,
+        2L,
+        null,
+        new Mutation.IncrementRow(ModelTable.ACCOUNTS, createRow("a", 1L, 0L, 1L)));
+    addBatch(
+        Outcome.ACKNOWLEDGED,
+        null,
+        3L,
+        1L,
+        new Mutation.DeleteRows(ModelTable.ACCOUNTS, "a", 2, 0));
 
     assertThat(findViolations()).containsExactly(P4);
   }
@@ -225,7 +241,8 @@ class HistoryCheckerTest {
   }
 
   private void addAnswer(Request request, Label label, Estimate rowCount, Estimate total) {
-    addGroup(request, new Group(ModelQuery.ALL_ROWS, rowCount, total, Answer.PRESENT, false, label));
+    addGroup(
+        request, new Group(ModelQuery.ALL_ROWS, rowCount, total, Answer.PRESENT, false, label));
   }
 
   private void addGroup(Request request, Group group) {
