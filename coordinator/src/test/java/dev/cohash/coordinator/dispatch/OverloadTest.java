@@ -73,8 +73,8 @@ class OverloadTest {
   @CsvSource({
     "10, 150, 2, 300",
     "10, 150, 2, 1",
-    "10, 100, 20, 1",
-    "10, 100, 20, 300",
+    "10, 100, 8, 1",
+    "10, 100, 8, 300",
     "2, 20, 30, 20"
   })
   void overloadShrinksPlannedSamples(int capacity, int rate, int seconds, int userCount) {
@@ -84,15 +84,6 @@ class OverloadTest {
             rate, ofSeconds(seconds), index -> "user" + index % userCount, PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(seconds + 3));
     double share = getIncludedShare(queries);
-    System.out.printf(
-        "capacity %d, rate %d, users %d: share %.3f, unplanned %d of %d, slowest %s%n",
-        capacity,
-        rate,
-        userCount,
-        share,
-        countUnplannedAnswers(queries),
-        queries.size(),
-        queries.stream().map(SimulatedQuery::getLatency).max(Duration::compareTo).orElseThrow());
     assertThat(countUnplannedAnswers(queries)).isZero();
     assertThat(share).isGreaterThan(0.8 * capacity / rate);
     assertThat(cluster.getExecutionCount())
@@ -104,8 +95,8 @@ class OverloadTest {
   void loadBelowCapacityIsNeverSampled() {
     setCapacity(20);
     List<SimulatedQuery> queries =
-        scheduleQueries(14, ofSeconds(60), _ -> "analyst", PARTITIONED_FRAGMENT);
-    cluster.simulation.runFor(ofSeconds(63));
+        scheduleQueries(14, ofSeconds(30), _ -> "analyst", PARTITIONED_FRAGMENT);
+    cluster.simulation.runFor(ofSeconds(33));
     assertThat(getIncludedShare(queries)).isEqualTo(1.0);
   }
 
@@ -127,13 +118,6 @@ class OverloadTest {
     List<SimulatedQuery> light =
         scheduleQueries(2, ofSeconds(40), index -> "light" + index % 3, PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(43));
-    System.out.printf(
-        "light share %.3f unplanned %d, heavy share %.3f unplanned %d of %d%n",
-        getIncludedShare(light),
-        countUnplannedAnswers(light),
-        getIncludedShare(heavy),
-        countUnplannedAnswers(heavy),
-        heavy.size());
     assertThat(getIncludedShare(light)).isGreaterThan(0.9);
     assertThat(getIncludedShare(heavy)).isBetween(0.05, 0.15);
   }

@@ -25,13 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class CellAggregation implements ResultSource {
   private static final long MIN_STRAGGLER_DELAY_NANOS = Duration.ofMillis(150).toNanos();
 
-  /**
-   * For comparison: "wait" only fails over; "retry" repeats all that is unfinished at a timeout.
-   */
-  private static final String POLICY = System.getProperty("cohash.hedgePolicy", "budget");
-
-  private static final long RETRY_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
-
   private final Requester requester;
   private final FailureDetector detector;
   private final EventLoop eventLoop;
@@ -171,20 +164,8 @@ public final class CellAggregation implements ResultSource {
       // One silent node may be one of many, so test them all at once rather than in sequence.
       probeMembersOnce();
     }
-    switch (POLICY) {
-      case "wait" -> {}
-      case "retry" -> {
-        if (eventLoop.getTimeNanos() - startNanos > RETRY_TIMEOUT_NANOS) {
-          Map<Address, PartitionSet> retries =
-              ReplicaAssigner.assignPartitions(findCandidates(pending.minus(unassigned)));
-          retries.forEach(this::startAttempt);
-        }
-      }
-      default -> {
-        hedgePartitions(stalled.minus(unassigned), false);
-        hedgePartitions(late, true);
-      }
-    }
+    hedgePartitions(stalled.minus(unassigned), false);
+    hedgePartitions(late, true);
     assignPartitions(unassigned);
   }
 
