@@ -9,6 +9,8 @@ import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,7 +37,7 @@ public final class CoverageCommand implements Callable<Integer> {
   @Spec private CommandSpec commandSpec;
 
   @Option(names = "--nodes", paramLabel = "COUNT")
-  private int nodeCount = 4;
+  private int nodeCount = 6;
 
   @Option(names = "--partitions", paramLabel = "COUNT")
   private int partitionCount = 4000;
@@ -81,6 +84,9 @@ public final class CoverageCommand implements Callable<Integer> {
   @Option(names = "--connections", paramLabel = "COUNT")
   private int connectionCount = 4;
 
+  @Option(names = "--plot", paramLabel = "FILE", description = "Also writes the coverage as SVG.")
+  private @Nullable Path plotFile;
+
   @Override
   public Integer call() throws IOException, SQLException {
     PrintWriter progress = commandSpec.commandLine().getErr();
@@ -114,6 +120,9 @@ public final class CoverageCommand implements Callable<Integer> {
     PrintWriter output = commandSpec.commandLine().getOut();
     output.println(report.formatReport());
     output.println(compareWithTextbook(report, sales));
+    if (plotFile != null) {
+      Files.writeString(plotFile, report.drawPlot());
+    }
     List<String> failures = report.listFailures();
     output.println(failures.isEmpty() ? "Every promise was kept." : String.join("\n", failures));
     return failures.isEmpty() ? 0 : 1;

@@ -2,6 +2,7 @@ package dev.cohash.bench.coverage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
 import dev.cohash.bench.TextTable;
@@ -118,6 +119,18 @@ public final class CoverageReport {
     addShare.accept("present rows that are wrong, %", CoverageTally::getWrongPresentShare);
     addShare.accept("flags that were needless, %", CoverageTally::getNeedlessFlagShare);
     return queries + "\n" + summary;
+  }
+
+  /** Returns an SVG plot of the coverage of each query. */
+  String drawPlot() {
+    return CoveragePlot.drawPlot(
+        Maps.transformValues(
+            tallies.columnMap(),
+            column ->
+                column.values().stream()
+                    .filter(tally -> tally.getAnswerCount() > 0)
+                    .map(CoverageTally::getCoverage)
+                    .toList()));
   }
 
   private static TextTable createTable(String title, List<String> levels) {

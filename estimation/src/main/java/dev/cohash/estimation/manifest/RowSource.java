@@ -360,65 +360,64 @@ public final class RowSource {
       Extent extent,
       double otherwise) {
     int index = source.getOutputs().indexOf(variable);
-    if (source instanceof PlanNode.Scan scan && variable.type().kind().isNumber()) {
-      ColumnStatistics column = getColumnStatistics(scan, variable, summary);
-      double rowCount = rowCounts.getTableRowCount(scan.tableId(), summary, Extent.TOTAL);
-      double total =
-          Math.min(
-              column.sum() + 2 * multiplyBounds(Math.max(0, -column.min()), rowCount),
-              2 * multiplyBounds(Math.max(0, column.max()), rowCount) - column.sum());
-      // The manifest adds doubles, so its sums are not exact.
-      double padded =
-          (extent == Extent.FAMILY ? column.maxFamilyAbsoluteSum() : total) * (1 + 1e-9);
-      return Double.isNaN(padded) ? otherwise : padded;
-    }
-    if (source instanceof PlanNode.Aggregate aggregate) {
-      AggregateCall call = aggregate.calls().get(index - aggregate.keys().size());
-      Expression argument =
-          call.function() == AggregateFunction.COUNT
-              ? ONE
-              : facts.inlineProjections(call.arguments().getFirst());
-      return getAbsoluteSum(aggregate.input(), argument, summary, extent);
-    }
-    List<Expression> values = getBranchValues(source, index);
-    return values.isEmpty()
-        ? otherwise
-        : IntStream.range(0, values.size())
-            .mapToDouble(
-                branch ->
-                    getAbsoluteSum(
-                        source.getInputs().get(source instanceof PlanNode.Expand ? 0 : branch),
-                        facts.inlineProjections(values.get(branch)),
-                        summary,
-                        extent))
-            .sum();
+    return switch (source) {
+      case PlanNode.Scan scan when variable.type().kind().isNumber() -> {
+        ColumnStatistics column = getColumnStatistics(scan, variable, summary);
+        double rowCount = rowCounts.getTableRowCount(scan.tableId(), summary, Extent.TOTAL);
+        double total =
+            Math.min(
+                column.sum() + 2 * multiplyBounds(Math.max(0, -column.min()), rowCount),
+                2 * multiplyBounds(Math.max(0, column.max()), rowCount) - column.sum());
+        // The manifest adds doubles, so its sums are not exact.
+        double padded =
+            (extent == Extent.FAMILY ? column.maxFamilyAbsoluteSum() : total) * (1 + 1e-9);
+        yield Double.isNaN(padded) ? otherwise : padded;
+      }
+      case PlanNode.Aggregate aggregate -> {
+        AggregateCall call = aggregate.calls().get(index - aggregate.keys().size());
+        Expression argument =
+            call.function() == AggregateFunction.COUNT
+                ? ONE
+                : facts.inlineProjections(call.arguments().getFirst());
+        yield getAbsoluteSum(aggregate.input(), argument, summary, extent);
+      }
+      case PlanNode.UnionAll _, PlanNode.Expand _ -> {
+        List<Expression> values = getBranchValues(source, index);
+        double sum = 0;
+        for (int branch = 0; branch < values.size(); branch++) {
+          PlanNode input = source.getInputs().get(source instanceof PlanNode.Expand ? 0 : branch);
+          sum +=
+              getAbsoluteSum(input, facts.inlineProjections(values.get(branch)), summary, extent);
+        }
+        yield sum;
+      }
+      default -> otherwise;
+    };
   }
 
   private void collectCovariates(Expression expression, Set<Covariate> covariates) {
     for (Variable variable : Expressions.getVariables(facts.inlineProjections(expression))) {
       PlanNode node = facts.getDefiningNode(variable);
       int index = node.getOutputs().indexOf(variable);
-      if (node instanceof PlanNode.Scan scan) {
-        if (variable.type().kind().isNumber() && !catalog.getTable(scan.tableId()).isReplicated()) {
-          covariates.add(new Covariate(scan.tableId(), getColumnIndex(scan, variable)));
-        }
-      } else if (node instanceof PlanNode.Aggregate aggregate
-          && rowCounts.properties().getProperties(node).isPartitioned()) {
-        covariates.add(Covariate.createRowCount(rowCounts.getGrainTable(aggregate.input())));
-        aggregate
-            .calls()
-            .get(index - aggregate.keys().size())
-            .arguments()
-            .forEach(argument -> collectCovariates(argument, covariates));
-      } else if (node instanceof PlanNode.Window window) {
-        window
-            .calls()
-            .get(index - window.input().getOutputs().size())
-            .arguments()
-            .forEach(argument -> collectCovariates(argument, covariates));
-      } else {
-        getBranchValues(node, index).forEach(value -> collectCovariates(value, covariates));
-      }
+      List<Expression> operands =
+          switch (node) {
+            case PlanNode.Scan scan -> {
+              if (variable.type().kind().isNumber()
+                  && !catalog.getTable(scan.tableId()).isReplicated()) {
+                covariates.add(new Covariate(scan.tableId(), getColumnIndex(scan, variable)));
+              }
+              yield List.of();
+            }
+            case PlanNode.Aggregate aggregate
+                when rowCounts.properties().getProperties(node).isPartitioned() -> {
+              covariates.add(Covariate.createRowCount(rowCounts.getGrainTable(aggregate.input())));
+              yield aggregate.calls().get(index - aggregate.keys().size()).arguments();
+            }
+            case PlanNode.Window window ->
+                window.calls().get(index - window.input().getOutputs().size()).arguments();
+            default -> getBranchValues(node, index);
+          };
+      operands.forEach(operand -> collectCovariates(operand, covariates));
     }
   }
 

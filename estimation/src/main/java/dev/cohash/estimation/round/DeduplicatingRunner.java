@@ -42,7 +42,7 @@ final class DeduplicatingRunner implements FragmentRunner {
             .toList();
     Run request = new Run(plans, fragment.inputs(), deadlineNanos, new CompletableFuture<>());
     Run run = registerRun(request);
-    boolean isFirst = run.result() == request.result();
+    boolean isFirst = run.result().equals(request.result());
     // A request of an earlier round cannot wait as long. It runs too, and the first result counts.
     if (isFirst
         || (!run.result().isDone()

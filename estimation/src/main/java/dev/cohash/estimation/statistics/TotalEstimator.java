@@ -270,7 +270,8 @@ final class TotalEstimator {
       return margins;
     }
     double uncertainty =
-        Math.max(1, CONCLUSIVE_CONTRIBUTION_COUNT / Math.max(1, getEffectiveCount(group)));
+        Math.pow(
+            Math.max(1, CONCLUSIVE_CONTRIBUTION_COUNT / Math.max(1, getEffectiveCount(group))), 2);
     Range family =
         profile
             .largestFamily()

@@ -166,12 +166,12 @@ final class RandomApproximationTest {
         String expected = trueRow.get(index);
         boolean isContained =
             lowIndex < 0
-                ? name.endsWith("_low")
+                ? (name.endsWith("_low")
                     || name.endsWith("_high")
-                    || Objects.equals(row.get(index), expected)
-                : expected == null
+                    || Objects.equals(row.get(index), expected))
+                : (expected == null
                     || (isOrdered(row.get(lowIndex), expected)
-                        && isOrdered(expected, row.get(lowIndex + 1)));
+                        && isOrdered(expected, row.get(lowIndex + 1))));
         if (!isContained) {
           return false;
         }

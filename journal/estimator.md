@@ -1,0 +1,138 @@
+# The estimator
+
+## Problem
+
+Partitions that answer are a cluster sample. The textbook interval for one (expansion estimator,
+Student's t, finite population correction) does not keep the promise of 93% coverage. A simulation
+of 4,000 partitions, 400,000 customers and 2 million orders, made before any product code, showed
+this with 200 partitions included:
+
+| Case | Textbook coverage |
+|---|---:|
+| Sums of 10 large regions | 94.9% |
+| Sums of groups of 40 customers | 75.0% |
+| Averages of the same groups | 40.1% |
+| Top 10 of 1,000 equal stores | 62.4% |
+| Five keys with 3% of the rows each | 49.9% |
+| Large partitions are the late ones | 0% |
+
+A sample that happens to lack the large contributions has both a low estimate and a low variance.
+
+## The score interval
+
+Let S be the seen total and r the manifest's size of the missing partitions divided by that of the
+included ones. The estimate is S(1 + r). V is r(1 + r) times the squared residuals of the
+per-partition totals around their ratio to the size. If the truth is higher by h, the missing
+partitions hold h/w more contributions of size w, so each margin solves h² = t²(V + r·w·h). It needs
+only sums over partitions, which merge like any aggregate: y², x·y and max |y|, and y·z for the
+totals of a ratio.
+
+In the simulation, the lowest coverage with one term removed was:
+
+| Term | Without it |
+|---|---:|
+| r by size rather than by count of partitions | 0% |
+| The jump w | 16% |
+| A prior for w from the manifest | 17% |
+| An allowance for outliers that the manifest shows to be missing | 51% |
+| The error rate times the selected share, under HAVING and LIMIT | 65% |
+| Half a contribution for continuity | 92.9% |
+
+With all six it covered 93.9% or more, but four further cases broke it. All are now queries in
+`bench/.../coverage/skewed.sql`:
+
+| Counterexample | Simulation | What the product does |
+|---|---:|---|
+| Average; five heavy keys pay half price | 0% | The allowance of each total goes through the gradient, so it acts on both sides |
+| Sum; five returns of 1% each | 5% | The allowance has the signs of the partition's value range |
+| A 0.2% segment holds a key just below the outlier threshold | 84% | A margin is at least the largest missing family plus 3/4 of itself |
+| Ten named keys, half of them down | 2.5% | Their partitions are known: no scaling, hard bounds |
+
+## Each change by itself
+
+The product's planner, estimator and engine in one process; 1,000 partitions; 600,000 skewed sales or
+400,000 retail lines; seed 3; 15 to 300 draws. Each row switches off one thing. Cells are coverage
+and median half-width.
+
+| Change | Query, share included | Without | With |
+|---|---|---|---|
+| A column's manifest sum as the size, rather than the row count | total, 5% | 99.0%, ±1.06% | 100%, ±0.25% |
+| | total of half the rows, 5% | 98.3%, ±3.4% | 99.3%, ±2.6% |
+| A jump for a family that the filter leaves out, when the size explains nearly everything | all but 0.05% of customers, 5% | **67.2%**, ±0.08% | 100%, ±0.29% |
+| The prior from other rare groups, rather than the largest family | 1,000 Zipf products, 5% | 99.9%, ±13,700% | 99.1%, ±1,420% |
+| | the same, 50% | 99.8%, ±628% | 98.8%, ±102% |
+| Shrinking the margin when no missing partition is likely to contribute | groups of 3 customers, 99.8% | 99.7%, ±14.8% | 99.3%, ±0.69% |
+| | revenue by product, 99.8% | 98.3%, ±1.58% | 98.3%, ±1.57% |
+| The same argument for MIN and MAX, rather than the manifest's bound | highest price by product, 99.5% | 100%, ±1,720% | 99.7%, ±0.27% |
+| Outlier partitions counted but not scaled | region with a heavy key, 90% | 100%, ±14.7% | 98.3%, ±0.95% |
+| | region with an enormous return, 90% | 100%, ±9.7% | 99.0%, ±1.2% |
+| | the same, 5% | 99.3%, ±27% | 100%, **±50%** |
+| Heavy keys spread over groups that do not depend on the root table | margin by category and region, 50% | 100%, ±3,580% | 99.9%, ±16.6% |
+| Linearization, rather than interval arithmetic on the totals | mean by region, 5% | 100%, ±35.5% | 98.6%, ±6.2% |
+| | regression slope and deviation, 99.5% | 100%, ±2.9% | 97.8%, ±0.54% |
+| Intersecting with hard bounds | groups of 40 customers, 5% | 100%, ±331% | 100%, ±303% |
+| Widening for selection | top 10 of equal stores, 90% | 99.0%, ±14.5% | 100%, ±19.2% |
+
+A better covariate created a failure of its own. Where it explains the total almost exactly, the
+residuals are zero in most samples, and the rare event is a missing *absence*. Hence the third row.
+
+## Wrong guesses
+
+**Adding every missing outlier to every group is affordable.** It is what the simulation did. The
+retail data has several large customers, and the bound of `amount - unit_cost * quantity` in their
+partitions uses the highest cost of any product. Margins by category and region were ±7,400% with
+half the partitions. The plan shows whether anything that selects or groups rows is constant within
+a family. If not, a heavy key is assumed to give a group between none and 10 times its proportional
+share (twice for the further keys together). That covers any concentration in groups of a tenth of
+the rows or more. It is an assumption for smaller ones, and it still dominates the width when a
+large customer is missing.
+
+**The manifest's largest family means the same after many batches.** It adds up over batches. After
+40 batches the typical value was 4 times too high, the large key no longer stood out, and its
+segment was covered 42.5% of the time. The spread of partition sizes does not depend on batches and
+caps the typical family. That alone gave 49%; not deflating the large key itself, 74%; lower
+thresholds, 90%. Counting the family in full
+until a group has about 100 contributions gave 99.5%. The price: groups of 40 customers at 90% went
+from ±16% to ±43%, although only one of them can hold the key. The rule is off when under 4% is
+missing.
+
+**Moments are nearly free.** They cost 3 to 5 µs per partition, and a second aggregation of each
+(partition, group) row. With partitions of only 1,000 lines, node time is typically 1.2 to 1.7
+times that of `exact` mode, which computes none; 2.3 times with 17,000 groups and 6 to 8 times with
+157,000. The cost follows partitions times groups, not rows. Leaving out x·y and max |y| saved 10 to
+18% on the two pricing queries with many groups and 48% on 157,000. I left them in, since that is
+about 1% over the mix and would need a second set of rules for the jump.
+
+## Partitions that were cut off
+
+If run time depends on the matching rows, the missing partitions are the large contributors, and in
+the simulation both intervals covered 0%. An allowance of three deviations per partition covered 99%
+in one delay model and 5% when the dependence was ten times stronger. So the product trusts an
+allowance only while at most 2% as many partitions were cut off as included, and uses their hard
+bounds beyond. With a matching row costing 5 or 50 times a scanned one, coverage was 100% from 1 to
+380 of 400 cut off, at ±3.6% for one and ±100% for 40. When large partitions are merely `LATE`,
+the ratio r corrects for it: 98% or more, at ±0.48% and ±3.3%.
+
+## Distinct counts and percentiles
+
+A distinct count of a hierarchy key is a sum. For any other, the nodes also count the partitions
+that hold each value. New values in the missing partitions are at most r times those seen in one
+partition (Good and Toulmin) and at least Chao's estimate, each with a sampling margin.
+
+A percentile is bounded by the seen values at a lower and a higher rank. The per-partition counts
+below the percentile are unknown when the nodes run, so the margin assumes that all rows of a
+partition fall on one side. That avoids a second round and is conservative.
+
+## Enormous rows
+
+They are bounded from the manifest. Keeping the largest rows on every node would remove the
+allowance, but needs their parents there too for any join, and a change to every load. It was not
+built, so there is no comparison.
+
+## `cohash.max_error`
+
+A pilot of 2.5% of the partitions predicts the size from width² ∝ r. The second sample is fresh
+rather than an extension: extending until the interval is narrow stops on samples that understate
+their variance. It is off by default, because it makes answers approximate that could be exact.
+For half of a total over 500 partitions and a target of 2% (`MaxErrorTest`, 200 queries), the final
+sample averaged 190 partitions, with a median half-width of 1.5% and 96.5% coverage.
