@@ -57,3 +57,44 @@ The starting design used Netty for the PostgreSQL protocol. Sessions block (on R
 spooling), so Netty would have added a hand-off and manual backpressure for COPY and large results.
 Virtual threads were rejected because they are not preempted: a final plan over a million groups would
 hold a carrier, and on two cores delay other sessions past their deadlines.
+
+## Deletes and upserts
+
+A deletion cascades, but listing the descendants on the coordinator would turn one customer into
+thousands of keys. Only the named keys travel. When the same batch also inserts, a key lookup returns the
+primary keys of each match and of its ancestors, read through the join index, and a match counts as
+absent if any of them is being deleted. The same returned columns show that an upsert keeps its parent.
+
+Other foreign keys restrict a deletion. Checking them with an ordinary query was rejected because the
+check must be repeated at the version of every commit attempt. It is a key lookup on the referencing
+columns instead.
+
+The first version lost updates. `SET amount = amount + 1` reads at the statement's version, and after a
+conflict the loader repeated only its key checks and then committed the stale row. A write that was
+derived from stored rows now carries the version that it read, and overlapping keys since then are
+40001. Restarting the statement on the server would be friendlier, but is wrong inside a transaction
+whose client has already seen its result.
+
+## Throughput
+
+The target is a million lines a second from CSV on 8 cores. `bin/cohash bench load` sends batches of 4
+million lines with their orders, customers and returns to 4,000 partitions on two nodes. All runs shared
+their 8 cores with other work (load average 25 to 120 on 32 cores), so they are lower bounds, and the
+changes below were measured together, not one by one.
+
+The first profile of the coordinator had 21% of its samples in copying rows between batches value by
+value, 13% in cache misses of the key index, mostly on one thread, and a String for every field that
+lived until its chunk was converted. Long columns are now copied in bulk; the index prefetches 256 slots
+at a time and is anonymous memory up to 256 MiB; a chunk's fields share one array; and twice as many
+routing tasks are in flight, since each waits for key lookups.
+
+| Warm batch | Before | After |
+|---|---|---|
+| Coordinator CPU | 15.8 to 23.8 s | 10.9 to 13.7 s |
+| Routing | 2.2 to 3.4 s | 1.4 to 1.9 s |
+| Lines per second | 440,000 to 630,000 | 630,000 to 730,000 |
+
+**The target is not met.** With the nodes' 11 s, a batch needs about 23 s of CPU, so 8 cores could reach 1.4
+million lines a second. One batch does not keep them busy: its phases follow each other, and splitting the
+CSV (1.6 s) and the work after staging (1.5 s) are serial. Not tried: cutting the input at record boundaries
+to split it in parallel, and routing a table while the next is still arriving.

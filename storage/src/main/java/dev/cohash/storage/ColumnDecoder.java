@@ -31,9 +31,7 @@ final class ColumnDecoder {
   /** The fixed cost of visiting a block for random access, in rows of a range. */
   private static final int ROWS_DECODED_PER_BLOCK_VISIT = 64;
 
-  /** A decoded column takes at most 1/32 of the heap. */
-  private static final long MAX_DECODED_ROW_COUNT =
-      Runtime.getRuntime().maxMemory() / 32 / Long.BYTES;
+  private static final long MAX_DECODED_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 16;
 
   private final int columnIndex;
   private final Output output;
@@ -177,7 +175,8 @@ final class ColumnDecoder {
       decodingCredit = 0;
     } else if (decodedColumn == null
         && decodingCredit > rowCount
-        && rowCount <= MAX_DECODED_ROW_COUNT) {
+        && rowCount
+            <= MAX_DECODED_BYTE_COUNT / (output == Output.LONGS ? Long.BYTES : Integer.BYTES)) {
       decodedColumn = table.findDecodedColumn(new Key(columnIndex, output));
       if (decodedColumn == null) {
         ColumnDecoder decoder = new ColumnDecoder(columnIndex, output);

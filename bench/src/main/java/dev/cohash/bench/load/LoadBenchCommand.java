@@ -100,6 +100,7 @@ public final class LoadBenchCommand implements Callable<Integer> {
         new TextTable(
             "batch",
             "lines",
+            "copied s",
             "acknowledged s",
             "queryable s",
             "lines/s",
@@ -111,6 +112,8 @@ public final class LoadBenchCommand implements Callable<Integer> {
       ClusterCounters before = ClusterCounters.readCounters(cluster);
       long startNanos = System.nanoTime();
       long lineCount = copyFiles(connection, generator.getTables(batch), fileDirectory);
+      double copiedSeconds = (System.nanoTime() - startNanos) / 1e9;
+      executeStatement(connection, "COMMIT");
       double acknowledgedSeconds = (System.nanoTime() - startNanos) / 1e9;
       runExactQuery(connection, "SELECT count(*) FROM customers");
       double queryableSeconds = (System.nanoTime() - startNanos) / 1e9;
@@ -118,6 +121,7 @@ public final class LoadBenchCommand implements Callable<Integer> {
       report.addRow(
           batchIndex + 1,
           lineCount,
+          "%.2f".formatted(copiedSeconds),
           "%.2f".formatted(acknowledgedSeconds),
           "%.2f".formatted(queryableSeconds),
           Math.round(lineCount / queryableSeconds),
@@ -127,27 +131,21 @@ public final class LoadBenchCommand implements Callable<Integer> {
     return report;
   }
 
-  /** Commits the files as one batch, and returns its count of line items. */
+  /** Copies the files in a new transaction, and returns its count of line items. */
   private static long copyFiles(Connection connection, List<RetailTable> tables, Path fileDirectory)
       throws IOException, SQLException {
     long lineCount = 0;
-    try (Statement statement = connection.createStatement()) {
-      statement.execute("BEGIN");
-      for (RetailTable table : tables) {
-        try (InputStream input =
-            Files.newInputStream(RetailGenerator.getFile(fileDirectory, table))) {
-          String sql =
-              "COPY %s FROM STDIN (FORMAT csv, HEADER true)".formatted(table.getTableName());
-          long rowCount =
-              connection
-                  .unwrap(PGConnection.class)
-                  .getCopyAPI()
-                  .copyIn(sql, input, COPY_BUFFER_SIZE);
-          lineCount += table == RetailTable.LINE_ITEMS ? rowCount : 0;
-        }
+    executeStatement(connection, "BEGIN");
+    for (RetailTable table : tables) {
+      try (InputStream input =
+          Files.newInputStream(RetailGenerator.getFile(fileDirectory, table))) {
+        String sql = "COPY %s FROM STDIN (FORMAT csv, HEADER true)".formatted(table.getTableName());
+        long rowCount =
+            connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, input, COPY_BUFFER_SIZE);
+        lineCount += table == RetailTable.LINE_ITEMS ? rowCount : 0;
       }
-      statement.execute("COMMIT");
     }
+
     return lineCount;
   }
 
@@ -166,10 +164,14 @@ public final class LoadBenchCommand implements Callable<Integer> {
   }
 
   private static ResultTable runExactQuery(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute("SET cohash.answer_mode = exact; SET cohash.deadline = '5min'");
-    }
+    executeStatement(connection, "SET cohash.answer_mode = exact; SET cohash.deadline = '5min'");
     return ResultTable.runQuery(connection, sql);
+  }
+
+  private static void executeStatement(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
   }
 
   private static String formatCpuSeconds(
