@@ -7,69 +7,69 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * A prefix of a random permutation of the partitions, shared by the rounds of one query. It is
+ * A fixed number of partitions from a random permutation, shared by the rounds of one query. It is
  * drawn before execution, so unlike the partitions that finish first it is independent of the data.
  */
 final class PlannedSample {
   private final int[] permutation;
   private final int targetCount;
-  private final RandomGenerator random;
   private final BitSet selected = new BitSet();
   private final BitSet replaced = new BitSet();
+
+  /** The partitions before this position in the permutation have been selected at some time. */
   private int prefixLength;
+
   private PartitionSet partitions;
 
   PlannedSample(int partitionCount, int targetCount, RandomGenerator random) {
     this.targetCount = targetCount;
-    this.random = random;
     permutation = IntStream.range(0, partitionCount).toArray();
-    if (targetCount == partitionCount) {
-      prefixLength = partitionCount;
+    for (int position = 0; targetCount < partitionCount && position < partitionCount; position++) {
+      swapPositions(position, random.nextInt(position, partitionCount));
     }
-    partitions = extendPrefix(_ -> true);
+    while (prefixLength < targetCount) {
+      selected.set(permutation[prefixLength++]);
+    }
+    partitions = PartitionSet.fromBits(selected);
   }
 
   int getTargetCount() {
     return targetCount;
   }
 
-  /** Returns the partitions to request. The instance changes only when the set does. */
+  /** Returns the partitions to request, of which there are always {@link #getTargetCount}. */
   PartitionSet getPartitions() {
     return partitions;
   }
 
-  /** Returns the partitions that were drawn, but replaced because they were unavailable. */
+  /** Returns the partitions that were selected, then replaced. */
   PartitionSet getReplaced() {
     return PartitionSet.fromBits(replaced);
   }
 
-  /** Replaces {@code missing} with the next partitions that satisfy {@code isReachable}. */
+  /** Replaces {@code missing} with the next partitions that satisfy {@code isReachable}, if any. */
   void replacePartitions(PartitionSet missing, IntPredicate isReachable) {
-    if (prefixLength < permutation.length && partitions.intersects(missing)) {
-      BitSet bits = missing.intersectWith(partitions).toBits();
-      selected.andNot(bits);
-      replaced.or(bits);
-      partitions = extendPrefix(isReachable);
+    if (prefixLength == permutation.length || !partitions.intersects(missing)) {
+      return;
     }
-  }
-
-  /** Continues a Fisher-Yates shuffle. */
-  private PartitionSet extendPrefix(IntPredicate isReachable) {
-    int selectedCount = selected.cardinality();
-    while (selectedCount < targetCount && prefixLength < permutation.length) {
-      int position = random.nextInt(prefixLength, permutation.length);
-      int partitionIndex = permutation[position];
-      permutation[position] = permutation[prefixLength++];
-      if (isReachable.test(partitionIndex)) {
-        selected.set(partitionIndex);
-        selectedCount++;
-      } else {
-        replaced.set(partitionIndex);
+    int[] missingIndexes = missing.intersectWith(partitions).toIndexes();
+    int replacedCount = 0;
+    for (int position = prefixLength;
+        position < permutation.length && replacedCount < missingIndexes.length;
+        position++) {
+      if (isReachable.test(permutation[position])) {
+        selected.clear(missingIndexes[replacedCount]);
+        replaced.set(missingIndexes[replacedCount++]);
+        selected.set(permutation[position]);
+        swapPositions(prefixLength++, position);
       }
     }
-    // If too few are reachable, request all: the health view may be out of date.
-    return selectedCount < targetCount
-        ? PartitionSet.createRange(permutation.length)
-        : PartitionSet.fromBits(selected);
+    partitions = PartitionSet.fromBits(selected);
+  }
+
+  private void swapPositions(int first, int second) {
+    int partitionIndex = permutation[first];
+    permutation[first] = permutation[second];
+    permutation[second] = partitionIndex;
   }
 }

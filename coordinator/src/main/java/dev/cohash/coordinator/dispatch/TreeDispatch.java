@@ -171,20 +171,20 @@ final class TreeDispatch implements Dispatch {
       missing = missing.plus(getStalled());
     }
     sample.replacePartitions(missing.minus(group.getIncluded()), this::isReachable);
-    if (requested.containsAll(sample.getPartitions())) {
+    if (requested.equals(sample.getPartitions())) {
       return false;
     }
-    requested = requested.plus(sample.getPartitions());
+    requested = sample.getPartitions();
     group.setRequired(requested);
     return true;
   }
 
+  /** Ignores the heartbeat summaries, which lag a restart. */
   private boolean isReachable(int partitionIndex) {
     return query.state().placement().getReplicaNodeIds(partitionIndex).stream()
         .anyMatch(
             nodeId ->
                 !downNodeIds.contains(nodeId)
-                    && query.health().isUp(nodeId)
                     && detector.getStatus(query.state().getNode(nodeId).getAddress())
                         != PeerStatus.SUSPECTED);
   }

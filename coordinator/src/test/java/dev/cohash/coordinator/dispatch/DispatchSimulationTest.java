@@ -81,6 +81,8 @@ class DispatchSimulationTest {
       if (!losesMessages) {
         checkAvailability();
       }
+      int sampleSize = Math.ceilDiv(cluster.partitionCount, 10);
+      assertThat(sampledQueries).allMatch(query -> query.getIncludedCount() <= sampleSize);
       checkRecovery();
     }
 

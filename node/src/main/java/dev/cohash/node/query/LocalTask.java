@@ -16,9 +16,6 @@ final class LocalTask {
   /** The time without processing a row after which a running chunk counts as stalled. */
   private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** Lookups are kept this long for hedges, which arrive soon or not at all. */
-  private static final long EXECUTION_RETENTION_NANOS = Duration.ofMillis(200).toNanos();
-
   /** Results are kept this long for an aggregator that takes over. */
   private static final long RESULT_RETENTION_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -53,8 +50,13 @@ final class LocalTask {
     attemptCount++;
   }
 
+  /**
+   * Releases the lookups with the last attempt: rebuilding them for a hedge is cheaper than the GC.
+   */
   void removeAttempt() {
-    attemptCount--;
+    if (--attemptCount == 0) {
+      execution = null;
+    }
   }
 
   /** Returns the queued, running and successful chunks. They may overlap. */
@@ -159,16 +161,13 @@ final class LocalTask {
     chunks.removeIf(chunk -> chunk.state == State.FINISHED && chunk.subscribers.isEmpty());
   }
 
-  /** Releases what has been idle past its retention; returns whether that is the whole task. */
-  boolean expireState() {
+  /** Returns whether no attempt can use the results any more. */
+  boolean isExpired() {
     long nowNanos = eventLoop.getTimeNanos();
     if (attemptCount > 0 || isRunning()) {
       return false;
     }
     long idleNanos = nowNanos - activityTimeNanos;
-    if (idleNanos > EXECUTION_RETENTION_NANOS) {
-      execution = null;
-    }
     return idleNanos > RESULT_RETENTION_NANOS || nowNanos - deadlineNanos > 0;
   }
 }

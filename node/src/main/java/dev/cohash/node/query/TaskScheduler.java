@@ -89,7 +89,7 @@ final class TaskScheduler {
   }
 
   private void expireTasks() {
-    tasks.values().removeIf(LocalTask::expireState);
+    tasks.values().removeIf(LocalTask::isExpired);
     if (!tasks.isEmpty()) {
       eventLoop.scheduleTask(EXPIRY_INTERVAL, this::expireTasks);
     }
