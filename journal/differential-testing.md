@@ -27,6 +27,23 @@ with NULL in every kind of key, so that empty groups and unmatched rows are the 
 | A join on a column that is always NULL was taken for a join off the keys | Refusals |
 | Dropping a dependent group key defined its variable twice, and the estimator recursed without end | The run on a sample |
 | The estimator took a `count(*)` for an extreme and failed | The run on a sample |
+| `repeat()` over one batch exhausted the heap of every node before an operator charged it | `OversizedQueryTest` |
 
 The run on a sample checks only that an answer arrives with its label. It is cheap, and reaches plan
 shapes that the coverage tests do not.
+
+## The long run
+
+At commit `ca68ecf`, from seed 100,000 with data seed 3: 33,400 queries each on the retail and sparse
+schemas and 10,136 on the composite one, 76,936 in all. The composite run was planned as long as the
+others, but an internal error left DuckDB unusable; the test now opens it again after any error.
+
+| Outcome | Queries |
+|---|---|
+| Different from DuckDB; PostgreSQL 15 agrees with Cohash | 6 |
+| Refused (the join on an always-NULL column; fixed since) | 1 |
+| Wrong according to PostgreSQL | 0 |
+| Skipped, because DuckDB raised an error | 10 |
+
+DuckDB 2.0's six wrong results all have an `EXISTS` or `NOT IN` that contains a further uncorrelated
+subquery. I had taken the reference for infallible, and `random.referenceUrl` was added to settle these.

@@ -15,6 +15,10 @@ the 241 retail queries of the SQL test files, warm planning takes 0.32 ms at the
 for NULL tests, repeated subplans and aliases. There is no cost-based search: keys determine the shape
 of a join tree, and coarse estimates only break ties.
 
+Very large queries plan slowly, and planning does not watch the deadline: in a new JVM, a join of 180
+tables took 3.1 s, 180 scalar subqueries 1.5 s and an `OR` of 18,000 terms 1.1 s. Ten nested `NOT IN`s
+over nullable keys took 2.2 s, because each level copies the one below it.
+
 ## A relation has a local part and a global part
 
 Two cases break the rule that "an operator on a hierarchy key runs in the partition":

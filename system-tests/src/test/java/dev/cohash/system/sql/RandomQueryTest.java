@@ -8,7 +8,6 @@ import dev.cohash.system.sql.QueryGenerator.GeneratedQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,8 +29,6 @@ final class RandomQueryTest {
   private static final int QUERY_COUNT = Integer.getInteger("random.queryCount", 200);
   private static final long FIRST_SEED = Long.getLong("random.firstSeed", 0);
   private static final long DATA_SEED = Long.getLong("random.dataSeed", 2);
-  private static final String REFERENCE_URL =
-      System.getProperty("random.referenceUrl", "jdbc:duckdb:;threads=1");
   private static final int REPORTED_FAILURE_COUNT = 30;
 
   /** Every n-th query also runs on a sample, where it must give a labeled answer. */
@@ -57,17 +54,16 @@ final class RandomQueryTest {
     try (TestCluster cluster = TestCluster.start(directory, 2, partitionCount);
         Connection cohash = cluster.openConnection();
         Connection sampled = cluster.openConnection();
-        Connection reference = DriverManager.getConnection(REFERENCE_URL)) {
+        ReferenceConnection reference = new ReferenceConnection(schema, modified)) {
       Sql.execute(sampled, "SET cohash.sample_percent = 50");
       schema.loadTables(cohash, true);
-      schema.loadTables(reference, false);
+
       if (modified) {
         Modifications.modifyTables(schema, cohash, true);
-        Modifications.modifyTables(schema, reference, false);
       }
       for (long seed = FIRST_SEED; comparedCount < QUERY_COUNT; seed++) {
         GeneratedQuery query = QueryGenerator.generateQuery(schema, seed);
-        Optional<ResultTable> expected = executeReference(reference, query);
+        Optional<ResultTable> expected = reference.executeQuery(query.sql());
         assertThat(seed - FIRST_SEED - comparedCount)
             .as("queries that the reference rejects")
             .isLessThan(QUERY_COUNT / 10 + 10);
@@ -93,17 +89,6 @@ final class RandomQueryTest {
     assertThat(failures.stream().limit(REPORTED_FAILURE_COUNT))
         .as("the shortest of %d failures", failures.size())
         .isEmpty();
-  }
-
-  /** Returns empty for the few shapes that DuckDB does not implement. */
-  private static Optional<ResultTable> executeReference(
-      Connection reference, GeneratedQuery query) {
-    try {
-      return Optional.of(ResultTable.executeQuery(reference, query.sql()));
-    } catch (SQLException error) {
-      System.out.printf("The reference rejects %s: %s%n", query.sql(), error.getMessage());
-      return Optional.empty();
-    }
   }
 
   private static Optional<String> findDifference(
