@@ -47,7 +47,7 @@ of three alternating runs, in ns per row.
 I expected the eager policy to cost several times more, since it rewrites each row more often. It cost
 10% at most: nearly every batch merges the tiny last run under all three, and the fixed cost of a merge,
 about 120 microseconds, dominates. For large runs the rows do dominate (450 ns per line loaded, over 20
-batches of 600,000), and extra runs do not show in scans, so they use the lazy ratio.
+batches of 600,000), and a run holds many blocks, which dilute its fixed cost, so they use the lazy ratio.
 
 Readers accept ranges that span segments, which is what keeps the remaining runs cheap: the engine fills
 a vector of 1,024 rows whatever the segments are.

@@ -94,6 +94,9 @@ routing tasks are in flight, since each waits for key lookups.
 | Routing | 2.2 to 3.4 s | 1.4 to 1.9 s |
 | Lines per second | 440,000 to 630,000 | 630,000 to 730,000 |
 
+The slower "before" figures are from a run with the flight recorder on; without it the best batch took
+15.8 s of CPU at 630,000 lines a second.
+
 **The target is not met.** With the nodes' 11 s, a batch needs about 23 s of CPU, so 8 cores could reach 1.4
 million lines a second. One batch does not keep them busy: its phases follow each other, and splitting the
 CSV (1.6 s) and the work after staging (1.5 s) are serial. Not tried: cutting the input at record boundaries
