@@ -45,5 +45,5 @@ others, but an internal error left DuckDB unusable; the test now opens it again 
 | Wrong according to PostgreSQL | 0 |
 | Skipped, because DuckDB raised an error | 10 |
 
-DuckDB 2.0's six wrong results all have an `EXISTS` or `NOT IN` that contains a further uncorrelated
-subquery. I had taken the reference for infallible, and `random.referenceUrl` was added to settle these.
+DuckDB 2.0's six wrong results are all in queries with `EXISTS` or `NOT IN`.
+I had taken the reference for infallible, and `random.referenceUrl` was added to settle these.
