@@ -15,7 +15,7 @@ final class IntervalFormat {
   private static final int ERROR_DIGITS = 2;
 
   /** Beyond this ratio of an interval's two sides, one error would misstate the shorter side. */
-  private static final BigDecimal MAX_ASYMMETRY = BigDecimal.valueOf(4);
+  private static final BigDecimal MAX_ASYMMETRY = BigDecimal.TEN;
 
   /** A floating-point value with more zeros than this keeps its exponent. */
   private static final int MAX_SCALE = 40;

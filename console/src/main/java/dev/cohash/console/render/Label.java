@@ -52,7 +52,11 @@ public record Label(
         "%,d of %,d partitions%s · load version %d",
         partitionsIncluded,
         partitionsTotal,
-        reasons == null ? "" : " (" + reasons.replace("sampled", "not sampled") + ")",
+        reasons == null
+            ? ""
+            : " ("
+                + reasons.replace("sampled", "not sampled").replaceAll("(?<=\\d)(?=\\d{3} )", ",")
+                + ")",
         loadVersion);
   }
 

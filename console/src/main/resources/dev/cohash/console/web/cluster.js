@@ -127,14 +127,18 @@ function createPartitionMap(partitions, nodes) {
   const upNodeIds = new Set(
     nodes.filter((node) => node.reachable === "t").map((node) => node.node_id),
   );
-  const map = createElement("div", { className: "partition-map" });
+  const squares = { bad: [], warning: [], good: [] };
   for (const { partition_index: index, node_ids: nodeList, row_count: rowCount } of partitions) {
     const nodeIds = nodeList.match(/\d+/g) ?? [];
     const upCount = nodeIds.filter((nodeId) => upNodeIds.has(nodeId)).length;
     const className = upCount === 0 ? "bad" : upCount < nodeIds.length ? "warning" : "good";
     const title = `Partition ${index}: ${formatCount(rowCount)} rows, on nodes ${nodeIds.join(", ")}`;
-    map.append(createElement("span", { className, title }));
+    squares[className].push(createElement("span", { className, title }));
   }
+  const map = createElement("div", { className: "partition-map" });
+  Object.values(squares)
+    .flat()
+    .forEach((square) => map.append(square));
   const legend = [
     createBadge("every replica reachable", "good"),
     createBadge("some", "warning"),

@@ -38,7 +38,14 @@ function createLabelBanner(result, runExactly) {
   const exactButton =
     runExactly &&
     createElement("button", { className: "run-exactly", onclick: runExactly }, "Run again exactly");
-  return createBanner("warning", "Approximate", summary, [label.explanation], exactButton, exportButton);
+  return createBanner(
+    "warning",
+    "Approximate",
+    summary,
+    [label.explanation],
+    exactButton,
+    exportButton,
+  );
 }
 
 function createCell(column, text, values, columnIndex) {

@@ -48,7 +48,7 @@ class IntervalFormatTest {
           drawNumber(random, scale).multiply(BigDecimal.valueOf(random.nextInt(-1, 2)));
       BigDecimal distance = drawNumber(random, scale);
       BigDecimal low = value.subtract(distance);
-      BigDecimal high = value.add(distance.multiply(BigDecimal.valueOf(random.nextInt(7))));
+      BigDecimal high = value.add(distance.multiply(BigDecimal.valueOf(random.nextInt(20))));
 
       String text =
           IntervalFormat.formatInterval(

@@ -2,11 +2,15 @@ package dev.cohash.system.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
+import dev.cohash.launcher.CredentialsGenerator;
+import dev.cohash.rpc.Credentials;
 import dev.cohash.system.SalesFixture;
 import dev.cohash.system.Sql;
 import dev.cohash.system.TestCluster;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -15,6 +19,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -22,6 +28,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -232,6 +240,44 @@ class HttpApiTest {
         .isEqualTo(403);
     runSql(Map.of("sql", "ALTER ROLE maria PASSWORD 'another one'"));
     assertThat(postJson("sql", token, listing).statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void speaksOnlyHttpsWithAServerCertificate(@TempDir Path tlsDirectory) throws Exception {
+    Credentials credentials = new Credentials(tlsDirectory.resolve("credentials"));
+    CredentialsGenerator.createCredentials(credentials, List.of("127.0.0.1"));
+    KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+    trustStore.load(null);
+    trustStore.setCertificateEntry(
+        "server",
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(
+                new ByteArrayInputStream(
+                    Files.readAllBytes(credentials.directory().resolve("server.crt")))));
+    TrustManagerFactory trust =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(trustStore);
+    SSLContext clientContext = SSLContext.getInstance("TLS");
+    clientContext.init(null, trust.getTrustManagers(), null);
+
+    try (TestCluster tlsCluster =
+            TestCluster.start(
+                tlsDirectory,
+                2,
+                4,
+                credentials.createChannelSecurity(),
+                credentials.createServerContext().orElseThrow());
+        HttpClient client = HttpClient.newBuilder().sslContext(clientContext).build()) {
+      String url = tlsCluster.getHttpUrl() + "/health/ready";
+      HttpRequest plainRequest = HttpRequest.newBuilder(URI.create(url)).build();
+      HttpRequest tlsRequest =
+          HttpRequest.newBuilder(URI.create(url.replace("http:", "https:"))).build();
+
+      assertThat(client.send(tlsRequest, HttpResponse.BodyHandlers.discarding()).statusCode())
+          .isEqualTo(200);
+      assertThatIOException()
+          .isThrownBy(() -> client.send(plainRequest, HttpResponse.BodyHandlers.discarding()));
+    }
   }
 
   @Test
