@@ -61,6 +61,12 @@
       <artifactId>lz4-java</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <!-- The JDBC driver's own interfaces carry these annotations. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,5 +1,6 @@
 package dev.cohash.cli.client;
 
+import java.io.Console;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -9,6 +10,13 @@ public final class TerminalText {
       Pattern.compile("[\\p{Cc}\\u202A-\\u202E\\u2066-\\u2069]");
 
   private TerminalText() {}
+
+  /** Returns whether standard input and output are a terminal. */
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
+  public static boolean isInteractive() {
+    Console console = System.console();
+    return console != null && console.isTerminal();
+  }
 
   /** Writes control characters, line breaks included, as escape sequences. */
   public static String escapeText(String text) {

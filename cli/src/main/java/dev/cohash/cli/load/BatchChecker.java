@@ -62,9 +62,9 @@ final class BatchChecker {
   private String checkKeys(Connection connection, BatchFiles batch)
       throws IOException, SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute("SET cohash.check_only = on");
+
       var _ = sender.uploadBatch(connection, batch, batch.name());
-      statement.execute("COMMIT");
+      statement.execute("SET LOCAL cohash.check_only = on; COMMIT");
       return "Keys are valid.";
     } catch (SQLException e) {
       if (!String.valueOf(e.getSQLState()).startsWith("23")) {

@@ -59,7 +59,7 @@ record BatchFiles(String name, boolean identifiedByContent, List<TableFile> file
       return List.of(new BatchFiles(name, false, files));
     }
     checkArgument(!batches.isEmpty(), "%s holds no data files", String.join(", ", arguments));
-    return batches;
+    return List.copyOf(batches);
   }
 
   BatchFiles selectFiles(Predicate<TableFile> filter) {

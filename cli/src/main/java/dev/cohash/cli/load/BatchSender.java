@@ -90,7 +90,7 @@ final class BatchSender {
     PGConnection driver = connection.unwrap(PGConnection.class);
     try (Statement statement = connection.createStatement()) {
       statement.execute(
-          "BEGIN; SET LOCAL cohash.batch_id = '%s'; SET LOCAL TimeZone = '%s'; SET LOCAL DateStyle = 'ISO, %s'"
+          "BEGIN; SET LOCAL cohash.check_only = off; SET LOCAL cohash.batch_id = '%s'; SET LOCAL TimeZone = '%s'; SET LOCAL DateStyle = 'ISO, %s'"
               .formatted(
                   driver.escapeLiteral(batchId),
                   driver.escapeLiteral(options.timeZoneName),

@@ -11,6 +11,7 @@ import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
@@ -37,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 /** A Parquet file. Ignored columns are not read, so they may have any type. */
 final class ParquetSource implements RowSource {
   private static final int DECODER_THREAD_COUNT = 2;
-  private static final int ROWS_PER_PROGRESS_REPORT = 1 << 14;
 
   /** Hardwood announces its decoder at level INFO. The field keeps the logger's level alive. */
   private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
@@ -84,13 +84,17 @@ final class ParquetSource implements RowSource {
     @Nullable String[] fields = new String[columns.size()];
     long rowCount = file.getFileMetaData().numRows();
     long rowNumber = 0;
-    try (RowReader rows = openRows()) {
-      while (readRow(rows, columns, fields)) {
-        listener.acceptRow(++rowNumber, fields);
-        if (rowNumber % ROWS_PER_PROGRESS_REPORT == 0) {
-          positionListener.accept((long) ((double) rowNumber / rowCount * byteCount));
+    // A reader buffers up to half a million rows whatever their size, so each gets one row group.
+    for (RowGroup group : file.getFileMetaData().rowGroups()) {
+      if (group.numRows() == 0) {
+        continue;
+      }
+      try (RowReader rows = openRows(rowNumber, group.numRows())) {
+        while (readRow(rows, columns, fields)) {
+          listener.acceptRow(++rowNumber, fields);
         }
       }
+      positionListener.accept((long) ((double) rowNumber / rowCount * byteCount));
     }
     if (rowNumber != rowCount) {
       throw BadRows.createFormatError(
@@ -115,10 +119,12 @@ final class ParquetSource implements RowSource {
     throw createTypeError(name, "a list, map or struct");
   }
 
-  private RowReader openRows() {
+  private RowReader openRows(long firstRowIndex, long rowCount) {
     try {
       return file.buildRowReader()
           .projection(ColumnProjection.columns(fieldNames.toArray(String[]::new)))
+          .skip(firstRowIndex)
+          .head(rowCount)
           .build();
     } catch (RuntimeException e) {
       throw createReadError(e);

@@ -1,7 +1,6 @@
 package dev.cohash.cli.load;
 
 import dev.cohash.cli.client.TerminalText;
-import java.io.Console;
 import java.io.PrintWriter;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +27,7 @@ final class Progress implements AutoCloseable {
     this.output = output;
     this.errorOutput = errorOutput;
     totalByteCount = batches.stream().mapToLong(BatchFiles::getByteCount).sum();
-    Console console = System.console();
-    showsBar = console != null && console.isTerminal();
+    showsBar = TerminalText.isInteractive();
   }
 
   /** Records how much of {@code file} the current attempt has read. */

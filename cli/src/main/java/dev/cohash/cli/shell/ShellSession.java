@@ -41,7 +41,7 @@ final class ShellSession implements AutoCloseable {
       """
       SELECT attname AS "column", format_type(atttypid, atttypmod) AS "type",
         CASE WHEN attnotnull THEN 'not null' ELSE '' END AS "constraint"
-      FROM pg_catalog.pg_attribute WHERE attrelid = '%s'::regclass AND attnum > 0 ORDER BY attnum""";
+      FROM pg_catalog.pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 ORDER BY attnum""";
   private static final String NAMES_QUERY =
       """
       SELECT DISTINCT CASE table_schema WHEN 'cohash' THEN 'cohash.' ELSE '' END || quote_ident(table_name),
@@ -133,7 +133,7 @@ final class ShellSession implements AutoCloseable {
           runStatement(
               words.length == 1
                   ? RELATIONS_QUERY
-                  : COLUMNS_QUERY.formatted(words[1].replace("'", "''")));
+                  : COLUMNS_QUERY.replace("?", "'" + words[1].replace("'", "''") + "'"));
       case "\\format" -> {
         String name = words[words.length - 1].toUpperCase(Locale.ROOT);
         printer.setFormat(

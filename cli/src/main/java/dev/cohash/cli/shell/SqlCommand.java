@@ -1,7 +1,7 @@
 package dev.cohash.cli.shell;
 
 import dev.cohash.cli.client.ConnectionOptions;
-import java.io.Console;
+import dev.cohash.cli.client.TerminalText;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -61,8 +61,8 @@ public final class SqlCommand implements Callable<Integer> {
         new ResultPrinter(
             commandSpec.commandLine().getOut(), commandSpec.commandLine().getErr(), format);
     try (ShellSession session = new ShellSession(connection, printer)) {
-      Console console = System.console();
-      if (scripts.isEmpty() && console != null && console.isTerminal()) {
+
+      if (scripts.isEmpty() && TerminalText.isInteractive()) {
         new InteractiveShell(session, historyFile).runShell();
         return ExitCode.OK;
       }
@@ -86,6 +86,6 @@ public final class SqlCommand implements Callable<Integer> {
     for (Script script : scripts) {
       texts.add(script.file == null ? String.valueOf(script.text) : Files.readString(script.file));
     }
-    return texts;
+    return List.copyOf(texts);
   }
 }

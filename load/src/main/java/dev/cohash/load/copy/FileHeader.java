@@ -2,6 +2,7 @@ package dev.cohash.load.copy;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.CopyOptions;
@@ -93,7 +94,7 @@ public record FileHeader(int lineCount, char delimiter) {
     List<String> lines = peekText(reader).lines().limit(MAX_TITLE_LINES + 1).toList();
     List<Match> candidates = new ArrayList<>();
     for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
-      for (char delimiter : delimiters.toCharArray()) {
+      for (char delimiter : Lists.charactersOf(delimiters)) {
         candidates.add(
             new Match(
                 new FileHeader(lineIndex + 1, delimiter),

@@ -136,7 +136,7 @@ class BatchLoaderTest {
     try (Connection writer = DriverManager.getConnection("jdbc:duckdb:")) {
       execute(
           writer,
-          "COPY (SELECT NULL::bigint AS customer_id, repeat(md5(i::text), 8) AS note FROM range(1000000) t(i)) TO '%s' %s"
+          "COPY (SELECT NULL::bigint AS customer_id, repeat(md5(i::text), 8) || i AS note FROM range(1000000) t(i)) TO '%s' %s"
               .formatted(file, format.equals("csv") ? "" : "(ROW_GROUP_SIZE 4096)"));
     }
 
@@ -150,6 +150,8 @@ class BatchLoaderTest {
     assertThat(process.inputReader().readAllAsString())
         .contains("committed (rows: orders 1,000,000)");
     assertThat(process.waitFor()).isZero();
+    assertThat(queryColumn(connection, "SELECT sum(substr(note, 257)::bigint) FROM orders"))
+        .containsExactly("499999500000");
   }
 
   /** Each batch has orders of the previous batch's customer. */
