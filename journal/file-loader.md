@@ -32,7 +32,7 @@ misread, in either version:
 | `1.234` between semicolons or tabs always needs `--decimal-separator` | 47 | 6 | 22 |
 | The first unambiguous number, such as `4,50`, fixes the separator for the file | 49 | 6 | 20 |
 
-The first rule refused ordinary tab-separated files for one weight of `0.125` or `1.234`. Under the
+The first rule refused ordinary tab-separated files for one weight of `1.234`. Under the
 second, a later number that contradicts the separator is an error. Between commas nothing is inferred:
 a quoted `"1,2"` may be a list. The same inference was not applied to dates, because `13/02/2024` may come
 after thousands of ambiguous rows, and the file is read once. An unknown column stays an error: with a
