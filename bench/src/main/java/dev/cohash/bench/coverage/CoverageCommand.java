@@ -134,7 +134,9 @@ public final class CoverageCommand implements Callable<Integer> {
             "half-width at " + TEXTBOOK_PERCENT + "%", "Cohash, %", "textbook, %", "ratio");
     int includedCount = Math.max(2, Math.ceilDiv(partitionCount * TEXTBOOK_PERCENT, 100));
     for (String query : List.of("total", "region_sums", "heavy_key_sums")) {
-      if (query.matches(queryPattern) && percents.contains(String.valueOf(TEXTBOOK_PERCENT))) {
+      if (drawCount > 0
+          && query.matches(queryPattern)
+          && percents.contains(String.valueOf(TEXTBOOK_PERCENT))) {
         double actual = report.getTally(query, TEXTBOOK_PERCENT + "%").getMedianHalfWidth();
         // The textbook interval does not cover under heavy keys, so its width is that without them.
         double textbook = sales.computeTextbookHalfWidth(!query.equals("total"), includedCount);

@@ -19,11 +19,15 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import org.apache.commons.statistics.distribution.BinomialDistribution;
 
 /** The tallies of several queries at several levels of availability. */
 public final class CoverageReport {
   /** With fewer answers, a shortfall that chance explains is not a failure. */
   public static final int CONCLUSIVE_ANSWER_COUNT = 1000;
+
+  /** The probability of a normal deviate beyond three standard errors. */
+  private static final double SIGNIFICANCE_LEVEL = 0.00135;
 
   private static final double MIN_COVERAGE = 0.93;
   private static final double USEFUL_HALF_WIDTH = 0.05;
@@ -50,17 +54,11 @@ public final class CoverageReport {
       tally.getViolations().stream()
           .limit(1)
           .forEach(violation -> failures.add(prefix + violation));
-      // Three standard errors, if the intervals of one answer all miss together.
-      double tolerance =
-          tally.getAnswerCount() >= CONCLUSIVE_ANSWER_COUNT
-              ? 0
-              : 3
-                  * Math.sqrt(
-                      MIN_COVERAGE * (1 - MIN_COVERAGE) / Math.max(1, tally.getAnswerCount()));
-      if (tally.getCoverage() < MIN_COVERAGE - tolerance) {
+      if (exceedsRate(1 - tally.getCoverage(), 1 - MIN_COVERAGE, tally.getAnswerCount())) {
         failures.add(prefix + "coverage is " + formatPercent(tally.getCoverage()) + "%");
       }
-      if (tally.getWrongPresentShare() > MAX_WRONG_PRESENT_SHARE + tolerance) {
+      if (exceedsRate(
+          tally.getWrongPresentShare(), MAX_WRONG_PRESENT_SHARE, tally.getAnswerCount())) {
         failures.add(
             prefix
                 + formatPercent(tally.getWrongPresentShare())
@@ -68,6 +66,16 @@ public final class CoverageReport {
       }
     }
     return failures;
+  }
+
+  /** Counts each answer as one trial, since the rows of one answer tend to be wrong together. */
+  private static boolean exceedsRate(double errorRate, double maxRate, int answerCount) {
+    if (errorRate <= maxRate || answerCount >= CONCLUSIVE_ANSWER_COUNT) {
+      return errorRate > maxRate;
+    }
+    int errorCount = (int) Math.round(errorRate * answerCount);
+    return BinomialDistribution.of(answerCount, maxRate).survivalProbability(errorCount - 1)
+        < SIGNIFICANCE_LEVEL;
   }
 
   public String formatReport() {

@@ -186,25 +186,32 @@ final class JoinBounder {
           case LEFT, FULL -> createOr(isFirst, match.possible());
         };
     RowState state =
-        switch (join.type()) {
-          case INNER, SEMI -> combineStates(match.estimated(), match.certain());
-          case ANTI -> combineStates(negatePredicate(match.estimated()), negatePredicate(mayMatch));
-          case LEFT, FULL ->
-              combineStates(
-                  createOr(isFirst, match.estimated()), createOr(isFirst, match.certain()));
-        };
-    if (context.canExecute()
-        && !unseenRows.isEmpty()
-        && left.hasCertainRows()
-        && context.isUnique(join.left(), certainKeys.stream().map(JoinKey::left).toList())) {
-      double maxCount = unseenRows.stream().mapToDouble(rows -> rows.frequency().maxCount()).sum();
-      state =
-          state.limitDeviations(
-              selectCase(isTrue(isJoined), PLUS_INFINITY, createDouble(maxCount)));
-    }
-    state = columns.bindState(state);
+        columns.bindState(
+            limitDeviations(getLeftRowState(match, mayMatch, isFirst), isJoined, unseenRows));
     return new BoundedPlan(
         Plans.createFilter(columns.buildPlan(node), isKept), values, state, List.of(), List.of());
+  }
+
+  private RowState getLeftRowState(Match match, Expression mayMatch, Expression isFirst) {
+    return switch (join.type()) {
+      case INNER, SEMI -> combineStates(match.estimated(), match.certain());
+      case ANTI -> combineStates(negatePredicate(match.estimated()), negatePredicate(mayMatch));
+      case LEFT, FULL ->
+          combineStates(createOr(isFirst, match.estimated()), createOr(isFirst, match.certain()));
+    };
+  }
+
+  /** If an unseen row can match only one left row, most unmatched left rows stay unmatched. */
+  private RowState limitDeviations(RowState state, Variable isJoined, List<UnseenRows> unseenRows) {
+    if (!context.canExecute()
+        || unseenRows.isEmpty()
+        || !left.hasCertainRows()
+        || !context.isUnique(join.left(), certainKeys.stream().map(JoinKey::left).toList())) {
+      return state;
+    }
+    double maxCount = unseenRows.stream().mapToDouble(rows -> rows.frequency().maxCount()).sum();
+    return state.limitDeviations(
+        selectCase(isTrue(isJoined), PLUS_INFINITY, createDouble(maxCount)));
   }
 
   private Match bindMatch(Variable isJoined, RowState state, ProjectionBuilder columns) {

@@ -386,19 +386,7 @@ public final class AggregateDecomposition {
                   : addMoment(
                       calls, "outlier_y", AggregateFunction.SUM, keepWhere(isOutlier, encoded))));
     }
-    for (Expression expression : design.smoothExpressions()) {
-      for (Set<Variable> pair : Sets.combinations(Expressions.getVariables(expression), 2)) {
-        Expression[] factors = pair.stream().map(scaledValues::get).toArray(Expression[]::new);
-        products.computeIfAbsent(
-            Set.copyOf(pair),
-            _ ->
-                addMoment(
-                    calls,
-                    "yz",
-                    AggregateFunction.SUM,
-                    applyFunction(ScalarFunction.MULTIPLY, factors)));
-      }
-    }
+    design.smoothExpressions().forEach(expression -> addProducts(expression, scaledValues, calls));
     Expression hasRows =
         rowCount == null
             ? null
@@ -406,6 +394,21 @@ public final class AggregateDecomposition {
     addColumn(calls, support, AggregateFunction.COUNT, null, hasRows);
     covariates.forEach((covariate, output) -> attributes.add(covariate.createAttribute(output)));
     return Plans.appendAssignments(new PlanNode.ForEachPartition(local, attributes), assignments);
+  }
+
+  private void addProducts(
+      Expression expression, Map<Variable, Variable> scaledValues, List<AggregateCall> calls) {
+    for (Set<Variable> pair : Sets.combinations(Expressions.getVariables(expression), 2)) {
+      Expression[] factors = pair.stream().map(scaledValues::get).toArray(Expression[]::new);
+      products.computeIfAbsent(
+          Set.copyOf(pair),
+          _ ->
+              addMoment(
+                  calls,
+                  "yz",
+                  AggregateFunction.SUM,
+                  applyFunction(ScalarFunction.MULTIPLY, factors)));
+    }
   }
 
   private Variable addMoment(

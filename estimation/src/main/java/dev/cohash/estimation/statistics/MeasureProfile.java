@@ -46,23 +46,7 @@ record MeasureProfile(
                     0, source.getMaxDistinctCount(call.arguments().getFirst(), summary, extent))
                 : source.getSumRange(argument, summary, extent);
     PartitionSummary typical = source.getProfile().getTypicalSummary();
-    Range outlierRange = Range.ZERO;
-    List<PartitionSummary> outliers = sample.getMissingOutliers();
-    double ordinaryTotal =
-        outliers.isEmpty() ? 0 : 2 * rangeOfRows.apply(typical, Extent.TOTAL).getMagnitude();
-    for (PartitionSummary outlier : outliers) {
-      // A partition may hold several heavy keys, which only its total reveals.
-      Range total = rangeOfRows.apply(outlier, Extent.TOTAL);
-      Range excess =
-          new Range(
-              Math.min(0, total.low() + ordinaryTotal), Math.max(0, total.high() - ordinaryTotal));
-      boolean hasOneSign = total.low() == 0 || total.high() == 0;
-      outlierRange =
-          outlierRange.addRange(
-              rangeOfRows
-                  .apply(outlier, Extent.FAMILY)
-                  .spanRange(hasOneSign ? excess : Range.ZERO));
-    }
+    Range outlierRange = sumOutliers(sample.getMissingOutliers(), typical, rangeOfRows);
     // A count that ignores some rows is a sum of zeros and ones.
     boolean skipsRows =
         call.filter() != null
@@ -102,6 +86,29 @@ record MeasureProfile(
         sample.hasCutOffPartitions()
             ? rangeOfRows.apply(sample.getCutOffSummary(), Extent.TOTAL)
             : Range.ZERO);
+  }
+
+  private static Range sumOutliers(
+      List<PartitionSummary> outliers,
+      PartitionSummary typical,
+      BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
+    Range sum = Range.ZERO;
+    double ordinaryTotal =
+        outliers.isEmpty() ? 0 : 2 * rangeOfRows.apply(typical, Extent.TOTAL).getMagnitude();
+    for (PartitionSummary outlier : outliers) {
+      // A partition may hold several heavy keys, which only its total reveals.
+      Range total = rangeOfRows.apply(outlier, Extent.TOTAL);
+      Range excess =
+          new Range(
+              Math.min(0, total.low() + ordinaryTotal), Math.max(0, total.high() - ordinaryTotal));
+      boolean hasOneSign = total.low() == 0 || total.high() == 0;
+      sum =
+          sum.addRange(
+              rangeOfRows
+                  .apply(outlier, Extent.FAMILY)
+                  .spanRange(hasOneSign ? excess : Range.ZERO));
+    }
+    return sum;
   }
 
   /** Returns the total of a group of which no row was seen, given that it has rows. */
