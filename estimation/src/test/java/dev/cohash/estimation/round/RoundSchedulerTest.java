@@ -73,7 +73,8 @@ final class RoundSchedulerTest {
         new PlanNode.Join(
             JoinType.INNER,
             new PlanNode.Gather(createScan()),
-            new PlanNode.Gather(createScan()),
+            // A different plan, since equal fragments share one request.
+            new PlanNode.Gather(new PlanNode.Limit(createScan(), 0, 1L)),
             List.of(),
             Literal.TRUE);
     SqlException failure = new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
