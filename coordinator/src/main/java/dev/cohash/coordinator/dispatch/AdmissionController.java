@@ -43,6 +43,9 @@ final class AdmissionController {
   /** A query leaves the queue after this share of its timeout, even if the window is full. */
   private static final double MAX_WAIT_SHARE = 0.35;
 
+  /** A query is refused if the work ahead of it lasts beyond this share of its timeout. */
+  private static final double REFUSAL_TIMEOUT_SHARE = 0.9;
+
   private static final class Entry {
     final Applicant applicant;
     final Demand demand;
@@ -102,6 +105,10 @@ final class AdmissionController {
 
   void recordCost(String user, double nanosPerPartition) {
     userCosts.recordCost(user, nanosPerPartition);
+  }
+
+  double getNanosPerPartition(String user) {
+    return userCosts.getCost(user);
   }
 
   private void measureProgress() {
@@ -167,10 +174,12 @@ final class AdmissionController {
 
   private void admitEntry(Entry entry) {
     Demand demand = entry.demand;
-    double fraction =
-        Math.clamp(computeFraction(entry), demand.minFraction(), demand.maxFraction());
+    double computedFraction = computeFraction(entry);
+    double fraction = Math.clamp(computedFraction, demand.minFraction(), demand.maxFraction());
     boolean isHopeless =
-        !hasSpareSlot() && computeSpareWork(demand.deadlineNanos()) < -outstandingWork / 2;
+        !hasSpareSlot()
+            && computeSpareWork(entry.getTimeNanos(REFUSAL_TIMEOUT_SHARE)) < 0
+            && computedFraction < demand.minFraction();
     waiting.remove(entry);
     if (isHopeless) {
       entry.applicant.refuseQuery();

@@ -1,7 +1,14 @@
 package dev.cohash.coordinator.dispatch;
 
+import com.google.common.primitives.Ints;
+import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.query.PartitionSet;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -11,6 +18,11 @@ import java.util.stream.IntStream;
  * drawn before execution, so unlike the partitions that finish first it is independent of the data.
  */
 final class PlannedSample {
+  /** Longer blocks would load the nodes unevenly, and have little fixed cost left to save. */
+  private static final double BLOCK_NANOS = 60e6;
+
+  private static final int MIN_BLOCKS_PER_NODE = 5;
+
   private final int[] permutation;
   private final int targetCount;
   private final BitSet selected = new BitSet();
@@ -21,16 +33,56 @@ final class PlannedSample {
 
   private PartitionSet partitions;
 
-  PlannedSample(int partitionCount, int targetCount, RandomGenerator random) {
+  private PlannedSample(int[] permutation, int targetCount) {
+    this.permutation = permutation;
     this.targetCount = targetCount;
-    permutation = IntStream.range(0, partitionCount).toArray();
-    for (int position = 0; targetCount < partitionCount && position < partitionCount; position++) {
-      swapPositions(position, random.nextInt(position, partitionCount));
-    }
+
     while (prefixLength < targetCount) {
       selected.set(permutation[prefixLength++]);
     }
     partitions = PartitionSet.fromBits(selected);
+  }
+
+  /** Draws a simple random sample. */
+  static PlannedSample drawUniformly(int partitionCount, int targetCount, RandomGenerator random) {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, partitionCount).boxed().toList());
+    if (targetCount < partitionCount) {
+      Collections.shuffle(order, random);
+    }
+    return new PlannedSample(Ints.toArray(order), targetCount);
+  }
+
+  /**
+   * Draws random blocks of partitions from random nodes in turn, so that a small sample pays the
+   * fixed cost of a fragment on few nodes. Placement is independent of the data, so the sample is
+   * too.
+   */
+  static PlannedSample drawByNode(
+      Placement placement, int targetCount, double nanosPerPartition, RandomGenerator random) {
+    int partitionCount = placement.partitions().size();
+    Map<Integer, List<Integer>> partitionsByNode = new LinkedHashMap<>();
+    for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
+      partitionsByNode
+          .computeIfAbsent(
+              placement.getReplicaNodeIds(partitionIndex).getFirst(), _ -> new ArrayList<>())
+          .add(partitionIndex);
+    }
+    List<List<Integer>> nodes = new ArrayList<>(partitionsByNode.values());
+    Collections.shuffle(nodes, random);
+    nodes.forEach(partitions -> Collections.shuffle(partitions, random));
+    int blockSize =
+        Math.clamp(
+            (long) (BLOCK_NANOS / nanosPerPartition),
+            1,
+            Math.ceilDiv(partitionCount, nodes.size() * MIN_BLOCKS_PER_NODE));
+    List<Integer> order = new ArrayList<>();
+    for (int start = 0; order.size() < partitionCount; start += blockSize) {
+      for (List<Integer> partitions : nodes) {
+        int end = Math.min(start + blockSize, partitions.size());
+        order.addAll(partitions.subList(Math.min(start, end), end));
+      }
+    }
+    return new PlannedSample(Ints.toArray(order), targetCount);
   }
 
   int getTargetCount() {

@@ -82,7 +82,14 @@ final class QueryRounds implements AdmissionController.Applicant {
     // The tolerance keeps a rounding error, as in 0.07 * 100, from adding a partition.
     int sampleSize =
         Math.clamp((long) Math.ceil(fraction * partitionCount - 1e-9), 1, partitionCount);
-    sample = new PlannedSample(partitionCount, sampleSize, requester.getRandom());
+    sample =
+        fraction < demand.maxFraction()
+            ? PlannedSample.drawByNode(
+                state.placement(),
+                sampleSize,
+                admission.getNanosPerPartition(demand.user()),
+                requester.getRandom())
+            : PlannedSample.drawUniformly(partitionCount, sampleSize, requester.getRandom());
     List.copyOf(rounds).forEach(Round::startIfAdmitted);
   }
 

@@ -19,10 +19,18 @@ final class UserCosts {
     }
   }
 
+  /** Returns the average for an unknown user, and 0 before any query has finished. */
+  double getCost(String user) {
+    return costs.getOrDefault(user, getMeanCost());
+  }
+
+  private double getMeanCost() {
+    return costs.values().stream().mapToDouble(Double::doubleValue).average().orElse(0);
+  }
+
   /** Returns 1 for an average or unknown user. */
   double getWeight(String user) {
-    Double cost = costs.get(user);
-    double mean = costs.values().stream().mapToDouble(Double::doubleValue).average().orElse(0);
-    return cost == null || mean == 0 ? 1 : Math.max(MIN_WEIGHT, cost / mean);
+    double mean = getMeanCost();
+    return mean == 0 ? 1 : Math.max(MIN_WEIGHT, getCost(user) / mean);
   }
 }

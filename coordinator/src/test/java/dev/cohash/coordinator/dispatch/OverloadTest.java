@@ -10,6 +10,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,21 @@ class OverloadTest {
     assertThat(cluster.getExecutionCount())
         .isLessThanOrEqualTo((int) (1.05 * share * PARTITION_COUNT * queries.size()));
     assertThat(cluster.runQuery().getIncludedCount()).isEqualTo(PARTITION_COUNT);
+  }
+
+  @Test
+  void smallSampleOfCheapPartitionsUsesFewNodesAndCoversAllEvenly() {
+    int[] selectionCounts = new int[PARTITION_COUNT];
+    for (int sampleIndex = 0; sampleIndex < 8_000; sampleIndex++) {
+      int[] indexes =
+          PlannedSample.drawByNode(
+                  cluster.state.placement(), 20, 1_000, cluster.simulation.getRandom())
+              .getPartitions()
+              .toIndexes();
+      assertThat(Arrays.stream(indexes).map(index -> index % NODE_COUNT).distinct()).hasSize(2);
+      Arrays.stream(indexes).forEach(index -> selectionCounts[index]++);
+    }
+    assertThat(Arrays.stream(selectionCounts)).allMatch(count -> count > 130 && count < 270);
   }
 
   @Test

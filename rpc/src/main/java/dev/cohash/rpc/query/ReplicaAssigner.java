@@ -31,7 +31,9 @@ final class ReplicaAssigner {
       hasMoved = false;
       for (Map.Entry<Integer, Address> choice : choices.entrySet()) {
         for (Address replica : candidates.getOrDefault(choice.getKey(), List.of())) {
-          if (loads.getOrDefault(replica, 0) + 1 < loads.getOrDefault(choice.getValue(), 0)) {
+          // Involving one more node would add the fixed cost of the fragment.
+          if (loads.containsKey(replica)
+              && loads.get(replica) + 1 < loads.getOrDefault(choice.getValue(), 0)) {
             loads.merge(choice.setValue(replica), -1, Integer::sum);
             loads.merge(replica, 1, Integer::sum);
             hasMoved = true;
