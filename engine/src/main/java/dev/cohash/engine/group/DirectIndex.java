@@ -7,7 +7,7 @@ import java.util.Arrays;
 /** An array with the id of each key, and -1 in the other slots. */
 final class DirectIndex implements SlotIndex {
   private static final int ALWAYS_WORTHWHILE_SLOT_COUNT = 1 << 18;
-  private static final int MAX_SLOTS_PER_ROW = 16;
+  private static final int MAX_SLOTS_PER_ROW = 64;
   private static final int MAX_CACHED_SLOT_COUNT = 1 << 17;
 
   /** A loop without a branch is faster if new keys are more frequent than this. */

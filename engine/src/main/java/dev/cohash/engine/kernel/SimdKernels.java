@@ -32,7 +32,10 @@ final class SimdKernels implements Kernels {
   private static final VectorSpecies<Integer> HALF_INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
 
-  private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+  /** Narrower vectors have no permutation of two sources, and its emulation loses to scalar loads. */
+private static final boolean PERMUTES_WINDOWS = LONGS.vectorBitSize() == 512;
+
+private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
 
   /** Lane {@code i} has bits 0 to {@code i}. */
   private static final IntVector PREFIX_MASKS =
@@ -81,7 +84,7 @@ final class SimdKernels implements Kernels {
     int windowLength = 2 * INTS.length();
     int lastWindowStart = values.length - windowLength;
     int row = 0;
-    if (lastWindowStart >= 0 && rowCount >= INTS.length()) {
+    if (PERMUTES_WINDOWS && lastWindowStart >= 0 && rowCount >= INTS.length()) {
       int maxWindowStart = isClustered(indexes, rowCount) ? lastWindowStart : 0;
       for (int missCount = 0; row < INTS.loopBound(rowCount); row += INTS.length()) {
         int start = Math.min(indexes[row], maxWindowStart);
@@ -107,7 +110,7 @@ final class SimdKernels implements Kernels {
     int windowLength = 2 * LONGS.length();
     int lastWindowStart = values.length - windowLength;
     int row = 0;
-    if (lastWindowStart >= 0 && rowCount >= LONGS.length()) {
+    if (PERMUTES_WINDOWS && lastWindowStart >= 0 && rowCount >= LONGS.length()) {
       int maxWindowStart = isClustered(indexes, rowCount) ? lastWindowStart : 0;
       for (int missCount = 0; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
         int start = Math.min(indexes[row], maxWindowStart);
