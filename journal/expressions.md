@@ -84,6 +84,7 @@ Until C2 compiles it the Vector API costs 90 to 790 ns per row. The gain repays 
 million filtered rows per JVM: a few queries on a full-size node, but very many on a small one, and
 the 170 ms fall on the first queries after a restart, inside their deadline. It becomes the better
 choice if nodes warm this kernel before they serve queries and profiles show selection to matter.
+Both later held, and selection now uses it: see [engine.md](engine.md).
 
 ## Correctness
 `ExpressionCompilerTest` compares values, failed rows, bounds and selections of 4,000 seeded random

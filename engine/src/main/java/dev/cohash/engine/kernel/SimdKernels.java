@@ -32,10 +32,12 @@ final class SimdKernels implements Kernels {
   private static final VectorSpecies<Integer> HALF_INTS =
       VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
 
-  /** Narrower vectors have no permutation of two sources, and its emulation loses to scalar loads. */
-private static final boolean PERMUTES_WINDOWS = LONGS.vectorBitSize() == 512;
+  /**
+   * Narrower vectors have no permutation of two sources, and its emulation loses to scalar loads.
+   */
+  private static final boolean PERMUTES_WINDOWS = LONGS.vectorBitSize() == 512;
 
-private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+  private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
 
   /** Lane {@code i} has bits 0 to {@code i}. */
   private static final IntVector PREFIX_MASKS =

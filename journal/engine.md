@@ -1,0 +1,126 @@
+# The execution engine
+
+## Problem
+Every query visits every node, and a full-size partition has 100 to 200 million lines, so CPU per row
+decides whether answers are exact. The target is 5 times less CPU than single-threaded DuckDB, with
+no query worse. The same code must also run 500 tiny partitions in microseconds each.
+
+**The target is not met through the protocol**: the geometric mean is about 4, and the current figures
+are in [docs/performance.md](../docs/performance.md#depth). [What is left](#what-is-left) says why.
+
+## Why a Java interpreter
+A throwaway prototype compared hand-built vectorized plans with DuckDB 2.0 on 20 million lines and
+one thread, without NULLs or general joins. Medians of three passes, in ms:
+
+| Query | DuckDB | Java | DuckDB, denormalized |
+|---|--:|--:|--:|
+| Filter and sum | 87 | 56 | |
+| Grouped scan, four aggregates | 331 | 212 (85 fused by hand) | |
+| Three-way join | 500 | 35 | 90 |
+| Four-way join | 1,653 | 134 | 627 |
+| Per-customer subquery | 1,603 | 183 | 435 |
+| 100,000 groups | 306 | 71 | |
+
+Most of the gain on joins came from the join index. An idle process took 55 MiB with the Java engine
+and 111 MiB with DuckDB; a 20,000-line partition took 0.034 ms against 3.1 ms. Generating code per
+query was not built, because 2,000 JVMs would each compile every ad hoc query.
+
+## Design
+- **A chunk is a set of row positions.** A column is decoded when an operator asks for it, and a filter
+  or join narrows the chunk all the way down to the scan (`Operator.retainRows`). Late materialization
+  needs no planning, and expressions never see a selection vector.
+- **Keys become ordinals** (`OrdinalRewriter`). A join to a parent points a scan at the referenced rows
+  and runs the parent's filters and joins on those alone. Groupings by a key are dense, whatever its type.
+- **Morsels are co-hashed too** (`MorselPlan`). A morsel is 8,192 orders with their lines and returns,
+  found by binary search in each segment. Per-order groupings, semi joins, self joins, windows and distinct
+  counts run per morsel with the ordinary operators. Streaming over runs of equal keys was the first
+  plan; it was dropped unbuilt, because lines that arrive in a later batch break the runs, and each
+  operator would have needed a second form.
+- **One key table** (`GroupTable`) for groupings, DISTINCT and hash joins. It packs keys by the ranges it
+  has seen, then indexes them by array, bitmap or hash, so it needs no statistics.
+
+## Method
+The figures below are in-process: SQL text to answer, one thread, the 36 pricing queries and 12 further
+ones on one partition of 20 million lines loaded in 20 batches, best of 3 or 4 runs, AVX-512. The host
+was shared (load average 25 to 300), and three runs of one build gave geometric means of 3.0, 3.7 and
+3.8 against DuckDB. **A difference under about 30% in one query is therefore noise.** Where several
+changes landed together, the gain of one is read from the query that isolates it, or from its frame in
+a CPU profile; only the rows marked "alone" are from a build that differed in nothing else.
+
+## Changes
+The first version with morsels (cddb993) stood at 3.0 to 3.8. The guess had been 0.3 ns per row for a
+simple loop; each cost 0.7 to 1.5 ns, and a query had ten or more. JDK 25 vectorizes neither
+selections, gathers nor plain reductions.
+
+| Change | Evidence, ms | Commit |
+|---|---|---|
+| SIMD kernels, in the engine and in storage | alone, on the final code: geometric mean 3.2 without, 8.3 with | 4aada9a |
+| - selection by `compress` | frame in `discount_cost`: 25-37 to 4 | |
+| - gathers as permutations of a 32-element window | frame in `top_stores`: 11-12 to 10; **no clear gain** | |
+| Text keys pass through as codes when the first dictionary is adopted | frame in `price_bands`: 57-62 to under 3 | 4aada9a |
+| Eight stripes per sum for up to 64 groups, against store-to-load stalls | frames in `discount_summary`: 126-168 to about 50 | 4aada9a |
+| MIN and MAX skip a chunk whose bounds cannot change a group | frame in `discount_range`: 88-94 to under 3 | 4aada9a |
+| Consecutive dimension keys: the row is `key - min`, with no table | frames in `promotion_lift`: 95-110 to under 3 | 4aada9a |
+| A bitmap of accepted customers, once random probes have cost as much | `rare_segment_revenue`: 90-139 to 40, SIMD included | 4aada9a |
+| Keys are looked up once per run of equal values | key frames in `high_spenders`: 142-155 to 56 | 4aada9a |
+| Sets (DISTINCT, semi joins) use one bit per key | `category_buyers`: 151 to 38; `lapsed_customers`: 48 to 30 | 14f5876 |
+| Key ranges slide with the morsel | `promoted_orders`: 177 to 88, bitmap included | 14f5876 |
+| Duplicate join keys stored contiguously, not chained | customers LEFT JOIN orders: 680-1,002 to 364 | 14f5876 |
+| Large dimension columns narrowed to 1, 2 or 4 bytes | gather frames in `category_margin_rate`: 62 to 41; **the total did not improve** | 14f5876 |
+| Grouping by a primary key alone, without the columns it determines | `top_products`: 100-115 to 95; hash frames gone | 14f5876 |
+| Chunks of 1,024, 2,048 and 4,096 rows | alone, run at the same time: 5.8, 6.2, 6.7 | 8da0b50 |
+| Grouping sets computed from the finest set | ROLLUP: 249-393 to 103-131; `median_line` and COUNT(DISTINCT): **none** | 8da0b50 |
+| Sorts skip trailing keys that are already in order | a `lag` over 5 million orders: **none** (849 to 891) | 8da0b50 |
+| Scalar gathers on AVX2 | alone but for one threshold, `-XX:UseAVX=2`: `discount_summary` 200 to 171, `below_cost_sales` 222 to 178, `promotion_lift` 144 to 109, but `top_stores` 89 to 120 | |
+
+The Vector API had been rejected for expressions because it is hundreds of times slower until it is
+compiled ([expressions.md](expressions.md)). `SimdTiering` removes that objection: a process starts with
+the scalar kernels, and switches only after a background thread has compiled the SIMD ones.
+
+## What went wrong
+- **Sliding key ranges by alignment.** The first version moved an empty table's range to the next
+  multiple of its width. Block bounds straddle morsels, so the range kept doubling until every per-order
+  grouping fell back to hashing (`count(DISTINCT order_id)`: 273 to 542 ms). It now moves when the keys
+  actually stored fill at most half of it (166 ms).
+- **A worker per core.** The first run through a real node failed with 54000: 32 workers each held a
+  table of all customers. A scan now gets one worker per 4 million rows, and a worker that outgrows its
+  share merges into a common table.
+- **Guessing at the gap on a second machine.** An otherwise idle host needed twice the node CPU of the
+  in-process runs. False sharing of the card table was the first guess, but `-XX:+UseCondCardMark` changed
+  nothing on either host. That the SIMD kernels had never been enabled was the second; a profile showed
+  them running. Selections and window gathers were slow there, and `-XX:UseAVX=2` reproduces that
+  profile, so the host probably lacks AVX-512; its CPU flags were not recorded.
+
+## Roofline
+One core reads 21 GB/s from Java, and a line takes 13 bytes on disk with its share of the other tables,
+so a query that reads a third of them is bound by memory at about 0.2 ns per line. Instructions bind
+first. From profiles, a column costs about 0.3 ns to unpack, a SIMD pass 0.1 to 0.2, a compaction 0.25
+and a scalar pass with an indirect load or store 0.5. The last column is node time in the final build.
+
+| Class | Example | Passes | Their sum, ns/line | Measured |
+|---|---|---|--:|--:|
+| Filter and sum | `discount_cost` | 3 unpacks, 2 selections, sparse gathers | 1.2 | 1.2 |
+| Grouped scan | `discount_summary` | 3 unpacks, 3 compactions, 6 SIMD, 6 scalar | 5.4 | 4.5 |
+| Joins to parents and dimensions | `category_region_margin` | 5 unpacks, 4 compactions, 10 SIMD, 4 scalar | 6.0 | 5.6 |
+| Per-order grouping | `basket_size` | 2 unpacks, 4 SIMD, 2 scalar, and 10 passes per order | 3.5 | 4.1 |
+| Per-customer grouping | `high_spenders` | about the same, and two cache misses per order | | 9.0 |
+
+So the engine is near the sum of its passes, and 6 to 45 times above the memory bound. Only fewer passes
+close that gap. With 500 partitions of 4,000 lines, `daily_orders` takes 7 microseconds per partition.
+
+## What is left
+- Plain scans are only 1.3 to 3 times faster than DuckDB, which has no join to lose there. Not tried:
+  comparing packed values without unpacking them, packing several narrow sums into one long, and fused
+  loops for common shapes (2.5 times on the grouped scan in the prototype).
+- A query costs the coordinator about 10 ms, a fifth of it JIT compilation, so `daily_orders`, which
+  DuckDB answers in 7 ms, is worse than DuckDB.
+- `product_revenue` returns about 100,000 rows, and the coordinator spends about 160 ms, mostly on
+  formatting and sending them; DuckDB's figure stops before its result is read.
+- Groupings and windows by customer keep state for the whole partition, since orders are stored by
+  date. Nothing spills: past the memory limit a query fails with 54000.
+- Numeric division is boxed, at about 45 ns per row.
+
+## Correctness
+`RandomPlanTest` compares seeded random plans, on one worker and on three, with a row-at-a-time
+reference. Its data has NULL parent keys, late lines, a text root key and numerics beyond 64 bits.
+`KernelsTest` compares the SIMD kernels with the scalar ones.
