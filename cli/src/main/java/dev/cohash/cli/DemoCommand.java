@@ -16,6 +16,7 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -55,6 +56,7 @@ final class DemoCommand implements Callable<Integer> {
     try (TemporaryCluster temporary = TemporaryCluster.start(null, CLUSTER, output);
         Connection connection = temporary.openConnection()) {
       temporary.loadHistory(new RetailGenerator(DATA), 1);
+      temporary.getCluster().awaitReplication(Duration.ofMinutes(2));
       output.printf("%n%s;%n%nWith every node up:%n", QUERY);
       Map<String, String> trueValues = printExactAnswer(runQuery(connection, output), output);
 
