@@ -36,7 +36,9 @@ final class ProcessFaultInjector {
     WIPE_NODE,
     RESTORE_NODE,
     WIPE_COORDINATOR,
-    RESTORE_COORDINATOR
+    RESTORE_COORDINATOR,
+    CORRUPT_NODE,
+    REPLACE_NODE
   }
 
   private final LocalCluster cluster;
@@ -79,6 +81,8 @@ final class ProcessFaultInjector {
         case RESTORE_NODE -> destroyDisk(Role.NODE, true);
         case WIPE_COORDINATOR -> destroyDisk(Role.COORDINATOR, false);
         case RESTORE_COORDINATOR -> destroyDisk(Role.COORDINATOR, true);
+ case CORRUPT_NODE -> corruptNode();
+ case REPLACE_NODE -> replaceNode();
       }
     }
   }
@@ -103,9 +107,7 @@ final class ProcessFaultInjector {
    */
   private void destroyDisk(Role role, boolean restoresCopy)
       throws IOException, InterruptedException {
-    List<ProcessEntry> processes =
-        cluster.getProcesses().stream().filter(process -> process.role() == role).toList();
-    ProcessEntry victim = processes.get(random.nextInt(processes.size()));
+    ProcessEntry victim = chooseProcess(role);
     List<String> victimIds = List.of(victim.id());
     Path directory = Path.of(victim.dataDirectory());
     Path copyDirectory = Path.of(victim.dataDirectory() + ".copy");
@@ -129,6 +131,50 @@ final class ProcessFaultInjector {
       Files.move(copyDirectory, directory);
     }
     startProcesses(stoppedIds);
+  }
+
+  /**
+   * Inverts one byte in about half of a node's files. The node finds that only when it reads the
+   * byte, so it is wiped afterwards: its replicas could not be relied on in the next fault.
+   */
+  private void corruptNode() throws IOException, InterruptedException {
+    ProcessEntry victim = chooseProcess(Role.NODE);
+    List<String> victimIds = List.of(victim.id());
+    Path directory = Path.of(victim.dataDirectory());
+    Random positions = new Random(random.nextLong());
+    var _ = cluster.awaitReplication(recoveryTimeout);
+    killProcesses(victimIds);
+    recordFault("corrupt " + victim.id());
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length > 0 && positions.nextBoolean()) {
+          bytes[positions.nextInt(bytes.length)] ^= -1;
+          Files.write(file, bytes);
+        }
+      }
+    }
+    startProcesses(victimIds);
+    sleepBetween(5, 10);
+    killProcesses(victimIds);
+    recordFault("wipe " + victim.id());
+    MoreFiles.deleteRecursively(directory);
+    startProcesses(victimIds);
+  }
+
+  /** Adds a node, restarts some while replicas move to it, and decommissions another. */
+  private void replaceNode() throws IOException, InterruptedException {
+    ProcessEntry victim = chooseProcess(Role.NODE);
+    recordFault("add a node");
+    var _ = cluster.addNodes(1);
+    restartProcesses(chooseSubset(Role.NODE));
+    recordFault("decommission " + victim.id());
+    cluster.removeNode(victim.id(), recoveryTimeout);
+  }
+
+  private ProcessEntry chooseProcess(Role role) throws IOException {
+    List<ProcessEntry> processes = cluster.getProcesses().stream().filter(process -> process.role() == role).toList();
+    return processes.get(random.nextInt(processes.size()));
   }
 
   private List<String> findPartners(int nodeIndex) throws IOException {
