@@ -81,8 +81,8 @@ final class ProcessFaultInjector {
         case RESTORE_NODE -> destroyDisk(Role.NODE, true);
         case WIPE_COORDINATOR -> destroyDisk(Role.COORDINATOR, false);
         case RESTORE_COORDINATOR -> destroyDisk(Role.COORDINATOR, true);
- case CORRUPT_NODE -> corruptNode();
- case REPLACE_NODE -> replaceNode();
+        case CORRUPT_NODE -> corruptNode();
+        case REPLACE_NODE -> replaceNode();
       }
     }
   }
@@ -173,7 +173,8 @@ final class ProcessFaultInjector {
   }
 
   private ProcessEntry chooseProcess(Role role) throws IOException {
-    List<ProcessEntry> processes = cluster.getProcesses().stream().filter(process -> process.role() == role).toList();
+    List<ProcessEntry> processes =
+        cluster.getProcesses().stream().filter(process -> process.role() == role).toList();
     return processes.get(random.nextInt(processes.size()));
   }
 

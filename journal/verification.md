@@ -1,0 +1,79 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulations run the production state machines, but with fake disks, a fake Raft log and no SQL, and
+their authors also wrote their invariants. Nothing showed that a client of real processes gets what the
+README promises. `cohash verify` was written from the documents, by someone who wrote none of the
+product. It uses only the PostgreSQL protocol, signals and data directories.
+
+## Finding the commit order
+
+`COMMIT` does not return a version, and a model needs the order of the batches.
+
+| Option | Assessment |
+|---|---|
+| Search for a linearization, as Knossos does | Exponential in the unknown outcomes, and unnecessary: answers state their version. |
+| Read a ledger table after each commit | Gives a range, not a version, when loaders race; says nothing of a batch whose client was cut off. |
+| Resend every batch at the end, and read the version from the notice | Commits the batches that had not committed. |
+| Send *invalid* rows under each batch id at the end | Chosen. A committed id fails with its version; any other fails on the rows. Nothing changes. |
+
+The cluster's claim is only a witness. The checker compares it with every acknowledgement and with real
+time, replays it on a model, and compares every answer and the final tables with that model. A table
+without a primary key gets three rows from each batch, so a batch that is applied twice, or is visible
+although it failed, changes a count.
+
+A `DELETE` or `INSERT ... SELECT` reads one version and commits at a later one. The first model ran it
+wholly at its commit, which is serializability and more than the product promises. Clients now pin the
+version that such a statement reads. The model computes its rows there, and requires that none of the rows
+it deletes had been replaced by the commit. Increments are not pinned: they must equal serial execution.
+
+## Planted bugs
+
+Each was a one-line patch to a build that was then discarded. All runs used `--seed 1 --nodes 4`; the first two
+preceded the change of clients described below.
+
+| Bug | Patch | Other options | Result |
+|---|---|---|---|
+| No deduplication | `DisjointResults.addResult`: `if (included.intersects(partitions))` to `if (false)` | `--duration 60 --faults pause_nodes,kill_nodes` | 230 violations of P1. The first, an exact count of 377 for 268 rows, came before any fault: hedging alone duplicates results. |
+| Acknowledgement after one copy | `Placement.getRequiredCopyCount`: `Math.min(2, ...)` to `Math.min(1, ...)` | `--duration 40 --faults wipe_node --recovery-timeout 45` | No convergence after the first wipe: 45 of 200 partitions stayed unavailable. No answer was wrong, since content ids make a replica without the batch refuse. |
+| Stale read | `MetadataService.readState`: `confirmState(timeout)` to `true` | `--duration 60 --faults pause_coordinators,kill_coordinators` | **Missed at first.** After the change below, 11 violations of P4, such as version 51 when 83 was known. |
+
+Loaders first chose a random coordinator for each batch. Within a second of a pause all of them were
+blocked on the paused one, so nothing committed that it could miss; and its readers were blocked in
+queries that had begun before the pause. Now each loader prefers one coordinator, and some readers are
+mostly idle, so that their next query waits in the paused process's socket.
+
+The wipe kills the victim's partners a few seconds earlier. Otherwise the partner has every batch whether
+or not the loader waited for it, and the second bug would show only by luck.
+
+## Bugs found in the product
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A `DELETE` or a partial `ON CONFLICT DO UPDATE` overwrote a row that changed after it was read | Suspected from the code; the first run diverged from the model at a racing `DELETE` | The commit names the version that was read, and fails with `40001` |
+| A resent increment failed with `23505`, "different rows", because it computed its rows from its own earlier effect | The first run | The batch's digest covers the query instead of its result |
+| A reused batch id with another `DELETE` was acknowledged, and deleted nothing | Reading the digest code | The same |
+| An increment restored a row that a cascade had deleted, if the parent was created again before the commit | Reading the first fix: cascaded keys were in no key range | A cascade covers every key of its child tables |
+| A sample included more partitions than `cohash.sample_percent`, up to all of them | Every long run: 16 of 4,474 sampled answers in four. A stalled partition was replaced, and then both were counted | The sample keeps its size: none of 1,425 in two runs |
+
+Recomputing a statement's rows at the commit would make writes serializable and spare increments their
+`40001`. It was not built: an `INSERT ... SELECT` that takes longer than the gap between loads would never
+commit.
+
+Reading staging, the commit command, delta release, catch-up and the quorum read found no way to lose a
+batch with one disk destroyed. One limit remains, and the manual states it: a coordinator that is restored
+from a backup while the only other holder of the last commit is down forms a majority without that commit.
+The nodes' remembered version then stops exact answers. The fault injector does not do this.
+
+## What the run cannot show
+
+- **Coverage under faults.** A stopped pair removes the same partitions from every answer, so hundreds of
+  answers are a few observations. One query covered 87.5% in 22 such answers, and 98.3% in the same run's
+  169 sampled ones. Only sampled answers are tested; the others are reported.
+- **That a refusal was necessary.** A client cannot see how many partitions could have responded, so the
+  count in the error is trusted.
+- **Deadlines on a busy machine.** They are counted, and fatal only with `--enforce-deadlines`. A query to
+  a paused coordinator is always late.
+- **Unsynced writes and network partitions.** A killed process keeps its page cache. Use `--url` against
+  machines that lose power.
