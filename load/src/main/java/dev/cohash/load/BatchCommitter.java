@@ -87,7 +87,8 @@ final class BatchCommitter {
                     identity,
                     state.getLoadVersion(),
                     routing.tableWrites(),
-                    deltas))) {
+                    deltas,
+                    routing.splitRows()))) {
           case CommitResult.Committed(long loadVersion) -> {
             openStagingId = null;
             return new LoadResult(loadVersion, false);

@@ -11,9 +11,11 @@ import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.metadata.BatchCommit;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.KeyRanges;
 import dev.cohash.metadata.TableWrite;
@@ -44,8 +46,9 @@ final class BatchRouter implements AutoCloseable {
    * The outcome of routing.
    *
    * @param routeDigest equal in two runs only if every row has the same partition in both
+   * @param splitRows as in {@link BatchCommit}
    */
-  record Routing(List<TableWrite> tableWrites, long routeDigest) {}
+  record Routing(List<TableWrite> tableWrites, long routeDigest, Map<Integer, Batch> splitRows) {}
 
   /** Receives checked rows, or keys to delete, and the partition of each; concurrently. */
   interface RowSink {
@@ -70,6 +73,9 @@ final class BatchRouter implements AutoCloseable {
   /** Tables in which a key of the batch may also be a stored one. */
   private final Set<Integer> upsertedTableIds = new HashSet<>();
 
+  /** One for each root table whose keys can be split, by table id. */
+  private final Map<Integer, KeySplitter> splitters = new HashMap<>();
+
   private long routeDigest;
   private final Map<Integer, KeyRanges> keyRanges = new HashMap<>();
 
@@ -80,19 +86,40 @@ final class BatchRouter implements AutoCloseable {
     this.deletedKeys = new DeletedKeys(state.catalog());
     this.locator = new KeyLocator(context, state, deletedKeys);
     this.scratchSpool = new SpoolFile(context.spoolDirectory());
+    state.catalog().tables().stream()
+        .filter(SplitKeys::supportsSplitting)
+        .forEach(root -> splitters.put(root.id(), new KeySplitter(context, state, root, locator)));
   }
 
   /** Routes the deletions, which take effect first, and then the rows. */
   Routing routeChunks(BatchContents contents, RowSink sink) {
     routeDeletions(contents.deletions(), sink);
     List<TableWrite> tableWrites = new ArrayList<>();
+    Map<Integer, Batch> splitRows = new HashMap<>();
     for (Table table : state.catalog().tables()) {
       List<RowChunk.Spooled> tableChunks =
           contents.chunks().stream().filter(chunk -> chunk.table().id() == table.id()).toList();
-      if (!tableChunks.isEmpty()) {
-        emitChunks(tableChunks, indexChunks(table, tableChunks), sink);
+      KeySplitter splitter = splitters.get(table.id());
+      if (splitter != null) {
+        splitter.detectKeys(contents.chunks(), rowSpool);
       }
-      if (!tableChunks.isEmpty() || deletedKeys.affectsTable(table)) {
+      if (!tableChunks.isEmpty()) {
+        emitChunks(
+            tableChunks,
+            indexChunks(table, tableChunks),
+            splitter == null ? sink : splitter.captureRows(sink));
+      }
+      if (splitter != null) {
+        splitter.writeCopies(getRole(table.id()), sink);
+        if (splitter.hasChanges()) {
+          splitRows.put(table.id(), splitter.getSplitRows());
+          keyRanges.merge(table.id(), splitter.getChangedKeys(), KeyRanges::computeUnion);
+          routeDigest = splitter.digestChanges(routeDigest);
+        }
+      }
+      if (!tableChunks.isEmpty()
+          || deletedKeys.affectsTable(table)
+          || splitRows.containsKey(table.id())) {
         tableWrites.add(
             new TableWrite(
                 table.id(),
@@ -103,7 +130,20 @@ final class BatchRouter implements AutoCloseable {
                 contents.readVersions().getOrDefault(table.id(), TableWrite.NO_READ_VERSION)));
       }
     }
-    return new Routing(tableWrites, routeDigest);
+    return new Routing(tableWrites, routeDigest, splitRows);
+  }
+
+  /** Returns the ranges by which concurrent batches that write {@code keys} are detected. */
+  static KeyRanges coverKeys(Batch keys) {
+    return KeyRanges.coverValues(
+        keys.columns().getFirst() instanceof LongVector column
+                && keys.types().getFirst().kind().isInteger()
+            ? Arrays.copyOf(column.values(), keys.rowCount())
+            : PartitionHash.hashRows(keys, 0));
+  }
+
+  private RowRole getRole(int tableId) {
+    return upsertedTableIds.contains(tableId) ? RowRole.UPSERTED : RowRole.INSERTED;
   }
 
   @Override
@@ -133,6 +173,10 @@ final class BatchRouter implements AutoCloseable {
       digestRoutes(partitions);
       keyRanges.merge(table.id(), coverKeys(keys), KeyRanges::computeUnion);
       sink.addRows(table.id(), RowRole.DELETED_KEY, keys, partitions);
+      KeySplitter splitter = splitters.get(table.id());
+      if (splitter != null) {
+        splitter.deleteCopies(keys, sink);
+      }
     }
     indexes.forEach(deletedKeys::addTable);
     ReferenceCheck check = new ReferenceCheck(context, state, deletedKeys);
@@ -205,13 +249,7 @@ final class BatchRouter implements AutoCloseable {
                           }
                         }
                         int tableId = chunk.table().id();
-                        sink.addRows(
-                            tableId,
-                            upsertedTableIds.contains(tableId)
-                                ? RowRole.UPSERTED
-                                : RowRole.INSERTED,
-                            chunk.rows(),
-                            partitions);
+                        sink.addRows(tableId, getRole(tableId), chunk.rows(), partitions);
                         return chunkIndex;
                       }));
       tasks.finishTasks();
@@ -240,17 +278,12 @@ final class BatchRouter implements AutoCloseable {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       if (storedPartitions[rowIndex] != ABSENT && chunk.onConflict() != ConflictAction.REPLACE) {
         resolveConflict(chunk, partitions, rowIndex, "it already exists");
+      } else if (storedPartitions[rowIndex] != ABSENT) {
+        // A row that was stored before its root key was split stays in the home partition.
+        partitions[rowIndex] = storedPartitions[rowIndex];
       }
     }
     return new RoutedChunk(chunk, partitions, fingerprints, coverKeys(keys));
-  }
-
-  private static KeyRanges coverKeys(Batch keys) {
-    return KeyRanges.coverValues(
-        (keys.columns().getFirst() instanceof LongVector column
-                && keys.types().getFirst().kind().isInteger())
-            ? Arrays.copyOf(column.values(), keys.rowCount())
-            : PartitionHash.hashRows(keys, 0));
   }
 
   private SpoolFile.Extent indexChunk(RoutedChunk routed, KeyIndex index) {
@@ -311,19 +344,50 @@ final class BatchRouter implements AutoCloseable {
       RowChunk chunk, Batch keys, int[] partitions, boolean[] hasNewParent) {
     Table table = chunk.table();
     int[] candidates = null;
+    int[] splitRowIndexes = {};
     if (table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
         && table.primaryKey().containsAll(parentKey.columnIndexes())) {
       candidates =
           IntStream.range(0, partitions.length)
               .map(rowIndex -> hasNewParent[rowIndex] ? ABSENT : partitions[rowIndex])
               .toArray();
+      splitRowIndexes = findSplitRows(chunk, parentKey);
     }
     PlacementCheck check = new PlacementCheck(chunk);
-    return locator.locateKeys(table, keys, candidates, check.getColumnIndexes(), check);
+    int[] located = locator.locateKeys(table, keys, candidates, check.getColumnIndexes(), check);
+    if (splitRowIndexes.length > 0) {
+      // The row may also have been stored before its root key was split.
+      ForeignKey parentKey = ((Distribution.Colocated) table.distribution()).parentKey();
+      Batch rows = chunk.rows().selectRows(splitRowIndexes);
+      int[] atHome =
+          locator.locateKeys(
+              table,
+              keys.selectRows(splitRowIndexes),
+              hashColumns(rows.selectColumns(parentKey.columnIndexes())),
+              List.of(),
+              (_, _, _) -> {});
+      for (int position = 0; position < atHome.length; position++) {
+        if (atHome[position] != ABSENT) {
+          located[splitRowIndexes[position]] = atHome[position];
+        }
+      }
+    }
+    return located;
+  }
+
+  /** Returns the indexes of the rows whose parent has a split key. */
+  private int[] findSplitRows(RowChunk chunk, ForeignKey parentKey) {
+    KeySplitter splitter = splitters.get(parentKey.referencedTableId());
+    return splitter == null
+        ? new int[0]
+        : splitter.findSplitRows(chunk.rows().selectColumns(parentKey.columnIndexes()));
   }
 
   private int[] followParents(RowChunk chunk, ForeignKey parentKey, boolean[] hasNewParent) {
     int[] partitions = resolveReferences(chunk, parentKey, hasNewParent);
+    // Like a row without a parent, a child of a split key is hashed on its own key.
+    Arrays.stream(findSplitRows(chunk, parentKey))
+        .forEach(rowIndex -> partitions[rowIndex] = ABSENT);
     int[] orphanIndexes =
         IntStream.range(0, partitions.length)
             .filter(rowIndex -> partitions[rowIndex] == ABSENT)

@@ -1,6 +1,8 @@
 package dev.cohash.metadata;
 
+import dev.cohash.common.vector.Batch;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +13,22 @@ import org.jspecify.annotations.Nullable;
  * @param checkedVersion the load version at which the batch's keys were checked
  * @param tableWrites one for each table that the batch changes
  * @param deltas one for each partition that the batch changes
+ * @param splitRows the new {@code Manifest.splitRows} of each table for which the batch changes
+ *     them
  */
 public record BatchCommit(
     long stagingId,
     @Nullable BatchIdentity identity,
     long checkedVersion,
     List<TableWrite> tableWrites,
-    List<PartitionDelta> deltas) {}
+    List<PartitionDelta> deltas,
+    Map<Integer, Batch> splitRows) {
+  public BatchCommit(
+      long stagingId,
+      @Nullable BatchIdentity identity,
+      long checkedVersion,
+      List<TableWrite> tableWrites,
+      List<PartitionDelta> deltas) {
+    this(stagingId, identity, checkedVersion, tableWrites, deltas, Map.of());
+  }
+}

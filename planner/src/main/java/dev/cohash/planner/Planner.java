@@ -32,7 +32,8 @@ public final class Planner {
 
   private static final Rule MERGE_PROJECTS = (plan, _) -> ProjectMerger.mergeProjects(plan);
 
-  private static final List<Rule> RULES =
+  /** These rules choose the same plan whether or not keys are split. */
+  private static final List<Rule> LOGICAL_RULES =
       List.of(
           SubqueryRewriter::rewriteSubqueries,
           RepeatedSubplans::addBarriers,
@@ -46,7 +47,10 @@ public final class Planner {
           SemiJoinReducer::reduceAggregates,
           ColumnPruner::pruneColumns,
           MERGE_PROJECTS,
-          ExpressionPushdown::pushExpressions,
+          ExpressionPushdown::pushExpressions);
+
+  private static final List<Rule> DISTRIBUTION_RULES =
+      List.of(
           Distributor::distributePlan,
           RepeatedSubplans::addBarriers,
           KeyReducer::reduceKeys,
@@ -60,17 +64,23 @@ public final class Planner {
 
   /**
    * Returns a plan without subqueries in which every scan is below a Gather. The plan relies on the
-   * NULL counts of {@code manifest}, so it is valid only at that load version.
+   * NULL counts and split keys of {@code manifest}, so it is valid only at that load version.
    *
    * @throws SqlException 0A000 if the query cannot run on this layout
    */
   public static QueryPlan planQuery(QueryPlan query, Catalog catalog, Manifest manifest) {
     PlannerContext context = new PlannerContext(catalog, manifest, query.variables());
-    List<Variable> outputs = query.root().getOutputs();
-    PlanNode plan = query.root();
-    for (Rule rule : RULES) {
+    PlanNode logical = applyRules(LOGICAL_RULES, query.root(), context.ignoreSplitKeys());
+    PlanNode plan = applyRules(DISTRIBUTION_RULES, logical, context);
+    return new QueryPlan(plan, query.columns(), query.readsUserTable(), query.variables());
+  }
+
+  private static PlanNode applyRules(List<Rule> rules, PlanNode input, PlannerContext context) {
+    List<Variable> outputs = input.getOutputs();
+    PlanNode plan = input;
+    for (Rule rule : rules) {
       plan = Plans.selectOutputs(rule.rewritePlan(plan, context), outputs);
     }
-    return new QueryPlan(plan, query.columns(), query.readsUserTable(), query.variables());
+    return plan;
   }
 }

@@ -1,10 +1,44 @@
 package dev.cohash.common.manifest;
 
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.vector.Batch;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Describes every partition at one load version, whether or not its replicas are reachable. */
+/**
+ * Describes every partition at one load version, whether or not its replicas are reachable.
+ *
+ * @param splitRows by table id, the root rows of the {@link SplitKeys}, if there are any. The
+ *     statistics of each partition include its copies of them.
+ */
 public record Manifest(
-    long loadVersion, List<PartitionEntry> partitions, PartitionEntry replicated) {
+    long loadVersion,
+    List<PartitionEntry> partitions,
+    PartitionEntry replicated,
+    Map<Integer, Batch> splitRows) {
+  /** {@code splitRows} is null in metadata that was stored before keys could be split. */
+  public Manifest(
+      long loadVersion,
+      List<PartitionEntry> partitions,
+      PartitionEntry replicated,
+      @Nullable Map<Integer, Batch> splitRows) {
+    this.loadVersion = loadVersion;
+    this.partitions = partitions;
+    this.replicated = replicated;
+    this.splitRows = splitRows == null ? Map.of() : splitRows;
+  }
+
+  public Manifest(long loadVersion, List<PartitionEntry> partitions, PartitionEntry replicated) {
+    this(loadVersion, partitions, replicated, Map.of());
+  }
+
+  /** Returns the split keys of {@code table}, if it is a root table that has any. */
+  public Optional<SplitKeys> findSplitKeys(Table table) {
+    return Optional.ofNullable(splitRows.get(table.id())).map(rows -> new SplitKeys(table, rows));
+  }
+
   public PartitionEntry getEntry(int partitionIndex) {
     return partitionIndex == PartitionEntry.REPLICATED_PARTITION_INDEX
         ? replicated

@@ -19,7 +19,12 @@ public record PartitionKey(int tableId, Kind kind, List<Set<Variable>> columns) 
     /** The primary key of a row that exists. */
     PRIMARY_KEY,
     /** The DISTRIBUTED BY columns of a root table, where they are not its primary key. */
-    HASH_KEY
+    HASH_KEY,
+    /**
+     * The primary key of a root table that has split keys. Only its regular values determine a
+     * partition; where a filter excludes the others, a {@link #PRIMARY_KEY} is derived as well.
+     */
+    SPLIT_KEY
   }
 
   /**

@@ -97,6 +97,9 @@ public final class PlanProperties {
     determined.retainAll(nonNullVariables);
     Locality locality = new Locality.Spanning();
     for (PartitionKey key : partitionKeys) {
+      if (key.kind() == PartitionKey.Kind.SPLIT_KEY) {
+        continue;
+      }
       Optional<List<Variable>> nullable = findNullableColumns(key, determined, variables);
       if (nullable.isPresent() && nullable.get().isEmpty()) {
         return new Locality.Confined(key.tableId());

@@ -14,11 +14,14 @@ import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.ManifestTotals;
+import dev.cohash.common.manifest.SplitKeys;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -29,11 +32,24 @@ public final class PropertyDeriver {
 
   private final Catalog catalog;
   private final ManifestTotals totals;
+  private final Map<Integer, SplitKeys> splitKeysByTable = new HashMap<>();
   private final IdentityHashMap<PlanNode, PlanProperties> cache = new IdentityHashMap<>();
 
   public PropertyDeriver(Catalog catalog, Manifest manifest) {
+    this(catalog, ManifestTotals.getTotals(manifest));
+    for (Table table : catalog.tables()) {
+      manifest.findSplitKeys(table).ifPresent(keys -> splitKeysByTable.put(table.id(), keys));
+    }
+  }
+
+  /** Derives the properties that plans would have if no key were split. */
+  public PropertyDeriver(Catalog catalog, ManifestTotals totals) {
     this.catalog = catalog;
-    this.totals = ManifestTotals.getTotals(manifest);
+    this.totals = totals;
+  }
+
+  public Optional<SplitKeys> findSplitKeys(int tableId) {
+    return Optional.ofNullable(splitKeysByTable.get(tableId));
   }
 
   public PlanProperties getProperties(PlanNode node) {
@@ -156,7 +172,11 @@ public final class PropertyDeriver {
       }
     }
     if (!table.primaryKey().isEmpty()) {
-      keys.add(new TableKey(table.id(), PartitionKey.Kind.PRIMARY_KEY, table.primaryKey()));
+      PartitionKey.Kind kind =
+          splitKeysByTable.containsKey(table.id())
+              ? PartitionKey.Kind.SPLIT_KEY
+              : PartitionKey.Kind.PRIMARY_KEY;
+      keys.add(new TableKey(table.id(), kind, table.primaryKey()));
     }
     return keys;
   }
@@ -191,7 +211,22 @@ public final class PropertyDeriver {
     return properties;
   }
 
-  private static void addPredicate(PlanProperties properties, Expression predicate) {
+  /** Adds the keys that determine the partition because {@code predicate} rejects split keys. */
+  private void addRegularKeys(PlanProperties properties, Expression predicate) {
+    for (PartitionKey key : List.copyOf(properties.partitionKeys)) {
+      if (key.kind() == PartitionKey.Kind.SPLIT_KEY) {
+        SplitKeys splitKeys = findSplitKeys(key.tableId()).orElseThrow();
+        if (key.columns().getFirst().stream()
+            .anyMatch(variable -> splitKeys.impliesRegular(predicate, variable))) {
+          properties.partitionKeys.add(
+              new PartitionKey(key.tableId(), PartitionKey.Kind.PRIMARY_KEY, key.columns()));
+        }
+      }
+    }
+  }
+
+  private void addPredicate(PlanProperties properties, Expression predicate) {
+    addRegularKeys(properties, predicate);
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
       properties.nonNullVariables.addAll(NullAnalysis.getNullRejectedVariables(conjunct));
       if (conjunct instanceof Call call && call.function() == ScalarFunction.EQUAL) {

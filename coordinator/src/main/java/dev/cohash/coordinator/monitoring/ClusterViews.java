@@ -3,6 +3,7 @@ package dev.cohash.coordinator.monitoring;
 import static dev.cohash.coordinator.monitoring.ViewRows.createView;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.type.DataType;
 import dev.cohash.metadata.ClusterHealth;
@@ -11,6 +12,7 @@ import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.sql.SystemTable;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -69,7 +71,12 @@ final class ClusterViews {
             views::listPartitions,
             createCount("partition_index"),
             new Column("node_ids", DataType.createArray(DataType.BIGINT), false),
-            createCount("row_count")));
+            createCount("row_count")),
+        createView(
+            "split_keys",
+            views::listSplitKeys,
+            new Column("table_name", DataType.TEXT, false),
+            new Column("key", DataType.TEXT, false)));
   }
 
   private List<List<?>> listCluster() {
@@ -103,8 +110,29 @@ final class ClusterViews {
         .toList();
   }
 
+  private List<List<?>> listSplitKeys() {
+    ClusterState state = metadata.getLastKnownState();
+    List<List<?>> rows = new ArrayList<>();
+    for (Table table : state.catalog().tables()) {
+      state
+          .manifest()
+          .findSplitKeys(table)
+          .ifPresent(
+              keys ->
+                  keys.getRowsByKey()
+                      .keySet()
+                      .forEach(key -> rows.add(List.of(table.name(), key.toString()))));
+    }
+    return rows;
+  }
+
   private List<List<?>> listPartitions() {
     ClusterState state = metadata.getLastKnownState();
+    List<int[]> copyCounts =
+        state.catalog().tables().stream()
+            .flatMap(table -> state.manifest().findSplitKeys(table).stream())
+            .map(keys -> keys.countCopies(state.catalog().partitionCount()))
+            .toList();
     return IntStream.range(0, state.placement().partitions().size())
         .<List<?>>mapToObj(
             partitionIndex -> {
@@ -114,7 +142,8 @@ final class ClusterViews {
                   state.placement().getReplicaNodeIds(partitionIndex).stream()
                       .map(Integer::longValue)
                       .toList(),
-                  entry.statistics().countRows());
+                  entry.statistics().countRows()
+                      - copyCounts.stream().mapToLong(counts -> counts[partitionIndex]).sum());
             })
         .toList();
   }

@@ -34,6 +34,7 @@ public final class NamedPartitions {
     for (PartitionKey key : source.getProperties().getPartitionKeys()) {
       Table table = catalog.getTable(key.tableId());
       if (table.distribution() instanceof Distribution.Hashed(List<Integer> hashedColumns)
+          && key.kind() != PartitionKey.Kind.SPLIT_KEY
           && (key.kind() == PartitionKey.Kind.HASH_KEY
               || hashedColumns.equals(table.primaryKey()))) {
         List<DataType> types =

@@ -89,6 +89,11 @@ public final class RowSource {
     return rowCounts.properties().getProperties(plan);
   }
 
+  /** Returns the properties of the rows that satisfy {@code predicate}. */
+  public PlanProperties getProperties(Expression predicate) {
+    return rowCounts.properties().getProperties(new PlanNode.Filter(plan, predicate));
+  }
+
   public double getMaxRowCount(PartitionSummary summary, Extent extent) {
     return rowCounts.getMaxRowCount(plan, summary, extent);
   }

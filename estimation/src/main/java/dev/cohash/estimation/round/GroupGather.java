@@ -11,6 +11,7 @@ import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
@@ -188,7 +189,12 @@ final class GroupGather implements GatherTask {
     if (Expressions.stripLosslessCasts(argument) instanceof Variable variable) {
       variables.add(variable);
     }
-    return switch (source.getProperties().getLocality(variables)) {
+    Expression filter = getOrigin(call).filter();
+    PlanProperties rows =
+        filter == null || source.getManifest().splitRows().isEmpty()
+            ? source.getProperties()
+            : source.getProperties(filter);
+    return switch (rows.getLocality(variables)) {
       case Locality.Confined _ -> true;
       case Locality.ConfinedUnlessNull confined ->
           Collections.disjoint(confined.nullableVariables(), aggregate.keys());

@@ -251,6 +251,7 @@ final class CatalogEditor {
         List.copyOf(columns),
         table.primaryKey(),
         foreignKeys,
-        table.distribution());
+        table.distribution(),
+        table.splitThreshold());
   }
 }

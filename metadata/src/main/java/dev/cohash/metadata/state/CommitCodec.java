@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.BatchCommit;
 import dev.cohash.metadata.BatchIdentity;
 import dev.cohash.metadata.PartitionDelta;
@@ -13,6 +14,8 @@ import dev.cohash.metadata.state.StatisticsCodec.FlatStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a commit into log entries. Only the last one changes what queries see. */
@@ -27,7 +30,8 @@ public final class CommitCodec {
       @Nullable BatchIdentity identity,
       long checkedVersion,
       List<TableWrite> tableWrites,
-      List<FlatDelta> deltas) {}
+      List<FlatDelta> deltas,
+      @Nullable Map<Integer, Batch> splitRows) {}
 
   private CommitCodec() {}
 
@@ -40,7 +44,12 @@ public final class CommitCodec {
     }
     byte[] bytes =
         Cbor.encodeValue(
-            new Payload(commit.identity(), commit.checkedVersion(), commit.tableWrites(), deltas));
+            new Payload(
+                commit.identity(),
+                commit.checkedVersion(),
+                commit.tableWrites(),
+                deltas,
+                commit.splitRows()));
     if (bytes.length > MAX_PAYLOAD_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -84,7 +93,8 @@ public final class CommitCodec {
         payload.identity(),
         payload.checkedVersion(),
         payload.tableWrites(),
-        deltas);
+        deltas,
+        Objects.requireNonNullElse(payload.splitRows(), Map.of()));
   }
 
   private static long computeHash(byte[] bytes) {

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /**
  * The stored form of a {@link MetadataStore}.
  *
- * @param state its manifest has only the load version
+ * @param state its manifest has only the load version and the split rows
  * @param entries the manifest's entries: the replicated tables, then the partitions
  */
 record MetadataSnapshot(
@@ -37,7 +37,9 @@ record MetadataSnapshot(
             .mapToObj(state.manifest()::getEntry)
             .map(FlatEntry::flattenEntry)
             .toList();
-    Manifest emptyManifest = new Manifest(state.getLoadVersion(), List.of(), PartitionEntry.EMPTY);
+    Manifest emptyManifest =
+        new Manifest(
+            state.getLoadVersion(), List.of(), PartitionEntry.EMPTY, state.manifest().splitRows());
     return new MetadataSnapshot(state.withManifest(emptyManifest), entries, history);
   }
 
@@ -53,6 +55,10 @@ record MetadataSnapshot(
     List<PartitionEntry> partitions =
         entries.stream().skip(1).map(FlatEntry::restoreEntry).toList();
     return state.withManifest(
-        new Manifest(state.getLoadVersion(), partitions, entries.getFirst().restoreEntry()));
+        new Manifest(
+            state.getLoadVersion(),
+            partitions,
+            entries.getFirst().restoreEntry(),
+            state.manifest().splitRows()));
   }
 }

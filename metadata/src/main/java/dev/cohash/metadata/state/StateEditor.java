@@ -13,6 +13,7 @@ import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.BatchCommit;
 import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.metadata.placement.InitialPlacement;
@@ -175,7 +176,8 @@ final class StateEditor {
           new Manifest(
               manifest.loadVersion(),
               manifest.partitions().stream().map(entry -> retainTables(entry, tableIds)).toList(),
-              retainTables(manifest.replicated(), tableIds));
+              retainTables(manifest.replicated(), tableIds),
+              ImmutableMap.copyOf(Maps.filterKeys(manifest.splitRows(), tableIds::contains)));
     }
     return editor.getNotices();
   }
@@ -228,7 +230,12 @@ final class StateEditor {
           new PendingDelta(loadVersion, commit.stagingId(), previous.contentId(), holderIds));
       pendingDeltas.put(partitionIndex, List.copyOf(deltas));
     }
-    manifest = new Manifest(loadVersion, List.copyOf(entries), replicatedEntry);
+    Map<Integer, Batch> splitRows = new TreeMap<>(manifest.splitRows());
+    splitRows.putAll(commit.splitRows());
+    splitRows.values().removeIf(rows -> rows.rowCount() == 0);
+    manifest =
+        new Manifest(
+            loadVersion, List.copyOf(entries), replicatedEntry, ImmutableMap.copyOf(splitRows));
     staging = new Staging(staging.lastStagingId(), staging.openStagingIds(), pendingDeltas);
     return loadVersion;
   }
@@ -258,7 +265,12 @@ final class StateEditor {
     Map<Integer, Long> sizes = new TreeMap<>(familyRefresh.refreshedSizes());
     sizes.putAll(command.refreshedSizes());
     familyRefresh = new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(sizes));
-    manifest = new Manifest(manifest.loadVersion(), List.copyOf(entries), manifest.replicated());
+    manifest =
+        new Manifest(
+            manifest.loadVersion(),
+            List.copyOf(entries),
+            manifest.replicated(),
+            manifest.splitRows());
   }
 
   private List<Integer> selectHolders(PartitionDelta delta, int requiredCopyCount) {

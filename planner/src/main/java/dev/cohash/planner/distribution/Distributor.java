@@ -13,25 +13,42 @@ import dev.cohash.planner.support.Rewrites;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps every operator inside the partitions for as long as its result is right there. */
 public final class Distributor {
   private final PlannerContext context;
   private final GroupDistributor groups;
   private final JoinDistributor joins;
+  private final @Nullable SplitKeyDistributor splitKeys;
 
-  private Distributor(PlannerContext context) {
+  private Distributor(PlannerContext context, boolean readsSplitKeys) {
     this.context = context;
     this.groups = new GroupDistributor(context);
-    this.joins = new JoinDistributor(groups, context);
+    this.joins = new JoinDistributor(groups, context, readsSplitKeys);
+    this.splitKeys =
+        readsSplitKeys
+            ? new SplitKeyDistributor(context, this::distributeNode, this::distributeOperator)
+            : null;
   }
 
   public static PlanNode distributePlan(PlanNode plan, PlannerContext context) {
+    boolean readsSplitKeys = context.readsSplitKeys(plan);
+    if (readsSplitKeys) {
+      // Whether a query is refused as not co-located must not depend on the data.
+      var _ = distributePlan(plan, context.ignoreSplitKeys());
+    }
     return Sites.moveToCoordinator(
-        new Distributor(context).distributeNode(plan).mergeParts(context));
+        new Distributor(context, readsSplitKeys).distributeNode(plan).mergeParts(context));
   }
 
   private SplitPlan distributeNode(PlanNode node) {
+    return splitKeys == null
+        ? distributeOperator(node)
+        : splitKeys.distributePlan(node).orElseGet(() -> distributeOperator(node));
+  }
+
+  private SplitPlan distributeOperator(PlanNode node) {
     return switch (node) {
       case PlanNode.Scan _, PlanNode.Values _ ->
           context.getProperties(node).isPartitioned()

@@ -23,8 +23,11 @@ import java.util.TreeSet;
 /**
  * Distributes a join. A partition can decide that one of its own rows has no match, but never that
  * a global row has none: that is decided on the coordinator, from the matches of all partitions.
+ *
+ * @param readsSplitKeys whether the query reads split keys; it is then known to be co-located but
+ *     for them, so the right input of a join that is not co-located is gathered
  */
-record JoinDistributor(GroupDistributor groups, PlannerContext context) {
+record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean readsSplitKeys) {
   /** Returns {@code join} over the given inputs; its own inputs only describe their columns. */
   SplitPlan distributeJoin(PlanNode.Join join, SplitPlan left, SplitPlan right) {
     if (join.type() == JoinType.FULL) {
@@ -34,6 +37,18 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context) {
         right.hasBothParts() && hasNullKey(swapInputs(join, join.type()), right)
             ? right.removeGlobal()
             : right;
+    if (readsSplitKeys
+        && join.type() == JoinType.LEFT
+        && left.local() == null
+        && matchable.hasBothParts()) {
+      // Gathering the right input would fetch a whole root table because of its few split rows.
+      SplitPlan matches = distributeJoin(replaceType(join, JoinType.INNER), left, matchable);
+      SplitPlan unmatched = distributeJoin(replaceType(join, JoinType.ANTI), left, matchable);
+      return SplitPlan.concatenatePlans(
+          join.getOutputs(),
+          List.of(matches, appendNulls(unmatched, join.right().getOutputs())),
+          context);
+    }
     List<SplitPlan> rightParts =
         join.type() != JoinType.INNER && matchable.hasBothParts()
             ? List.of(gatherRightInput(join, matchable))
@@ -101,6 +116,9 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context) {
     }
     if (isReduced(leftPlan)) {
       return joinParts(join, SplitPlan.createGlobal(left.mergeParts(context)), right);
+    }
+    if (readsSplitKeys) {
+      return joinParts(join, left, gatherRightInput(join, right));
     }
     throw createNotColocatedError(join, leftPlan, rightPlan);
   }

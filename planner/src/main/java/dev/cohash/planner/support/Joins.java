@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Builds joins and tests their keys. */
@@ -134,6 +135,15 @@ public final class Joins {
                     && (left.isAlwaysNull(key.left()) || right.isAlwaysNull(key.right())))) {
       return true;
     }
+    return isColocated(left, right, keys, _ -> true);
+  }
+
+  /** Returns whether the inputs are co-located by a partition key that {@code isEligible}. */
+  public static boolean isColocated(
+      PlanProperties left,
+      PlanProperties right,
+      List<JoinKey> keys,
+      Predicate<PartitionKey> isEligible) {
     List<JoinKey> nonNullKeys =
         keys.stream()
             .filter(
@@ -143,6 +153,7 @@ public final class Joins {
                         || !right.isNullable(key.right()))
             .toList();
     return left.getPartitionKeys().stream()
+        .filter(isEligible)
         .anyMatch(
             leftKey ->
                 right.getPartitionKeys().stream()
@@ -150,8 +161,11 @@ public final class Joins {
   }
 
   private static boolean coversWholeKey(PartitionKey left, PartitionKey right, List<JoinKey> keys) {
+    // A split key on one side matches only regular values if the other side has no others.
+    boolean isLeftSplit = left.kind() == PartitionKey.Kind.SPLIT_KEY;
+    boolean isRightSplit = right.kind() == PartitionKey.Kind.SPLIT_KEY;
     return left.tableId() == right.tableId()
-        && left.kind() == right.kind()
+        && (isLeftSplit || isRightSplit ? isLeftSplit != isRightSplit : left.kind() == right.kind())
         && IntStream.range(0, left.columns().size())
             .allMatch(
                 index ->

@@ -7,10 +7,13 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.ManifestTotals;
+import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
 import dev.cohash.common.type.DataType;
+import java.util.Optional;
 
 /** The inputs and caches of one planning run. Confined to one thread. */
 public final class PlannerContext {
@@ -24,14 +27,45 @@ public final class PlannerContext {
   private int copiedNodeCount;
 
   public PlannerContext(Catalog catalog, Manifest manifest, VariableAllocator variables) {
+    this(
+        catalog,
+        ManifestTotals.getTotals(manifest),
+        new PropertyDeriver(catalog, manifest),
+        variables);
+  }
+
+  private PlannerContext(
+      Catalog catalog,
+      ManifestTotals totals,
+      PropertyDeriver deriver,
+      VariableAllocator variables) {
     this.catalog = catalog;
-    this.totals = ManifestTotals.getTotals(manifest);
-    this.deriver = new PropertyDeriver(catalog, manifest);
+    this.totals = totals;
+    this.deriver = deriver;
     this.variables = variables;
   }
 
   public Catalog getCatalog() {
     return catalog;
+  }
+
+  /** Returns a new context in which no key is split. */
+  public PlannerContext ignoreSplitKeys() {
+    return new PlannerContext(catalog, totals, new PropertyDeriver(catalog, totals), variables);
+  }
+
+  public Optional<SplitKeys> findSplitKeys(int tableId) {
+    return deriver.findSplitKeys(tableId);
+  }
+
+  /** Returns whether {@code plan} scans a table of a hierarchy that has split keys. */
+  public boolean readsSplitKeys(PlanNode plan) {
+    return Plans.containsMatch(
+        plan,
+        node ->
+            node instanceof PlanNode.Scan scan
+                && findSplitKeys(catalog.getRootTable(catalog.getTable(scan.tableId())).id())
+                    .isPresent());
   }
 
   public long getRowCount(int tableId) {

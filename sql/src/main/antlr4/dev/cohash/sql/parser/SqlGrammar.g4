@@ -58,7 +58,7 @@ tableConstraint : PRIMARY KEY nameList | FOREIGN KEY nameList reference;
 reference : REFERENCES qualifiedName nameList?;
 distribution
     : DISTRIBUTED REPLICATED
-    | DISTRIBUTED BY nameList
+    | DISTRIBUTED BY nameList (WITH '(' name '=' optionValue ')')?
     | COLOCATE WITH qualifiedName nameList
     ;
 

@@ -5,6 +5,7 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Validates table definitions. */
 final class TableBinder {
@@ -56,7 +58,14 @@ final class TableBinder {
       foreignKeys.add(parentKey);
     }
     Table table =
-        new Table(0, name, draft.columns(), primaryKey, List.copyOf(foreignKeys), distribution);
+        new Table(
+            0,
+            name,
+            draft.columns(),
+            primaryKey,
+            List.copyOf(foreignKeys),
+            distribution,
+            bindSplitThreshold(create));
     checkReplicatedReferences(table);
     List<String> notices =
         create.distribution() != null || catalog.findTable(name).isPresent()
@@ -210,6 +219,23 @@ final class TableBinder {
           column.type(),
           referenced.type());
     }
+  }
+
+  private static @Nullable Long bindSplitThreshold(Command.CreateTable create) {
+    if (!(create.distribution() instanceof Command.DistributedBy clause)
+        || clause.options().isEmpty()) {
+      return null;
+    }
+    String value = clause.options().getOrDefault("split_threshold", "");
+    Long threshold =
+        value.equals("off") ? Long.valueOf(Table.SPLITTING_DISABLED) : Longs.tryParse(value);
+    if (threshold == null || threshold < 1) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid table option %s".formatted(clause.options()),
+          "The only option is split_threshold, which is off or a positive row count.");
+    }
+    return threshold;
   }
 
   private static Distribution bindHashKey(

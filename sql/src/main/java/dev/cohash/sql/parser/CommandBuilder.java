@@ -194,7 +194,12 @@ final class CommandBuilder {
       distribution =
           switch (clause.getChild(TerminalNode.class, 1).getSymbol().getType()) {
             case SqlLexer.REPLICATED -> new Command.Replicated();
-            case SqlLexer.BY -> new Command.DistributedBy(readNames(clause.nameList()));
+            case SqlLexer.BY ->
+                new Command.DistributedBy(
+                    readNames(clause.nameList()),
+                    clause.name() == null
+                        ? Map.of()
+                        : Map.of(readName(clause.name()), readOptionValue(clause.optionValue())));
             default ->
                 new Command.ColocateWith(
                     readQualifiedName(clause.qualifiedName()), readNames(clause.nameList()));

@@ -69,7 +69,9 @@ public sealed interface Command {
 
   record Replicated() implements DistributionClause {}
 
-  record DistributedBy(List<String> columnNames) implements DistributionClause {}
+  /** {@code options} are those of the WITH clause. */
+  record DistributedBy(List<String> columnNames, Map<String, String> options)
+      implements DistributionClause {}
 
   record ColocateWith(QualifiedName parent, List<String> columnNames)
       implements DistributionClause {}

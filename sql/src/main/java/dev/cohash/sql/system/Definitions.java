@@ -27,13 +27,21 @@ public final class Definitions {
     return switch (table.distribution()) {
       case Distribution.Replicated _ -> "DISTRIBUTED REPLICATED";
       case Distribution.Hashed hashed ->
-          "DISTRIBUTED BY " + listColumns(table, hashed.columnIndexes());
+          "DISTRIBUTED BY " + listColumns(table, hashed.columnIndexes()) + describeOptions(table);
       case Distribution.Colocated(ForeignKey key) ->
           "COLOCATE WITH %s %s"
               .formatted(
                   quoteName(catalog.getTable(key.referencedTableId()).name()),
                   listColumns(table, key.columnIndexes()));
     };
+  }
+
+  private static String describeOptions(Table table) {
+    Long threshold = table.splitThreshold();
+    return threshold == null
+        ? ""
+        : " WITH (split_threshold = %s)"
+            .formatted(threshold == Table.SPLITTING_DISABLED ? "off" : threshold);
   }
 
   /** Returns the names of the columns in parentheses. */

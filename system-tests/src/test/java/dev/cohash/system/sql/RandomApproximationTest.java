@@ -42,7 +42,8 @@ final class RandomApproximationTest {
     return Stream.of(
         SyntheticSchema.createRetailSchema(DATA_SEED),
         SyntheticSchema.createCompositeKeySchema(DATA_SEED),
-        SyntheticSchema.createSparseSchema(DATA_SEED));
+        SyntheticSchema.createSparseSchema(DATA_SEED),
+        SyntheticSchema.createRetailSchema(DATA_SEED).splitKeys(4));
   }
 
   @ParameterizedTest

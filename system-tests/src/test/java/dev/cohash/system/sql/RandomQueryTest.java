@@ -39,6 +39,9 @@ final class RandomQueryTest {
         Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED), 7, false),
         Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED), 5, false),
         Arguments.of(SyntheticSchema.createSparseSchema(DATA_SEED), 16, false),
+        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED).splitKeys(4), 7, false),
+        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED + 1).splitKeys(2), 4, true),
+        Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED).splitKeys(3), 5, true),
         Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED + 1), 3, true),
         Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED + 1), 2, true));
   }
@@ -57,7 +60,8 @@ final class RandomQueryTest {
         ReferenceConnection reference = new ReferenceConnection(schema, modified)) {
       Sql.execute(sampled, "SET cohash.sample_percent = 50");
       schema.loadTables(cohash, true);
-
+      assertThat(Sql.queryColumn(cohash, "SELECT key FROM cohash.split_keys").isEmpty())
+          .isEqualTo(!schema.hasSplitKeys());
       if (modified) {
         Modifications.modifyTables(schema, cohash, true);
       }

@@ -169,6 +169,16 @@ record SyntheticSchema(String name, List<SyntheticTable> tables, int batchCount)
         "sparse", List.of(models, recalls, devices, readings, alarms, repairs), 1);
   }
 
+  boolean hasSplitKeys() {
+    return tables.stream().anyMatch(SyntheticTable::hasSplitThreshold);
+  }
+
+  /** Returns this schema after making each key with {@code rowCount} children a split key. */
+  SyntheticSchema splitKeys(int rowCount) {
+    tables.forEach(table -> table.setSplitThreshold(rowCount));
+    return new SyntheticSchema(name + " with split keys", tables, batchCount);
+  }
+
   /** Creates and loads the tables; {@code distributed} says whether the database is Cohash. */
   void loadTables(Connection connection, boolean distributed) throws SQLException {
     try (Statement statement = connection.createStatement()) {

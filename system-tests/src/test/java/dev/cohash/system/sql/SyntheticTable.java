@@ -141,6 +141,17 @@ final class SyntheticTable {
                     random.nextInt(60)));
   }
 
+  boolean hasSplitThreshold() {
+    return distribution.contains("split_threshold");
+  }
+
+  /** Makes a root table split each key that has {@code rowCount} rows in one child table. */
+  void setSplitThreshold(int rowCount) {
+    if (distribution.startsWith("DISTRIBUTED BY")) {
+      distribution += " WITH (split_threshold = %d)".formatted(rowCount);
+    }
+  }
+
   /** Returns the DDL for Cohash, or without constraints and distribution for another database. */
   String formatDefinition(boolean distributed) {
     List<String> elements = new ArrayList<>();
