@@ -93,8 +93,12 @@ final class JoinBounder {
     } else {
       result = boundLeftRows();
     }
-    return result.replaceUnseenRows(
-        new UnseenRowJoin(join, left, right, context).joinUnseenRows(isRightUnique));
+    List<UnseenRows> unseenRows = new ArrayList<>(new UnseenRowJoin(join, left, right, context).joinUnseenRows(isRightUnique));
+    if (!context.canExecute() && !isRightUnique && (join.type() == JoinType.INNER || join.type() == JoinType.LEFT) && !getMatchableUnseenRows().isEmpty()) {
+      // A left row allows for one unseen match, but it may have any number of them.
+      unseenRows.add(UnseenRows.UNKNOWN);
+    }
+    return result.replaceUnseenRows(unseenRows);
   }
 
   /**
