@@ -1,0 +1,70 @@
+# Heavy keys
+
+## The problem
+
+A customer with 3% of the orders makes one of 4,000 partitions 120 times the mean. That partition is
+always late, and 95% of the 5% samples know of its rows only what the manifest says. Spreading those
+rows breaks the rule on which every local plan rests: that all rows of a root key are in one partition.
+
+## Where the root row is
+
+An order needs its customer in its own partition, for the join index and for joins.
+
+| Option | Assessment |
+|---|---|
+| Store further orders without a parent, and broadcast the customer | Storage derives a child's parent key from the join index, so the format and the engine would change. The broadcast needs the home partition, which a sample usually lacks. |
+| Hidden tables for the rows of split keys | Every key check, upsert and schema change would span two tables. |
+| Copies marked in the segments, where children are | The starting design. It needs a format change, a scan mode, and a record of which partitions have a copy. |
+| An ordinary copy in every partition, and one in the manifest | Chosen; the others were not built. |
+
+Each partition stays a consistent database, so storage, the engine, compaction and repair did not change,
+and a cascading delete is the same delete sent to every partition. A scan of the root table is
+`key NOT IN (split keys)` in the partitions plus constant rows from the manifest. That counts each row once, at
+the query's load version, whichever partitions answer. A join from a child reads the copies and keeps its plan.
+The price: splitting, updating or deleting such a root row writes to all partitions.
+
+## Planning
+
+The derived properties are conservative: the root key of a table with split keys determines a partition
+only below a filter that rejects them. The planner and the estimator both read these properties, so a
+missed rewrite gathers too many rows or widens an interval, but does not give a wrong answer.
+
+A group, window or join on the root key is planned twice, for regular keys and for split or NULL keys, with
+the filters moved down to the scans. The first copy is the usual local plan; the second uses the rules that
+already existed for NULL keys. Rules before distribution ignore split keys, so the join order is the same. A query
+is first distributed as if no key were split, so that whether it is refused (0A000) does not depend on the data.
+
+`count(DISTINCT customer_id)` became two filtered counts. Otherwise every customer would travel to the
+coordinator, and the estimate would be that of an arbitrary distinct count.
+
+## Detection
+
+The threshold is three quarters of a partition's mean row count in a child table, and at least 1,000 rows, so that a
+home partition stays below twice the mean. A Boyer-Moore vote in 65,536 hash buckets finds a batch's frequent
+keys in fixed memory. Counters in the metadata would have had to be merged between concurrent batches;
+instead the manifest's bound of the largest family rules out nearly all keys, and the home partition counts the
+stored rows of at most 16 others. The batch that crosses the threshold is already spread. Stored rows never move, so
+a child of a split key is in one of two partitions.
+
+No new protocol was needed for races. A batch that changes the split rows declares a write of those root keys
+and of one reserved key, so it conflicts with an upsert of the same row and with any other such batch.
+
+## What failed
+
+Exact answers matched DuckDB from the first run. Intervals did not: those of a self-join on the customer covered
+in 0 of 5 samples. The bounds of a join in the partitions allowed each row one unseen match in a broadcast. That is right for a
+unique key, but the gathered orders of a split key are not unique and mostly unseen. Such a join now has no upper bound.
+
+## Measurements
+
+MEASUREMENTS
+
+## What remains
+
+- Only a root whose primary key is its hash key and one integer or text column is split, by at most 100 keys.
+- Only direct children are counted: a customer with few but enormous orders is not detected.
+- A key stays split until its row is deleted.
+- Pairs of rows of one split key could be scaled by the squared sampling ratio; they are only bounded from below.
+- `count(DISTINCT order_id)` over `customers LEFT JOIN orders` sends the values to the coordinator, and
+  its interval is wide: a relative half-width of 7.2 against 0.41 without heavy keys (2 million lines, 10 of 200 partitions).
+  An average over `lag` by customer has 8.1 against 1.1.
