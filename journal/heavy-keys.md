@@ -39,8 +39,9 @@ coordinator, and the estimate would be that of an arbitrary distinct count.
 
 ## Detection
 
-The threshold is three quarters of a partition's mean row count in a child table, and at least 1,000 rows, so that a
-home partition stays below twice the mean. A Boyer-Moore vote in 65,536 hash buckets finds a batch's frequent
+The threshold is half of a partition's mean row count in a child table, and at least 500 rows; a table under 10,000 rows
+is never split. The first guess, three quarters and 1,000, left the largest partition at 2.1 times the mean, since keys
+just below the threshold share partitions. A Boyer-Moore vote in 65,536 hash buckets finds a batch's frequent
 keys in fixed memory. Counters in the metadata would have had to be merged between concurrent batches;
 instead the manifest's bound of the largest family rules out nearly all keys, and the home partition counts the
 stored rows of at most 16 others. The batch that crosses the threshold is already spread. Stored rows never move, so
@@ -57,7 +58,8 @@ unique key, but the gathered orders of a split key are not unique and mostly uns
 
 ## Measurements
 
-MEASUREMENTS
+With splitting forced on, 6,900 random queries returned the same exact answers as DuckDB. One of those that also ran on a sample, a
+six-table join, failed there with 54000. The 36 pricing queries equal DuckDB on data with five heavy keys.
 
 ## What remains
 

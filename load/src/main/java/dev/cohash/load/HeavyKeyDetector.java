@@ -18,8 +18,9 @@ import java.util.stream.IntStream;
 
 /** Finds the root keys that have too many rows in one child table, the rows of a batch included. */
 final class HeavyKeyDetector {
-  private static final long MIN_THRESHOLD = 1_000;
-  private static final double THRESHOLD_TO_MEAN_PARTITION_RATIO = 0.75;
+  private static final long MIN_TABLE_ROW_COUNT = 10_000;
+  private static final long MIN_THRESHOLD = 500;
+  private static final double THRESHOLD_TO_MEAN_PARTITION_RATIO = 0.5;
 
   /** How many keys one batch may count the stored rows of. */
   private static final int MAX_LOOKUP_COUNT = 16;
@@ -65,9 +66,11 @@ final class HeavyKeyDetector {
     threshold =
         Objects.requireNonNullElse(
             root.splitThreshold(),
-            Math.max(
-                MIN_THRESHOLD,
-                (long) (THRESHOLD_TO_MEAN_PARTITION_RATIO * rowCount / partitionCount)));
+            rowCount < MIN_TABLE_ROW_COUNT
+                ? Table.SPLITTING_DISABLED
+                : Math.max(
+                    MIN_THRESHOLD,
+                    (long) (THRESHOLD_TO_MEAN_PARTITION_RATIO * rowCount / partitionCount)));
     long maxStoredCount =
         IntStream.range(0, partitionCount).mapToLong(this::getMaxStoredCount).max().orElseThrow();
     long proportionalCount = (long) (threshold * (batchRowCount / rowCount) / 2);

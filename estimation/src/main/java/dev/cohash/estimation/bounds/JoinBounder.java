@@ -93,8 +93,13 @@ final class JoinBounder {
     } else {
       result = boundLeftRows();
     }
-    List<UnseenRows> unseenRows = new ArrayList<>(new UnseenRowJoin(join, left, right, context).joinUnseenRows(isRightUnique));
-    if (!context.canExecute() && !isRightUnique && (join.type() == JoinType.INNER || join.type() == JoinType.LEFT) && !getMatchableUnseenRows().isEmpty()) {
+    List<UnseenRows> unseenRows =
+        new ArrayList<>(
+            new UnseenRowJoin(join, left, right, context).joinUnseenRows(isRightUnique));
+    if (!context.canExecute()
+        && !isRightUnique
+        && (join.type() == JoinType.INNER || join.type() == JoinType.LEFT)
+        && !getMatchableUnseenRows().isEmpty()) {
       // A left row allows for one unseen match, but it may have any number of them.
       unseenRows.add(UnseenRows.UNKNOWN);
     }

@@ -64,31 +64,31 @@ class KeySplittingTest {
   @Test
   void splitsAKeyThatBecomesHeavyInALaterBatch() throws SQLException {
     createTables("");
-    execute(connection, formatOrders(1, 0, 600));
-    execute(connection, formatOrders(2, 0, 999));
+    execute(connection, formatOrders(1, 0, 9_400));
+    execute(connection, formatOrders(2, 0, 499));
     assertThat(listSplitKeys()).isEmpty();
     String oldVersion =
         queryColumn(connection, "SELECT load_version FROM cohash.cluster").getFirst();
 
-    execute(connection, formatOrders(1, 600, 1_100));
-    execute(connection, formatOrders(1, 1_100, 5_000));
-
+    execute(connection, formatOrders(1, 9_400, 9_600));
     assertThat(listSplitKeys()).containsExactly("1");
-    assertThat(queryColumn(connection, "SELECT max(row_count) < 1200 FROM cohash.partitions"))
+    execute(connection, formatOrders(1, 9_600, 15_000));
+
+    assertThat(queryColumn(connection, "SELECT max(row_count) < 10200 FROM cohash.partitions"))
         .containsExactly("t");
     assertThat(queryColumn(connection, "SELECT sum(row_count) FROM cohash.partitions"))
-        .containsExactly(Integer.toString(5_999 + CUSTOMER_COUNT));
+        .containsExactly(Integer.toString(15_499 + CUSTOMER_COUNT));
     assertThat(queryColumn(connection, "SELECT count(*) FROM customers"))
         .containsExactly(Integer.toString(CUSTOMER_COUNT));
-    assertThat(countOrders()).containsExactly("1 retail 5000", "2 retail 999");
+    assertThat(countOrders()).containsExactly("1 retail 15000", "2 retail 499");
     execute(connection, "SET cohash.load_version = " + oldVersion);
-    assertThat(countOrders()).containsExactly("1 retail 600", "2 retail 999");
+    assertThat(countOrders()).containsExactly("1 retail 9400", "2 retail 499");
   }
 
   @Test
   void splitsNoKeyIfTheOptionIsOff() throws SQLException {
     createTables("WITH (split_threshold = off)");
-    execute(connection, formatOrders(1, 0, 2_000));
+    execute(connection, formatOrders(1, 0, 10_000));
     assertThat(listSplitKeys()).isEmpty();
     assertSqlState(
         "22023",
