@@ -61,6 +61,17 @@ unique key, but the gathered orders of a split key are not unique and mostly uns
 With splitting forced on, 6,900 random queries returned the same exact answers as DuckDB. One of those that also ran on a sample, a
 six-table join, failed there with 54000. The 36 pricing queries equal DuckDB on data with five heavy keys.
 
+Generated retail data, 20 million lines in 4 batches, 4,000 partitions, in-process cluster:
+
+| Data | Split keys | Largest partition / mean | The same with the first threshold |
+|---|---|---|---|
+| Five keys with 3% each | 30 | 1.85 | 2.11 |
+| Default | 44 | 1.77 | 2.27 |
+
+The default data splits keys too, because its customers follow a Zipf distribution. At 5% of the partitions, the
+intervals with the five keys were 0.99 times as wide as without them for the median pricing query, and 1.27 times for the
+worst (three samples a query, too few to judge coverage). The cost of detection in a load was not measured separately.
+
 ## What remains
 
 - Only a root whose primary key is its hash key and one integer or text column is split, by at most 100 keys.
