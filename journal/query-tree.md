@@ -63,3 +63,9 @@ partition with no live replica is therefore given up only after a fresh probe ha
   moves.
 - Failover was immediate for every suspected node. On a cold 16-node cluster confined to 4 cores, the first
   query made 6,750 executions for 4,000 partitions. See [hedging.md](hedging.md).
+- On real machines, seven queries were refused in the 4 s after a machine resumed from a 30 s pause, one with
+  "2,888 down" while 32 nodes were healthy. The likely cause, reproduced in simulation (500 and 967 partitions
+  included): a resumed node is at once an aggregator again, its peers have closed their idle connections, and
+  it took each closed connection for a dead peer. Admission then saw no throughput and shrank the samples.
+  Now only a failed reconnection means down, and a node that was down is not an aggregator for 30 s if another
+  can be.

@@ -32,6 +32,9 @@ public final class HealthMonitor implements NodeHealth {
   /** A second aggregator keeps its connections open and its code compiled, for a fast failover. */
   private static final int AGGREGATOR_COUNT = 2;
 
+  /** A node that returns is busy reconnecting and catching up, and would delay its whole cell. */
+  private static final Duration RECOVERY_PERIOD = Duration.ofSeconds(30);
+
   private final Transport transport;
   private final FailureDetector detector;
   private final Map<Address, CellStatus> statuses = new HashMap<>();
@@ -73,7 +76,10 @@ public final class HealthMonitor implements NodeHealth {
     List<Address> others = new ArrayList<>();
     for (Address member : cell.addresses()) {
       if (detector.getStatus(member) == PeerStatus.RESPONSIVE) {
-        (isPreferred(member, cell) ? preferred : others).add(member);
+        (isPreferred(member, cell) && !detector.hasRecoveredWithin(member, RECOVERY_PERIOD)
+                ? preferred
+                : others)
+            .add(member);
       }
     }
     return (preferred.isEmpty() ? others : preferred).stream().limit(AGGREGATOR_COUNT).toList();

@@ -261,6 +261,43 @@ class DispatchScenarioTest {
     IntStream.range(0, 10).forEach(_ -> assertExact(cluster.runQuery(), ofMillis(300)));
   }
 
+  /**
+   * Keeps the aggregators from reaching other nodes for {@code duration}, as a reconnection does.
+   */
+  private static void reconnectNodes(SimulatedCluster cluster, int nodeCount, Duration duration) {
+    cluster.simulation.setNetworkPartition(
+        (sender, receiver) ->
+            sender.host().equals(receiver.host())
+                && (sender.port() <= nodeCount) != (receiver.port() <= nodeCount));
+    cluster.simulation.scheduleTask(
+        duration, () -> cluster.simulation.setNetworkPartition((_, _) -> false));
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      for (int peerId = nodeCount; peerId < cluster.nodes.length; peerId++) {
+        cluster.nodes[nodeId].reportDisconnect(cluster.nodes[peerId].getLocalAddress());
+      }
+    }
+  }
+
+  @Test
+  void doesNotAggregateOnANodeThatHasJustResumed() {
+    SimulatedCluster cluster = createCluster(16);
+    cluster.nodes[0].pauseProcess();
+    cluster.simulation.runFor(ofSeconds(30));
+    cluster.nodes[0].resumeProcess();
+    reconnectNodes(cluster, 1, ofSeconds(4));
+    for (int queryIndex = 0; queryIndex < 20; queryIndex++) {
+      cluster.simulation.runFor(ofMillis(50));
+      assertExact(cluster.runQuery(), ofMillis(300));
+    }
+  }
+
+  @Test
+  void waitsForPeersWhoseConnectionsClosedButWereNotRefused() {
+    SimulatedCluster cluster = createCluster(16);
+    reconnectNodes(cluster, 2, ofMillis(400));
+    assertExact(cluster.runQuery(), ofMillis(600));
+  }
+
   @Test
   void sendsTwoMessagesPerNodeAt10000Nodes() {
     SimulatedCluster cluster = new SimulatedCluster(1, 10_000, 20_000);

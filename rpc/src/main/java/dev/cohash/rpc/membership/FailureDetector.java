@@ -42,6 +42,12 @@ public final class FailureDetector {
   private static final class Peer {
     boolean isSilent;
     boolean isDisconnected;
+
+    /** Whether reconnecting failed too. One closed connection says little about the peer. */
+    boolean isRefusing;
+
+    boolean hasRecovered;
+    long recoveryTimeNanos;
     boolean isWarm = true;
     long silenceStartNanos;
     long pingTimeNanos;
@@ -87,19 +93,29 @@ public final class FailureDetector {
       if (nowNanos - peer.pingTimeNanos < intervalNanos) {
         return;
       }
-    } else {
-      peer.isSilent = true;
-      peer.silenceStartNanos = nowNanos;
     }
-    peer.pingTimeNanos = nowNanos;
-    transport.sendMessage(address, new Ping(nowNanos));
+    sendPing(address, peer);
+  }
+
+  private void sendPing(Address address, Peer peer) {
+    peer.pingTimeNanos = eventLoop.getTimeNanos();
+    if (!peer.isSilent) {
+      peer.isSilent = true;
+      peer.silenceStartNanos = peer.pingTimeNanos;
+    }
+    transport.sendMessage(address, new Ping(peer.pingTimeNanos));
   }
 
   /** Records that a message arrived from {@code address}. */
   public void recordMessage(Address address) {
     Peer peer = getPeer(address);
+    if (peer.isSilent && isDown(address, DOWN_TIMEOUT)) {
+      peer.hasRecovered = true;
+      peer.recoveryTimeNanos = eventLoop.getTimeNanos();
+    }
     peer.isSilent = false;
     peer.isDisconnected = false;
+    peer.isRefusing = false;
   }
 
   /** Records that a timer due at {@code dueNanos} runs only now. Peers are not charged for that. */
@@ -132,12 +148,21 @@ public final class FailureDetector {
         : PeerStatus.RESPONSIVE;
   }
 
-  /** Returns whether the peer is disconnected, or suspected and silent for {@code timeout}. */
+  /**
+   * Returns whether the peer refuses connections, or is suspected and silent for {@code timeout}.
+   */
   public boolean isDown(Address address, Duration timeout) {
     Peer peer = getPeer(address);
-    return peer.isDisconnected
+    return peer.isRefusing
         || (getStatus(address) == PeerStatus.SUSPECTED
             && eventLoop.getTimeNanos() - peer.silenceStartNanos >= timeout.toNanos());
+  }
+
+  /** Returns whether the peer was down within the last {@code period}. */
+  public boolean hasRecoveredWithin(Address address, Duration period) {
+    Peer peer = getPeer(address);
+    return peer.hasRecovered
+        && eventLoop.getTimeNanos() - peer.recoveryTimeNanos < period.toNanos();
   }
 
   /** Returns false if the peer's last pong said that it has not compiled its query path. */
@@ -162,10 +187,11 @@ public final class FailureDetector {
 
   private void handleDisconnect(Address address) {
     Peer peer = getPeer(address);
-    if (!peer.isDisconnected) {
+    if (peer.isDisconnected) {
+      peer.isRefusing = true;
+    } else {
       // If only the connection failed, this ping opens another and clears the suspicion.
-      peer.isSilent = false;
-      probePeer(address);
+      sendPing(address, peer);
       peer.isDisconnected = true;
     }
   }

@@ -154,7 +154,8 @@ public final class SimulatedTransport implements Transport, EventLoop {
     disconnectListeners.add(listener);
   }
 
-  void reportDisconnect(Address peer) {
+  /** Tells this process that its connection with {@code peer} has closed. */
+  public void reportDisconnect(Address peer) {
     execute(() -> disconnectListeners.forEach(listener -> listener.accept(peer)));
   }
 
