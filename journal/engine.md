@@ -5,8 +5,8 @@ Every query visits every node, and a full-size partition has 100 to 200 million 
 decides whether answers are exact. The target is 5 times less CPU than single-threaded DuckDB, with
 no query worse. The same code must also run 500 tiny partitions in microseconds each.
 
-**The target is not met through the protocol**: the geometric mean is about 4, and the current figures
-are in [docs/performance.md](../docs/performance.md#depth). [What is left](#what-is-left) says why.
+**The target is only partly met**: through the protocol the geometric mean was 5.5 in one run on one
+machine and 4.0 on another, and one query is worse than DuckDB. The figures are in [docs/performance.md](../docs/performance.md#depth). [What is left](#what-is-left) says why.
 
 ## Why a Java interpreter
 A throwaway prototype compared hand-built vectorized plans with DuckDB 2.0 on 20 million lines and
@@ -48,7 +48,8 @@ changes landed together, the gain of one is read from the query that isolates it
 a CPU profile; only the rows marked "alone" are from a build that differed in nothing else.
 
 ## Changes
-The first version with morsels (cddb993) stood at 3.0 to 3.8. The guess had been 0.3 ns per row for a
+Through the protocol on the shared host, the mean went from 4.6 and 4.9 (two rounds, 14f5876) to 5.5.
+In-process, the first version with morsels (cddb993) stood at 3.0 to 3.8. The guess had been 0.3 ns per row for a
 simple loop; each cost 0.7 to 1.5 ns, and a query had ten or more. JDK 25 vectorizes neither
 selections, gathers nor plain reductions.
 
@@ -109,7 +110,7 @@ So the engine is near the sum of its passes, and 6 to 45 times above the memory 
 close that gap. With 500 partitions of 4,000 lines, `daily_orders` takes 7 microseconds per partition.
 
 ## What is left
-- Plain scans are only 1.3 to 3 times faster than DuckDB, which has no join to lose there. Not tried:
+- Plain scans are only 1.3 to 3.7 times faster than DuckDB, which has no join to lose there. Not tried:
   comparing packed values without unpacking them, packing several narrow sums into one long, and fused
   loops for common shapes (2.5 times on the grouped scan in the prototype).
 - A query costs the coordinator about 10 ms, a fifth of it JIT compilation, so `daily_orders`, which
@@ -124,3 +125,7 @@ close that gap. With 500 partitions of 4,000 lines, `daily_orders` takes 7 micro
 `RandomPlanTest` compares seeded random plans, on one worker and on three, with a row-at-a-time
 reference. Its data has NULL parent keys, late lines, a text root key and numerics beyond 64 bits.
 `KernelsTest` compares the SIMD kernels with the scalar ones.
+
+One further query, `unit_price > 1.05 * avg(unit_price)` per product, differs from DuckDB, which averages
+in doubles. Its form without a division gives the same result on both, and a third result, so the cause
+is the rounding of ties.

@@ -48,11 +48,13 @@ public final class IndexLookup implements RowLookup {
   public boolean findMatches(ColumnSource left, int rowCount, int[] matches) {
     LongVector column = (LongVector) left.getColumn(ordinalColumnIndex);
     long span = column.max() - column.min();
-    return column.nulls() == null
+    boolean isDenseRange =
+        column.nulls() == null
             && span >= 0
             && span < Math.min(CHUNK_SIZE, rowCount * MAX_RANGE_ROWS_PER_LEFT_ROW)
             && column.min() >= 0
-            && column.max() < scan.getTable().getOrdinalCount()
+            && column.max() < scan.getTable().getOrdinalCount();
+    return isDenseRange
         ? findInRange(column, rowCount, matches)
         : findScattered(column, rowCount, matches);
   }
