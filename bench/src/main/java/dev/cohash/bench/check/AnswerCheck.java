@@ -168,7 +168,7 @@ public final class AnswerCheck {
         String actual = table.getValue(rowIndex, column);
         if (!Objects.equals(low, actual)
             || !Objects.equals(high, actual)
-            || (actual == null || expected == null
+            || ((actual == null || expected == null)
                 ? !Objects.equals(actual, expected)
                 : compareValues(actual, expected) != 0)) {
           violations.add(

@@ -118,32 +118,30 @@ final class BatchCodec {
       nulls[rowIndex] = buffer.get() != 0;
     }
     byte encoding = buffer.get();
-    switch (encoding) {
+    return switch (encoding) {
       case LONG -> {
         LongVector vector =
             new LongVector(new long[rowCount], nulls, buffer.getLong(), buffer.getLong());
         buffer.asLongBuffer().get(vector.values());
         skipBytes(rowCount * Long.BYTES);
-        return vector;
+        yield vector;
       }
       case DOUBLE -> {
         double[] values = new double[rowCount];
         buffer.asDoubleBuffer().get(values);
         skipBytes(rowCount * Double.BYTES);
-        return new DoubleVector(values, nulls);
+        yield new DoubleVector(values, nulls);
       }
-      case TEXT -> {
-        return readText(nulls, rowCount);
-      }
+      case TEXT -> readText(nulls, rowCount);
       case OBJECT -> {
         @Nullable Object[] values = new Object[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
           values[rowIndex] = nulls != null && nulls[rowIndex] ? null : readObject(type);
         }
-        return new ObjectVector(values, nulls);
+        yield new ObjectVector(values, nulls);
       }
       default -> throw new IllegalArgumentException("unknown vector encoding " + encoding);
-    }
+    };
   }
 
   private void writeText(TextVector text, int rowCount) {

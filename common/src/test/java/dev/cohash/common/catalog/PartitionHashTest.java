@@ -37,7 +37,7 @@ class PartitionHashTest {
     Batch keys =
         Batch.fromRows(
             List.of(DataType.BIGINT),
-            LongStream.range(0, PARTITION_COUNT * keysPerPartition)
+            LongStream.range(0, (long) PARTITION_COUNT * keysPerPartition)
                 .mapToObj(index -> List.of(index * stride))
                 .toList());
     int[] counts = new int[PARTITION_COUNT];

@@ -42,7 +42,8 @@ final class DeduplicatingRunner implements FragmentRunner {
             .toList();
     Run request = new Run(plans, fragment.inputs(), deadlineNanos, new CompletableFuture<>());
     Run run = registerRun(request);
-    boolean isFirst = run.result().equals(request.result());
+    @SuppressWarnings("ReferenceEquality") // An equal request may have been registered earlier.
+    boolean isFirst = run == request;
     // A request of an earlier round cannot wait as long. It runs too, and the first result counts.
     if (isFirst
         || (!run.result().isDone()

@@ -299,8 +299,9 @@ class CorrectionTest {
 
   private List<String> sumAmounts(String groupKey) throws SQLException {
     String sql =
-        "SELECT %s AS label, sum(amount) FROM lines JOIN orders USING (order_id) JOIN products USING (sku) LEFT JOIN customers USING (customer_id) GROUP BY 1 ORDER BY 1";
-    List<Map<String, String>> rows = queryRows(connection, sql.formatted(groupKey));
+        "SELECT %s AS label, sum(amount) FROM lines JOIN orders USING (order_id) JOIN products USING (sku) LEFT JOIN customers USING (customer_id) GROUP BY 1 ORDER BY 1"
+            .formatted(groupKey);
+    List<Map<String, String>> rows = queryRows(connection, sql);
     assertThat(rows).allMatch(row -> row.get("_answer").equals("exact"));
     return rows.stream().map(row -> row.get("label") + " " + row.get("sum")).toList();
   }

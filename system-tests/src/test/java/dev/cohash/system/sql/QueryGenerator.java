@@ -4,7 +4,6 @@ import static dev.cohash.system.sql.ExpressionGenerator.formatList;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Streams;
-import dev.cohash.system.sql.GeneratedRelation.Key;
 import dev.cohash.system.sql.GeneratedRelation.Kind;
 import dev.cohash.system.sql.GeneratedRelation.Term;
 import java.util.ArrayList;
@@ -65,7 +64,7 @@ final class QueryGenerator {
     List<Term> items = selection.items().stream().distinct().toList();
     List<Term> outputs =
         items.stream().map(item -> item.replaceSql(random.createAlias("c"))).toList();
-    List<Key> keys =
+    List<GeneratedRelation.Key> keys =
         from.keys().stream()
             .filter(key -> items.containsAll(key.columns()))
             .map(key -> mapKey(key, items, outputs))
@@ -178,7 +177,7 @@ final class QueryGenerator {
   /** Combines the values that two tables have of one key. */
   private GeneratedRelation generateSetOperation() {
     GeneratedRelation left = generateTable(random.pickItem(schema.tables()));
-    Key leftKey = random.pickItem(left.keys());
+    GeneratedRelation.Key leftKey = random.pickItem(left.keys());
     GeneratedRelation right =
         random.pickItem(
             schema.tables().stream()
@@ -189,7 +188,7 @@ final class QueryGenerator {
                 .map(this::generateTable)
                 .filter(table -> !findKeys(table, leftKey.table()).isEmpty())
                 .toList());
-    Key rightKey = random.pickItem(findKeys(right, leftKey.table()));
+    GeneratedRelation.Key rightKey = random.pickItem(findKeys(right, leftKey.table()));
     List<Term> outputs =
         leftKey.columns().stream()
             .map(column -> column.replaceSql(random.createAlias("c")))
@@ -211,7 +210,7 @@ final class QueryGenerator {
     return new GeneratedRelation(
         sql,
         outputs,
-        List.of(new Key(leftKey.table(), outputs)),
+        List.of(new GeneratedRelation.Key(leftKey.table(), outputs)),
         left.partitioned() || right.partitioned());
   }
 
@@ -226,7 +225,7 @@ final class QueryGenerator {
               Kind.fromSqlType(column.sqlType()),
               samples.isEmpty() ? List.of("1") : samples));
     }
-    List<Key> keys = new ArrayList<>();
+    List<GeneratedRelation.Key> keys = new ArrayList<>();
     if (!table.primaryKey.isEmpty()) {
       keys.add(createKey(table, table, table.primaryKey, columns));
     }
@@ -283,9 +282,9 @@ final class QueryGenerator {
   private Optional<String> matchKeys(
       GeneratedRelation left, GeneratedRelation right, boolean allowReplicated) {
     List<String> conditions = new ArrayList<>();
-    for (Key leftKey : left.keys()) {
+    for (GeneratedRelation.Key leftKey : left.keys()) {
       if (allowReplicated || leftKey.table().isPartitioned()) {
-        for (Key rightKey : findKeys(right, leftKey.table())) {
+        for (GeneratedRelation.Key rightKey : findKeys(right, leftKey.table())) {
           conditions.add(
               Streams.zip(
                       leftKey.columns().stream(),
@@ -387,21 +386,23 @@ final class QueryGenerator {
         : correlations;
   }
 
-  private static List<Key> findKeys(GeneratedRelation relation, SyntheticTable table) {
+  private static List<GeneratedRelation.Key> findKeys(
+      GeneratedRelation relation, SyntheticTable table) {
     return relation.keys().stream().filter(key -> key.table().equals(table)).toList();
   }
 
-  private static Key createKey(
+  private static GeneratedRelation.Key createKey(
       SyntheticTable keyTable, SyntheticTable table, List<String> columnNames, List<Term> columns) {
-    return new Key(
+    return new GeneratedRelation.Key(
         keyTable,
         columnNames.stream()
             .map(name -> columns.get(table.columns.indexOf(table.getColumn(name))))
             .toList());
   }
 
-  private static Key mapKey(Key key, List<Term> originals, List<Term> replacements) {
-    return new Key(
+  private static GeneratedRelation.Key mapKey(
+      GeneratedRelation.Key key, List<Term> originals, List<Term> replacements) {
+    return new GeneratedRelation.Key(
         key.table(),
         key.columns().stream().map(column -> replacements.get(originals.indexOf(column))).toList());
   }

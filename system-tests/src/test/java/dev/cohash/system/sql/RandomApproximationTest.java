@@ -186,7 +186,7 @@ final class RandomApproximationTest {
       }
       Double firstNumber = Doubles.tryParse(first);
       Double secondNumber = Doubles.tryParse(second);
-      return firstNumber == null || secondNumber == null
+      return (firstNumber == null || secondNumber == null)
           ? first.compareTo(second) <= 0
           : firstNumber <= secondNumber + 1e-9 * Math.abs(secondNumber);
     }

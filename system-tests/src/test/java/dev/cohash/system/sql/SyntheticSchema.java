@@ -218,8 +218,8 @@ record SyntheticSchema(String name, List<SyntheticTable> tables, int batchCount)
           int parentRow = reference.parentRows().get(rowIndex);
           earliest = Math.max(earliest, batchIndexes.get(reference.parent())[parentRow]);
         }
-        indexes[rowIndex] =
-            Math.max(earliest, Math.min(random.nextInt(batchCount), random.nextInt(batchCount)));
+        int firstDraw = random.nextInt(batchCount);
+        indexes[rowIndex] = Math.max(earliest, Math.min(firstDraw, random.nextInt(batchCount)));
       }
       batchIndexes.put(table, indexes);
     }
