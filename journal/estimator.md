@@ -96,6 +96,13 @@ until a group has about 100 contributions gave 99.5%. The price: groups of 40 cu
 from ±16% to ±43%, although only one of them can hold the key. The rule is off when under 4% is
 missing.
 
+**Margins that each cover can be added.** A run on new seeds found two more failures. A sum by
+category of product totals covered 84.6% at 99.8%: each product's margin had shrunk, since a hit is
+rare for one product, but it is not rare for a hundred. Groups that a later aggregate or window reads
+no longer shrink, which gives 100% at ±8.9% instead of ±5.1%. And the total of all but 12 customers
+covered 91.2% at 90%, because the margin allowed only for a typical omitted family; it now allows
+for the largest missing one. The tables above were measured before both fixes.
+
 **Moments are nearly free.** They cost 3 to 5 µs per partition, and a second aggregation of each
 (partition, group) row. With partitions of only 1,000 lines, node time is typically 1.2 to 1.7
 times that of `exact` mode, which computes none; 2.3 times with 17,000 groups and 6 to 8 times with

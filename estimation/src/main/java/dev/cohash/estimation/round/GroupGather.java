@@ -99,13 +99,15 @@ final class GroupGather implements GatherTask {
           finishGroups(BoundedPlan.createCertain(decomposition.createFinalPlan(mergedRows)));
     }
     Set<Expression> smoothExpressions = design.smoothExpressions();
+    boolean isSummedAgain = Plans.containsMatch(scope.query(), this::summarizesGroups);
     PlanNode candidates =
         new GroupCandidates(aggregate, source, scope, replicatedQueries)
             .findCandidates()
             .orElse(null);
     return context -> {
       GroupEstimator estimator =
-          new GroupEstimator(decomposition, mergedRows, sample, this::getOrigin, context);
+          new GroupEstimator(
+              decomposition, mergedRows, sample, this::getOrigin, isSummedAgain, context);
       BoundedPlan seen = estimator.estimateGroups(smoothExpressions);
       BoundedPlan groups = finishGroups(seen);
       if (aggregate.keys().isEmpty()) {
@@ -152,6 +154,11 @@ final class GroupGather implements GatherTask {
       case PERCENTILE_CONT, PERCENTILE_DISC -> "seen values at a lower and a higher rank";
       default -> "determined by the group keys";
     };
+  }
+
+  private boolean summarizesGroups(PlanNode node) {
+    return (node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window)
+        && Plans.containsMatch(node.getInputs().getFirst(), aggregate::equals);
   }
 
   private boolean groupsFamilies() {

@@ -58,18 +58,21 @@ public final class GroupEstimator {
 
   /**
    * @param origins returns a call over the plan of {@code sample} that has the values of a call
+   * @param isSummedAgain whether a later operator adds up the bounds of several groups
    */
   public GroupEstimator(
       AggregateDecomposition decomposition,
       Batch mergedRows,
       PartitionSample sample,
       Function<AggregateCall, AggregateCall> origins,
+      boolean isSummedAgain,
       BoundingContext context) {
     this.decomposition = decomposition;
     this.sample = sample;
     this.origins = origins;
 
-    interval = ScoreInterval.createInterval(context);
+    ScoreInterval requested = ScoreInterval.createInterval(context);
+    interval = requested != null && isSummedAgain ? requested.allowForRareHits() : requested;
     valueSets = new ValueSetEstimator(decomposition, sample, origins, context);
     groups = valueSets.readGroups(mergedRows);
     supports = groups.readSums(decomposition.getSupport());

@@ -27,15 +27,24 @@ final class ScoreInterval {
       double squares, double degrees, double contributorCount, Range jumps, double step) {}
 
   private final double errorRate;
+  private final boolean ignoresRareHits;
   private final double[] quantiles = new double[MAX_DEGREES + 1];
 
-  private ScoreInterval(double errorRate) {
+  private ScoreInterval(double errorRate, boolean ignoresRareHits) {
+    this.ignoresRareHits = ignoresRareHits;
     this.errorRate = errorRate;
   }
 
   /** Returns intervals at the error rate of {@code context}, or null if it requires hard bounds. */
   static @Nullable ScoreInterval createInterval(BoundingContext context) {
-    return context.requiresHardBounds() ? null : new ScoreInterval(context.getErrorRate());
+    return context.requiresHardBounds() ? null : new ScoreInterval(context.getErrorRate(), true);
+  }
+
+  /**
+   * Returns intervals that may be added up: what is rare in each group is not rare in their sum.
+   */
+  ScoreInterval allowForRareHits() {
+    return new ScoreInterval(errorRate, false);
   }
 
   /** Returns whether an event is too rare for the interval to have to allow for it. */
@@ -60,7 +69,7 @@ final class ScoreInterval {
     double hitProbability = (evidence.contributorCount() + 1) * ratio;
     // If no missing partition is likely to contribute, any interval around the seen total covers.
     double scale =
-        isRare(hitProbability)
+        ignoresRareHits && isRare(hitProbability)
             ? Math.pow(hitProbability / (BoundingContext.RARE_EVENT_SHARE * errorRate), 2)
             : 1;
     return new Range(

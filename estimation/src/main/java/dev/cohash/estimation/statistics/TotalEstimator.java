@@ -243,7 +243,16 @@ final class TotalEstimator {
       // The rare event is then a family that the query leaves out.
       double omitted = Math.min(family.getMagnitude(), Math.abs(mean));
       jumps = jumps.spanRange(new Range(-omitted, omitted));
-      step = Math.max(step, 2 * omitted);
+      // Half a step is added to each margin, and must hold the largest such family.
+      step =
+          Math.max(
+              step,
+              2
+                  * Math.max(
+                      omitted,
+                      Math.min(
+                          profile.largestFamily().getMagnitude(),
+                          LARGE_FAMILY_FACTOR * Math.abs(mean))));
     }
     return new ScoreInterval.Evidence(
         residualSquares, partitionCount - 1, getContributorCount(group), jumps, step);

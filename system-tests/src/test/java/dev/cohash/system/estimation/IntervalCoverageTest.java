@@ -69,6 +69,19 @@ final class IntervalCoverageTest {
   }
 
   @Test
+  void coversASumOfRareGroupsWhenFewPartitionsAreMissing() throws IOException {
+    List<PricingQuery> queries =
+        CoverageReport.listConstructQueries().stream()
+            .filter(query -> query.name().equals("outer_join_totals"))
+            .toList();
+    try (InProcessWarehouse warehouse =
+        InProcessWarehouse.createRetail(directory, 1000, new RetailSpec(103, 100_000, 0), 1)) {
+      drawSamples(warehouse, queries, List.of(99.8), 300);
+    }
+    assertThat(report.listFailures()).isEmpty();
+  }
+
+  @Test
   void isNarrowWhenFewPartitionsAreMissing() throws IOException {
     try (InProcessWarehouse warehouse =
         InProcessWarehouse.createRetail(directory, 500, new RetailSpec(SEED, 400_000, 0), 1)) {
