@@ -77,3 +77,5 @@ The nodes' remembered version then stops exact answers. The fault injector does 
   a paused coordinator is always late.
 - **Unsynced writes and network partitions.** A killed process keeps its page cache. Use `--url` against
   machines that lose power.
+- **Split keys, automatic rebuilds, schema changes and batches without an id.** The workload has no heavy
+  key and no DDL after its start, and no node stays down for the grace period.
