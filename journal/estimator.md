@@ -103,6 +103,13 @@ no longer shrink, which gives 100% at ±8.9% instead of ±5.1%. And the total of
 covered 91.2% at 90%, because the margin allowed only for a typical omitted family; it now allows
 for the largest missing one. The tables above were measured before both fixes.
 
+**Half a contribution suffices for continuity.** In the peak scenario, revenue by segment and month
+covered about 90% twice. With one of 4,000 partitions missing and 2 million lines it covered 91.4%
+in 200 draws: the missing total is then a single, skewed contribution. The term now grows to a whole
+contribution as the expected number of missing ones falls. With one of 1,000 missing and 500,000
+lines it covers 97.6% in 1,000 draws; the first configuration was not run again. This also came after
+the tables above.
+
 **Moments are nearly free.** They cost 3 to 5 µs per partition, and a second aggregation of each
 (partition, group) row. With partitions of only 1,000 lines, node time is typically 1.2 to 1.7
 times that of `exact` mode, which computes none; 2.3 times with 17,000 groups and 6 to 8 times with

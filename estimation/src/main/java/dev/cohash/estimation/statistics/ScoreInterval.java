@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * share per included share, and w the size of one unseen contribution on that side.
  */
 final class ScoreInterval {
+  /** The expected number of missing contributions at which half of the extra step remains. */
+  private static final double FEW_HITS = 2;
+
   /** Student's distribution hardly changes beyond this many degrees of freedom. */
   private static final int MAX_DEGREES = 200;
 
@@ -97,8 +100,10 @@ final class ScoreInterval {
     double quantileSquared = Math.pow(getQuantile(evidence.degrees()), 2);
     double shift = quantileSquared * ratio * jump / 2;
     double variance = ratio * (1 + ratio) * evidence.squares();
+    // The fewer contributions are missing, the more their total is as skewed as a single one.
+    double stepShare = 0.5 + 0.5 / (1 + evidence.contributorCount() * ratio / FEW_HITS);
     return shift
         + Math.sqrt(shift * shift + quantileSquared * variance)
-        + evidence.step() / (1 + ratio) / 2;
+        + stepShare * evidence.step() / (1 + ratio);
   }
 }

@@ -82,6 +82,19 @@ final class IntervalCoverageTest {
   }
 
   @Test
+  void coversSkewedGroupsWhenOnePartitionIsMissing() throws IOException {
+    List<PricingQuery> queries =
+        PricingQuery.listQueries().stream()
+            .filter(query -> query.name().equals("monthly_segment_revenue"))
+            .toList();
+    try (InProcessWarehouse warehouse =
+        InProcessWarehouse.createRetail(directory, 1000, new RetailSpec(1, 500_000, 0), 1)) {
+      drawSamples(warehouse, queries, List.of(99.9), CoverageReport.CONCLUSIVE_ANSWER_COUNT);
+    }
+    assertThat(report.listFailures()).isEmpty();
+  }
+
+  @Test
   void isNarrowWhenFewPartitionsAreMissing() throws IOException {
     try (InProcessWarehouse warehouse =
         InProcessWarehouse.createRetail(directory, 500, new RetailSpec(SEED, 400_000, 0), 1)) {
