@@ -117,6 +117,38 @@ times that of `exact` mode, which computes none; 2.3 times with 17,000 groups an
 18% on the two pricing queries with many groups and 48% on 157,000. I left them in, since that is
 about 1% over the mix and would need a second set of rules for the jump.
 
+## The pass criterion of short runs
+
+A fault run with 3 draws failed on a cell (one query at one level) that covered in 1 of them. Commit
+`9b08132` then replaced the criterion for cells of under 1,000 answers, three standard errors of a normal
+approximation, by an exact binomial test at the same nominal level of 0.135%. What follows is a second,
+independent reading by a model that did not write the change. It computed both rules for every size from 1
+to 999, with whole answers missing at a true rate of 7%, and ran no cluster.
+
+| Answers | Misses that fail: old | Its false alarms | Misses that fail: new | Its false alarms |
+|---:|---:|---:|---:|---:|
+| 3 | 2 | 1.40% | 3 | 0.034% |
+| 10 | 4 | 0.36% | 5 | 0.031% |
+| 40 | 8 | 0.59% | 10 | 0.034% |
+| 300 | 35 | 0.22% | 36 | 0.120% |
+| 999 | 95 | 0.18% | 96 | 0.121% |
+
+**The old test was invalid there.** With 0.21 expected misses the normal approximation does not hold, and
+it raised ten times the false alarms that it intended. Over 97 queries at exactly 93%, that is more than
+one failing cell per level.
+
+**The new test has the same nominal level, but fails less often.** From 1,000 answers on, the two are
+identical: any coverage below 93% fails. At every smaller size the new one needs one or two more misses.
+That is the cost of the correct level: its threshold is the lowest that keeps false alarms under 0.135%, so
+no valid threshold is stricter. `IntervalCoverageTest` uses the same rule, and all but one of its sample counts
+are under 1,000. For wrong `present` rows the new test needs at most one more error, and up to two fewer in
+larger cells, because the old one used the variance of 7% for a limit of 5%. Violations such as a wrong exact
+value fail at once under both.
+
+The verdict is that the replacement is right, and that it does not clear the cell that prompted it. Two
+misses in three have a probability of 1.4%, which is expected among a few hundred cells, but a query that
+covers only half of the time also passes three draws in 7 runs of 8. Only more fault draws can decide it.
+
 ## Partitions that were cut off
 
 If run time depends on the matching rows, the missing partitions are the large contributors, and in

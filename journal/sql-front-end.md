@@ -4,7 +4,7 @@
 Analysts and their tools send PostgreSQL. The front end must read it with PostgreSQL's meaning: a
 wrong precedence or coercion is a wrong answer that is labeled exact. It must also accept the
 catalog queries of psql and pgjdbc, and Cohash's own `DISTRIBUTED` and `COLOCATE WITH` clauses. The
-initial design named Apache Calcite for parsing and validation.
+starting design named Apache Calcite for parsing and validation.
 
 ## Parsers measured
 Two corpora: 52 one-line cases of the dialect (casts, intervals, keyword aliases, string forms,
@@ -31,7 +31,7 @@ select list, and REPEATABLE READ, which Cohash refuses on purpose.
 The best use of a library would have been JSqlParser behind a token adapter, with a second grammar
 for DDL and utility statements, tree rotations to repair `||` and `^`, and a check that none of its
 many clauses from other dialects was set. That is more code than a grammar of about 250 lines, and
-`a = b IS NULL` would still not parse. It was not built. **Departure from the design:** Cohash has
+`a = b IS NULL` would still not parse. It was not built. **Departure from the starting design:** Cohash has
 its own grammar, compiled by ANTLR, and no Calcite.
 
 The grammar holds only what the binder implements, so no clause can be parsed and then ignored. The

@@ -4,7 +4,7 @@
 
 The simulations run the production state machines, but with fake disks, a fake Raft log and no SQL, and
 their authors also wrote their invariants. Nothing showed that a client of real processes gets what the
-README promises. `cohash verify` was written from the documents, by someone who wrote none of the
+README promises. `cohash verify` was written from the documents, by a model that wrote none of the
 product. It uses only the PostgreSQL protocol, signals and data directories.
 
 ## Finding the commit order
