@@ -226,7 +226,7 @@
           <configuration>
             <compilerArgs>
               <arg>--add-modules=jdk.incubator.vector</arg>
-              <arg>-Xlint:-incubating</arg>
+              <arg>-Xlint:-incubating,-options</arg>
             </compilerArgs>
           </configuration>
         </plugin>

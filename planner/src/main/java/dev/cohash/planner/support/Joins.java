@@ -165,7 +165,9 @@ public final class Joins {
     boolean isLeftSplit = left.kind() == PartitionKey.Kind.SPLIT_KEY;
     boolean isRightSplit = right.kind() == PartitionKey.Kind.SPLIT_KEY;
     return left.tableId() == right.tableId()
-        && (isLeftSplit || isRightSplit ? isLeftSplit != isRightSplit : left.kind() == right.kind())
+        && ((isLeftSplit || isRightSplit)
+            ? isLeftSplit != isRightSplit
+            : left.kind() == right.kind())
         && IntStream.range(0, left.columns().size())
             .allMatch(
                 index ->
