@@ -47,3 +47,7 @@ others, but an internal error left DuckDB unusable; the test now opens it again 
 
 DuckDB 2.0's six wrong results are all in queries with `EXISTS` or `NOT IN`.
 I had taken the reference for infallible, and `random.referenceUrl` was added to settle these.
+
+A second run at `5d3a029`, from seed 200,000, compared 4,800 queries on each of the five schemas, two of them
+after upserts and deletes, in 11 minutes. None of its 24,000 results differed, which brings the total to
+100,936. [heavy-keys.md](heavy-keys.md) has the run with splitting forced on.
