@@ -149,6 +149,11 @@ The verdict is that the replacement is right, and that it does not clear the cel
 misses in three have a probability of 1.4%, which is expected among a few hundred cells, but a query that
 covers only half of the time also passes three draws in 7 runs of 8. Only more fault draws can decide it.
 
+The same command with `--fault-draws 12`, at `6201e29`, gave about ten approximate answers per query and kind
+of fault. Pooled coverage was 98.1% with paused and 98.0% with killed nodes. Two queries stayed under 93% with
+both: `enormous_row_group` (85.0% and 88.9%) and `heavy_keys_half_price` (90.0% and 88.9%). Ten answers from
+five nodes cannot tell that from chance, so the question is still open, and those two are where to look.
+
 ## Partitions that were cut off
 
 If run time depends on the matching rows, the missing partitions are the large contributors, and in

@@ -206,6 +206,24 @@ class ProtocolTest {
   }
 
   @Test
+  void servesOneThousandOpenConnections() throws SQLException {
+    List<Connection> connections = new ArrayList<>();
+    try {
+      while (connections.size() < 1000) {
+        connections.add(cluster.openConnection());
+      }
+      assertThat(queryColumn(connections.getFirst(), "SELECT count(*) FROM numbers"))
+          .containsExactly("100");
+      assertThat(queryColumn(connections.getLast(), "SELECT count(*) FROM numbers"))
+          .containsExactly("100");
+    } finally {
+      for (Connection connection : connections) {
+        connection.close();
+      }
+    }
+  }
+
+  @Test
   void refusesWrongCredentialsAndDatabases() {
     String url = cluster.getSqlUrl();
     assertSqlState("28P01", () -> SqlUrl.openConnection(url.replace("@", "x@")));
