@@ -187,3 +187,11 @@ rather than an extension: extending until the interval is narrow stops on sample
 their variance. It is off by default, because it makes answers approximate that could be exact.
 For half of a total over 500 partitions and a target of 2% (`MaxErrorTest`, 200 queries), the final
 sample averaged 190 partitions, with a median half-width of 1.5% and 96.5% coverage.
+
+## Each construct with more draws
+
+`IntervalCoverageTest` draws 10 samples per construct and level, which detects only gross faults. One run at
+`27c824e` with that count raised to 100 (35 constructs, 200 partitions, in process) gave a lowest coverage of
+100.0%, 99.4%, 96.9% and 97.8% at 1%, 5%, 50% and 99% of the partitions. Open-ended intervals, which count as
+covering, were 6.3%, 1.9%, 0.7% and 0.7%; those of `order_frequency`, an aggregate grouped by a per-customer
+count, are open at every level.
