@@ -34,8 +34,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     subcommands = {CoverageCommand.class, LoadBenchCommand.class, DepthCommand.class},
-    description =
-        "Runs the peak scenario on a new local cluster, and checks every answer against DuckDB.")
+    description = "Runs the peak scenario on a new local cluster, and checks every answer.")
 public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec commandSpec;
 

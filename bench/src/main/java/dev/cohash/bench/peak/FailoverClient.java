@@ -9,7 +9,8 @@ import java.util.List;
 
 /** One analyst's connection. When it breaks, the query is sent to the next coordinator. */
 final class FailoverClient implements AutoCloseable {
-  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+  /** A coordinator that has lost power or is paused does not close its connections. */
+  private static final Duration SOCKET_TIMEOUT = PeakOptions.DEADLINE.plusSeconds(2);
 
   private final List<String> sqlUrls;
   private int urlIndex;

@@ -51,4 +51,17 @@ public final class PeakOptions {
       paramLabel = "SEED",
       description = "Determines arrivals, literals and faults.")
   long faultSeed = 1;
+
+  /** What supplies the true results. */
+  enum ReferenceKind {
+    DUCKDB,
+    CLUSTER
+  }
+
+  @Option(
+      names = "--reference",
+      paramLabel = "SOURCE",
+      description =
+          "Of the true results: duckdb, or cluster for exact queries after the run. The second is for data too large for DuckDB, and runs of under 10 minutes.")
+  ReferenceKind reference = ReferenceKind.DUCKDB;
 }

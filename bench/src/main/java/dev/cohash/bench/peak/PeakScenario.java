@@ -1,8 +1,5 @@
 package dev.cohash.bench.peak;
 
-import dev.cohash.bench.check.AnswerCheck;
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ReferenceDatabase;
 import dev.cohash.bench.retail.RetailGenerator;
 import dev.cohash.bench.retail.RetailSpec;
 import dev.cohash.launcher.SqlUrl;
@@ -16,16 +13,12 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /** Runs the peak scenario on a cluster that holds the retail history, then checks every answer. */
 public final class PeakScenario {
@@ -61,17 +54,17 @@ public final class PeakScenario {
       ClusterCounters before = ClusterCounters.readCounters(cluster);
       List<QueryRecord> records = sendQueriesUnderFaults(driver, loader, faultLog, random);
       ClusterCounters after = ClusterCounters.readCounters(cluster);
-      progress.printf("Checking %d answers against DuckDB%n", records.size());
-      List<String> violations = new ArrayList<>();
-      List<PeakReport.Outcome> outcomes =
-          checkAnswers(
-              records, startVersion, startVersion - earlierBatchCount, faultLog, violations);
-      return new PeakReport(
-          outcomes,
-          violations,
-          loader,
-          after.getExecutionRatioSince(before),
-          after.getCpuTimeSince(before));
+      progress.printf("Checking %d answers%n", records.size());
+      try (Reference reference = openReference(startVersion - earlierBatchCount)) {
+        List<PeakReport.Outcome> outcomes =
+            new RunChecker(reference, faultLog).checkAnswers(records);
+        return new PeakReport(
+            outcomes,
+            RunChecker.listViolations(outcomes, startVersion),
+            loader,
+            after.getExecutionRatioSince(before),
+            after.getCpuTimeSince(before));
+      }
     }
   }
 
@@ -117,72 +110,13 @@ public final class PeakScenario {
     }
   }
 
-  /** Replays the live batches into DuckDB, and checks each answer at its own load version. */
-  private List<PeakReport.Outcome> checkAnswers(
-      List<QueryRecord> records,
-      long startVersion,
-      long historyVersion,
-      FaultLog faultLog,
-      List<String> violations)
-      throws IOException, SQLException {
-    List<PeakReport.Outcome> outcomes = new ArrayList<>();
-    try (ReferenceDatabase reference =
-        new ReferenceDatabase(cluster.getScratchDirectory(), generator)) {
-      reference.loadBatch(generator.getSpec().getHistoryBatch(0, 1));
-      int liveBatchCount = 0;
-      Map<Long, List<QueryRecord>> recordsByVersion =
-          records.stream()
-              .collect(
-                  Collectors.groupingBy(
-                      record -> record.answer() == null ? 0 : record.answer().loadVersion(),
-                      TreeMap::new,
-                      Collectors.toList()));
-      for (Map.Entry<Long, List<QueryRecord>> entry : recordsByVersion.entrySet()) {
-        while (historyVersion + liveBatchCount < entry.getKey()) {
-          reference.loadBatch(
-              generator.getSpec().getLiveBatch(liveBatchCount++, options.loadLineCount));
-        }
-        outcomes.addAll(
-            entry.getValue().parallelStream()
-                .map(record -> checkAnswer(record, reference, faultLog))
-                .toList());
-      }
-    }
-    for (PeakReport.Outcome outcome : outcomes) {
-      QueryRecord record = outcome.query();
-      if (outcome.check() != null) {
-        outcome.check().getViolations().stream()
-            .limit(1)
-            .forEach(violation -> violations.add("%s in %s".formatted(violation, record.sql())));
-      }
-      LabeledAnswer answer = record.answer();
-      if (answer != null
-          && answer.exact()
-          && answer.loadVersion() < startVersion + record.acknowledgedBatchCount()) {
-        violations.add(
-            "P4: an exact answer at load version %d omits an acknowledged batch"
-                .formatted(answer.loadVersion()));
-      }
-    }
-    outcomes.sort(Comparator.comparingLong(outcome -> outcome.query().arrivalNanos()));
-    return outcomes;
-  }
-
-  private static PeakReport.Outcome checkAnswer(
-      QueryRecord record, ReferenceDatabase reference, FaultLog faultLog) {
-    try {
-      AnswerCheck check =
-          record.answer() == null
-              ? null
-              : new AnswerCheck(record.answer(), reference.runQuery(record.sql()));
-      return new PeakReport.Outcome(
-          record,
-          check,
-          faultLog.isEveryPartitionHealthy(
-              record.arrivalNanos(), record.arrivalNanos() + record.latencyNanos()));
-    } catch (SQLException e) {
-      throw new IllegalStateException("DuckDB failed on " + record.sql(), e);
-    }
+  private Reference openReference(long historyVersion) throws IOException, SQLException {
+    return switch (options.reference) {
+      case DUCKDB ->
+          new DuckDbReference(
+              cluster.getScratchDirectory(), generator, options.loadLineCount, historyVersion);
+      case CLUSTER -> new ClusterReference(cluster.getSqlUrls());
+    };
   }
 
   /** Returns how many live batches earlier runs have loaded. */

@@ -1,0 +1,85 @@
+package dev.cohash.bench.peak;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.cohash.bench.check.AnswerCheck;
+import dev.cohash.bench.check.LabeledAnswer;
+import dev.cohash.bench.peak.PeakReport.Outcome;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+
+/** Checks each answer of a run against the true result at its own load version. */
+final class RunChecker {
+  private final Reference reference;
+  private final FaultLog faultLog;
+
+  RunChecker(Reference reference, FaultLog faultLog) {
+    this.reference = reference;
+    this.faultLog = faultLog;
+  }
+
+  /** Returns the outcomes in order of arrival. */
+  List<Outcome> checkAnswers(List<QueryRecord> records) throws IOException, SQLException {
+    List<Outcome> outcomes = new ArrayList<>();
+    Map<Long, List<QueryRecord>> recordsByVersion =
+        records.stream()
+            .collect(
+                groupingBy(
+                    record -> record.answer() == null ? 0 : record.answer().loadVersion(),
+                    TreeMap::new,
+                    toList()));
+    for (Map.Entry<Long, List<QueryRecord>> entry : recordsByVersion.entrySet()) {
+      reference.advanceToVersion(entry.getKey());
+      entry.getValue().stream()
+          .gather(Gatherers.mapConcurrent(reference.getConcurrency(), this::checkAnswer))
+          .forEach(outcomes::add);
+    }
+    outcomes.sort(Comparator.comparingLong(outcome -> outcome.query().arrivalNanos()));
+    return outcomes;
+  }
+
+  /** Returns the broken promises of a run that began at load version {@code startVersion}. */
+  static List<String> listViolations(List<Outcome> outcomes, long startVersion) {
+    List<String> violations = new ArrayList<>();
+    for (Outcome outcome : outcomes) {
+      QueryRecord record = outcome.query();
+      LabeledAnswer answer = record.answer();
+      if (answer == null) {
+        continue;
+      }
+      Objects.requireNonNull(outcome.check()).getViolations().stream()
+          .limit(1)
+          .forEach(violation -> violations.add("%s in %s".formatted(violation, record.sql())));
+      if (answer.exact() && answer.loadVersion() < startVersion + record.acknowledgedBatchCount()) {
+        violations.add(
+            "P4: an exact answer at load version %d omits an acknowledged batch"
+                .formatted(answer.loadVersion()));
+      }
+    }
+    return violations;
+  }
+
+  private Outcome checkAnswer(QueryRecord record) {
+    try {
+      AnswerCheck check =
+          record.answer() == null
+              ? null
+              : new AnswerCheck(record.answer(), reference.runQuery(record.sql()));
+      return new Outcome(
+          record,
+          check,
+          faultLog.isEveryPartitionHealthy(
+              record.arrivalNanos(), record.arrivalNanos() + record.latencyNanos()));
+    } catch (SQLException e) {
+      throw new IllegalStateException("the reference failed on " + record.sql(), e);
+    }
+  }
+}
