@@ -8,7 +8,6 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.common.vector.Vector;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundedValue;
 import dev.cohash.estimation.bounds.BoundingContext;
@@ -27,7 +26,6 @@ final class EstimatedRows {
    */
   record Column(
       DataType type,
-      Vector estimates,
       double[] encodedEstimates,
       double[] lows,
       double[] highs,
@@ -83,7 +81,6 @@ final class EstimatedRows {
         column =
             new Column(
                 outputs.get(index).type(),
-                rows.columns().get(index),
                 parts.get(0),
                 parts.get(1),
                 parts.get(2),

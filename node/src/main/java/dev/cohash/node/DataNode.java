@@ -7,7 +7,6 @@ import dev.cohash.node.query.EngineBackend;
 import dev.cohash.node.query.NodeWarmUp;
 import dev.cohash.node.query.QueryService;
 import dev.cohash.node.replication.ReplicationService;
-import dev.cohash.rpc.Address;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.PauseInjection;
@@ -20,25 +19,24 @@ import java.util.SplittableRandom;
 /** The services of a data node process. All of its threads are daemon threads. */
 public final class DataNode implements AutoCloseable {
   private final Closer resources;
-  private final Address address;
 
-  private DataNode(Closer resources, Address address) {
+  private DataNode(Closer resources) {
     this.resources = resources;
-    this.address = address;
   }
 
   /** Opens the store and starts listening. Registration continues in the background. */
   public static DataNode start(NodeConfig config) {
     Closer resources = Closer.create();
     try {
-      return new DataNode(resources, startServices(config, resources));
+      startServices(config, resources);
+      return new DataNode(resources);
     } catch (RuntimeException exception) {
       closeResources(resources);
       throw exception;
     }
   }
 
-  private static Address startServices(NodeConfig config, Closer resources) {
+  private static void startServices(NodeConfig config, Closer resources) {
     ReplicaStore store = ReplicaStore.open(config.dataDirectory());
     resources.register(store::close);
     Transport transport = new NettyTransport(config.address(), config.security());
@@ -68,12 +66,6 @@ public final class DataNode implements AutoCloseable {
     if (config.faultInjection()) {
       transport.registerBlockingHandler(PauseInjection.class, ProcessPauser::pauseProcess);
     }
-    return transport.getLocalAddress();
-  }
-
-  /** Returns the address that the node listens on. */
-  public Address getAddress() {
-    return address;
   }
 
   @Override

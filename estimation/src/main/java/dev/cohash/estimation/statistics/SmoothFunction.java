@@ -26,7 +26,6 @@ public final class SmoothFunction {
   private record Step(
       @Nullable ScalarFunction function, int left, int right, int inputIndex, double constant) {}
 
-  private final Expression expression;
   private final List<Variable> inputs;
   private final List<Step> steps = new ArrayList<>();
   private final List<Integer> divisorSteps = new ArrayList<>();
@@ -35,7 +34,7 @@ public final class SmoothFunction {
   private final double[] adjoints;
 
   SmoothFunction(Expression expression) {
-    this.expression = expression;
+
     this.inputs = List.copyOf(Expressions.getVariables(expression));
     addSteps(expression);
     values = new double[steps.size()];
@@ -105,10 +104,6 @@ public final class SmoothFunction {
               : call;
       default -> call;
     };
-  }
-
-  Expression getExpression() {
-    return expression;
   }
 
   List<Variable> getInputs() {

@@ -98,10 +98,6 @@ final class TotalEstimator {
     return weights;
   }
 
-  double getSeenTotal(int group) {
-    return totals[group];
-  }
-
   /** Returns the total of the partitions that stand for the missing ones. */
   double getScaledTotal(int group) {
     return totals[group] - outlierTotals[group];
