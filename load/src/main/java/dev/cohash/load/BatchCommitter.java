@@ -34,6 +34,7 @@ final class BatchCommitter {
 
   private record StagedBatch(
       long stagingId,
+      ClusterState state,
       BatchRouter.Routing routing,
       List<PartitionDelta> deltas,
       Set<Integer> removingPartitions) {}
@@ -43,6 +44,7 @@ final class BatchCommitter {
   private final BatchContents contents;
   private final @Nullable BatchIdentity identity;
   private @Nullable Long openStagingId;
+  private boolean splitsNewKeys = true;
 
   BatchCommitter(
       LoadContext context,
@@ -67,6 +69,10 @@ final class BatchCommitter {
           return reportRepeat(
               committed.get().loadVersion(),
               committed.get().contentDigest().equals(identity.contentDigest()));
+        }
+        if (staged != null && lostSplitRace(staged, state)) {
+          splitsNewKeys = false;
+          staged = null;
         }
         BatchRouter.Routing routing = staged == null ? null : routeRows(state, (_, _, _, _) -> {});
         if (staged == null
@@ -111,6 +117,20 @@ final class BatchCommitter {
 
   void checkKeys() {
     var _ = routeRows(readState(), (_, _, _, _) -> {});
+  }
+
+  /**
+   * Returns whether the batch changes split keys that a concurrent batch has changed first. It then
+   * leaves its heavy keys to a later batch, or only one of many concurrent batches would commit in
+   * each round of staging.
+   */
+  @SuppressWarnings("ReferenceEquality") // A manifest shares the unchanged rows of its predecessor.
+  private static boolean lostSplitRace(StagedBatch staged, ClusterState state) {
+    return staged.routing().splitRows().keySet().stream()
+        .anyMatch(
+            tableId ->
+                state.manifest().splitRows().get(tableId)
+                    != staged.state().manifest().splitRows().get(tableId));
   }
 
   /** With no batch after the checked version, only a stale read can have caused the conflict. */
@@ -171,6 +191,7 @@ final class BatchCommitter {
           (System.nanoTime() - encodedNanos) / 1_000_000);
       return new StagedBatch(
           stagingId,
+          state,
           routing,
           staged,
           Set.copyOf(
@@ -179,7 +200,7 @@ final class BatchCommitter {
   }
 
   private BatchRouter.Routing routeRows(ClusterState state, BatchRouter.RowSink sink) {
-    try (BatchRouter router = new BatchRouter(context, state, rowSpool)) {
+    try (BatchRouter router = new BatchRouter(context, state, rowSpool, splitsNewKeys)) {
       return router.routeChunks(contents, sink);
     }
   }

@@ -13,7 +13,6 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.metadata.BatchCommit;
 import dev.cohash.metadata.ClusterState;
@@ -62,6 +61,7 @@ final class BatchRouter implements AutoCloseable {
   private final LoadContext context;
   private final ClusterState state;
   private final SpoolFile rowSpool;
+  private final boolean splitsNewKeys;
   private final DeletedKeys deletedKeys;
   private final KeyLocator locator;
   private final SpoolFile scratchSpool;
@@ -79,7 +79,8 @@ final class BatchRouter implements AutoCloseable {
   private long routeDigest;
   private final Map<Integer, KeyRanges> keyRanges = new HashMap<>();
 
-  BatchRouter(LoadContext context, ClusterState state, SpoolFile rowSpool) {
+  BatchRouter(LoadContext context, ClusterState state, SpoolFile rowSpool, boolean splitsNewKeys) {
+    this.splitsNewKeys = splitsNewKeys;
     this.context = context;
     this.state = state;
     this.rowSpool = rowSpool;
@@ -100,7 +101,7 @@ final class BatchRouter implements AutoCloseable {
       List<RowChunk.Spooled> tableChunks =
           contents.chunks().stream().filter(chunk -> chunk.table().id() == table.id()).toList();
       KeySplitter splitter = splitters.get(table.id());
-      if (splitter != null) {
+      if (splitter != null && splitsNewKeys) {
         splitter.detectKeys(contents.chunks(), rowSpool);
       }
       if (!tableChunks.isEmpty()) {
@@ -135,11 +136,7 @@ final class BatchRouter implements AutoCloseable {
 
   /** Returns the ranges by which concurrent batches that write {@code keys} are detected. */
   static KeyRanges coverKeys(Batch keys) {
-    return KeyRanges.coverValues(
-        keys.columns().getFirst() instanceof LongVector column
-                && keys.types().getFirst().kind().isInteger()
-            ? Arrays.copyOf(column.values(), keys.rowCount())
-            : PartitionHash.hashRows(keys, 0));
+    return KeyRanges.coverValues(KeyLocator.getRangeValues(keys));
   }
 
   private RowRole getRole(int tableId) {

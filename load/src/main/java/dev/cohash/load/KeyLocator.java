@@ -11,6 +11,7 @@ import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.KeyRanges;
 import dev.cohash.rpc.load.FindKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the partitions of stored rows by primary key, at one load version; a row that the batch
- * deletes counts as absent. It asks only the partitions whose key range in the manifest admits a
- * key, so new ascending keys cost no request. Thread-safe.
+ * deletes counts as absent. It asks only for keys in the ranges that batches have written, and only
+ * the partitions whose range in the manifest admits them, so a new run of keys costs no request.
+ * Thread-safe.
  */
 final class KeyLocator {
   /** Receives the stored values of some columns of the rows that one partition holds. */
@@ -93,6 +95,14 @@ final class KeyLocator {
     return locations;
   }
 
+  /** Returns the value that represents each of {@code keys} in {@link KeyRanges}. */
+  static long[] getRangeValues(Batch keys) {
+    return keys.columns().getFirst() instanceof LongVector column
+            && keys.types().getFirst().kind().isInteger()
+        ? Arrays.copyOf(column.values(), keys.rowCount())
+        : PartitionHash.hashRows(keys, 0);
+  }
+
   /** Returns the partition of each key, if the key determines it. */
   private int @Nullable [] hashKeys(Table table, Batch keys) {
     if (table.distribution() instanceof Distribution.Hashed(List<Integer> columnIndexes)
@@ -107,8 +117,13 @@ final class KeyLocator {
   private void addPartitions(
       KeySearch search, Table table, Batch keys, int @Nullable [] candidates) {
     int partitionCount = state.catalog().partitionCount();
+    KeyRanges writtenKeys = context.metadata().getWrittenKeys(table.id());
+    long[] rangeValues = getRangeValues(keys);
     if (candidates == null) {
-      int[] keyIndexes = IntStream.range(0, keys.rowCount()).toArray();
+      int[] keyIndexes =
+          IntStream.range(0, keys.rowCount())
+              .filter(keyIndex -> writtenKeys.containsValue(rangeValues[keyIndex]))
+              .toArray();
       double[] sortedValues = getSortedValues(keys, keyIndexes);
       IntStream.range(REPLICATED_PARTITION_INDEX, table.isReplicated() ? 0 : partitionCount)
           .filter(
@@ -117,7 +132,17 @@ final class KeyLocator {
           .forEach(partitionIndex -> search.addPartition(partitionIndex, keyIndexes));
       return;
     }
-    RowGroups groups = RowGroups.groupRows(candidates, partitionCount);
+    RowGroups groups =
+        RowGroups.groupRows(
+            IntStream.range(0, candidates.length)
+                .map(
+                    keyIndex ->
+                        candidates[keyIndex] >= 0
+                                && writtenKeys.containsValue(rangeValues[keyIndex])
+                            ? candidates[keyIndex]
+                            : KeyIndex.ABSENT)
+                .toArray(),
+            partitionCount);
     for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
       if (!groups.isGroupEmpty(partitionIndex)) {
         int[] keyIndexes = groups.getGroup(partitionIndex);

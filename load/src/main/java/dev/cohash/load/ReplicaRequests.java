@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Gets one answer for each of some partitions. A partition is asked on one replica, and on the next
@@ -36,6 +37,9 @@ abstract class ReplicaRequests<R, A> {
   private final Map<Integer, Target> targets = new TreeMap<>();
   private final List<PendingRequest<R>> requests = new ArrayList<>();
   private final Semaphore completions = new Semaphore(0);
+
+  /** Spreads searches over the replicas; every node is one of the replicated tables. */
+  private final int replicaOffset = ThreadLocalRandom.current().nextInt(1 << 20);
 
   ReplicaRequests(LoadContext context) {
     this.context = context;
@@ -87,7 +91,8 @@ abstract class ReplicaRequests<R, A> {
                           context.isNodeUp().test(nodeId) && !target.askedNodeIds.contains(nodeId))
                   .toList();
           if (!candidates.isEmpty()) {
-            int nodeId = candidates.get(target.attemptCount++ % candidates.size());
+            int nodeId =
+                candidates.get((replicaOffset + target.attemptCount++) % candidates.size());
             target.askedNodeIds.add(nodeId);
             target.nextAttemptNanos = nowNanos + SLOW_REQUEST_NANOS;
             partitionsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(partitionIndex);

@@ -40,6 +40,11 @@ public record KeyRanges(long[] bounds) {
     return coverSortedRanges(lows, highs);
   }
 
+  public boolean containsValue(long value) {
+    int position = Arrays.binarySearch(bounds, value);
+    return position >= 0 || ~position % 2 == 1;
+  }
+
   public boolean overlapsWith(KeyRanges other) {
     int index = 0;
     int otherIndex = 0;

@@ -123,6 +123,14 @@ public final class MetadataService implements AutoCloseable {
     return store.findBatch(batchId);
   }
 
+  /**
+   * Returns ranges that cover the primary keys of a table at every version read so far, unless the
+   * table has been dropped.
+   */
+  public KeyRanges getWrittenKeys(int tableId) {
+    return store.getWrittenKeys(tableId);
+  }
+
   /** Returns the last known batch ids, the newest first. */
   public Map<String, CommittedBatch> listRecentBatches(int maxCount) {
     return store.listRecentBatches(maxCount);

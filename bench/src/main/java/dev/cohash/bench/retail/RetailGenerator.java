@@ -51,23 +51,30 @@ public final class RetailGenerator {
     return batchDirectory.resolve(table.getTableName() + ".csv");
   }
 
+  /** Returns the numbers of the rows of {@code table} in {@code batch}, or of their orders. */
+  OrderRange getRowNumbers(RetailTable table, OrderRange batch) {
+    return switch (table) {
+      case STORES -> new OrderRange(0, RetailModel.STORE_COUNT);
+      case PRODUCTS -> new OrderRange(0, spec.getProductCount());
+      case PROMOTIONS -> new OrderRange(0, RetailModel.PROMOTION_COUNT);
+      case CUSTOMERS ->
+          new OrderRange(model.countCustomers(batch.start()), model.countCustomers(batch.end()));
+      case ORDERS, LINE_ITEMS -> batch;
+      case RETURNS ->
+          new OrderRange(
+              Math.max(0, batch.start() - model.getReturnLag()),
+              batch.end() - model.getReturnLag());
+    };
+  }
+
   /** Writes a header and the rows of {@code table} in {@code batch}. */
   public void writeTable(RetailTable table, OrderRange batch, OutputStream output)
       throws IOException {
-    OrderRange numbers =
-        switch (table) {
-          case STORES -> new OrderRange(0, RetailModel.STORE_COUNT);
-          case PRODUCTS -> new OrderRange(0, spec.getProductCount());
-          case PROMOTIONS -> new OrderRange(0, RetailModel.PROMOTION_COUNT);
-          case CUSTOMERS ->
-              new OrderRange(
-                  model.countCustomers(batch.start()), model.countCustomers(batch.end()));
-          case ORDERS, LINE_ITEMS -> batch;
-          case RETURNS ->
-              new OrderRange(
-                  Math.max(0, batch.start() - model.getReturnLag()),
-                  batch.end() - model.getReturnLag());
-        };
+    writeRows(table, getRowNumbers(table, batch), output);
+  }
+
+  /** Writes a header and the rows with {@code numbers}, as in {@link #getRowNumbers}. */
+  void writeRows(RetailTable table, OrderRange numbers, OutputStream output) throws IOException {
     output.write((table.getCsvHeader() + "\n").getBytes(UTF_8));
     for (long start = numbers.start();
         start < numbers.end();

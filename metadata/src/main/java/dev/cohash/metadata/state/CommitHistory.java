@@ -3,10 +3,12 @@ package dev.cohash.metadata.state;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Bytes;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.BatchCommit;
 import dev.cohash.metadata.BatchIdentity;
 import dev.cohash.metadata.CommitResult;
 import dev.cohash.metadata.CommittedBatch;
+import dev.cohash.metadata.KeyRanges;
 import dev.cohash.metadata.TableWrite;
 import dev.cohash.metadata.state.Command.UploadChunk;
 import java.util.ArrayList;
@@ -15,9 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The bounded records of earlier commands that make commands idempotent and detect conflicts. */
 final class CommitHistory {
@@ -28,14 +32,20 @@ final class CommitHistory {
   private static final int MAX_FOOTPRINT_COUNT = 1_024;
   private static final int MAX_FOOTPRINT_BOUND_COUNT = 2 << 20;
 
-  /** The contents, for a snapshot. Maps are in insertion order. */
+  /**
+   * The contents, for a snapshot. Maps are in insertion order.
+   *
+   * @param writtenKeys by table id; null in a snapshot that predates this component
+   */
   record Contents(
       Map<String, CommittedBatch> batches,
       Map<Long, CommitResult> outcomes,
       Map<Long, List<TableWrite>> footprints,
       Map<Long, List<String>> catalogNotices,
-      List<UploadChunk> chunks) {
-    static final Contents EMPTY = new Contents(Map.of(), Map.of(), Map.of(), Map.of(), List.of());
+      List<UploadChunk> chunks,
+      @Nullable Map<Integer, KeyRanges> writtenKeys) {
+    static final Contents EMPTY =
+        new Contents(Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
   }
 
   private final SequencedMap<String, CommittedBatch> batches;
@@ -44,7 +54,13 @@ final class CommitHistory {
   private final SequencedMap<Long, List<String>> catalogNotices;
   private final List<UploadChunk> chunks;
 
-  CommitHistory(Contents contents) {
+  private final Map<Integer, KeyRanges> writtenKeys;
+
+  CommitHistory(Contents contents, Catalog catalog) {
+    writtenKeys = new TreeMap<>(Objects.requireNonNullElse(contents.writtenKeys(), Map.of()));
+    if (contents.writtenKeys() == null) {
+      catalog.tables().forEach(table -> writtenKeys.put(table.id(), KeyRanges.ALL));
+    }
     batches = new LinkedHashMap<>(contents.batches());
     outcomes = new TreeMap<>(contents.outcomes());
     footprints = new TreeMap<>(contents.footprints());
@@ -54,7 +70,11 @@ final class CommitHistory {
 
   /** Returns a view that is valid until the next change. */
   Contents getContents() {
-    return new Contents(batches, outcomes, footprints, catalogNotices, chunks);
+    return new Contents(batches, outcomes, footprints, catalogNotices, chunks, writtenKeys);
+  }
+
+  KeyRanges getWrittenKeys(int tableId) {
+    return writtenKeys.getOrDefault(tableId, KeyRanges.EMPTY);
   }
 
   Optional<CommittedBatch> findBatch(String batchId) {
@@ -76,7 +96,7 @@ final class CommitHistory {
     return outcomes.size() < MAX_OUTCOME_COUNT || stagingId > outcomes.firstKey();
   }
 
-  void recordOutcome(BatchCommit commit, CommitResult result) {
+  void recordOutcome(BatchCommit commit, CommitResult result, Catalog catalog) {
     outcomes.put(commit.stagingId(), result);
     evictOldest(outcomes, MAX_OUTCOME_COUNT);
     if (!(result instanceof CommitResult.Committed(long loadVersion))) {
@@ -87,6 +107,11 @@ final class CommitHistory {
       batches.put(identity.batchId(), new CommittedBatch(loadVersion, identity.contentDigest()));
       evictOldest(batches, MAX_BATCH_ID_COUNT);
     }
+    commit
+        .tableWrites()
+        .forEach(
+            write -> writtenKeys.merge(write.tableId(), write.keys(), KeyRanges::computeUnion));
+    writtenKeys.keySet().retainAll(catalog.tables().stream().map(Table::id).toList());
     footprints.put(loadVersion, commit.tableWrites());
     evictOldest(footprints, MAX_FOOTPRINT_COUNT);
     while (footprints.size() > 1 && countFootprintBounds() > MAX_FOOTPRINT_BOUND_COUNT) {

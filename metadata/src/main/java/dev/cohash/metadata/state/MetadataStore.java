@@ -9,6 +9,7 @@ import dev.cohash.metadata.BatchCommit;
 import dev.cohash.metadata.BatchIdentity;
 import dev.cohash.metadata.CommitResult;
 import dev.cohash.metadata.CommittedBatch;
+import dev.cohash.metadata.KeyRanges;
 import dev.cohash.metadata.state.Command.UploadChunk;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.Placement;
@@ -43,7 +44,8 @@ public final class MetadataStore {
 
   private final RecentManifests recentManifests = new RecentManifests();
   private volatile MetadataState state = INITIAL_STATE;
-  private CommitHistory history = new CommitHistory(CommitHistory.Contents.EMPTY);
+  private CommitHistory history =
+      new CommitHistory(CommitHistory.Contents.EMPTY, INITIAL_STATE.catalog());
 
   public MetadataState getState() {
     return state;
@@ -60,6 +62,11 @@ public final class MetadataStore {
 
   public synchronized Map<String, CommittedBatch> listRecentBatches(int maxCount) {
     return history.listRecentBatches(maxCount);
+  }
+
+  /** Returns ranges that cover each primary key that a batch has written to a table. */
+  public synchronized KeyRanges getWrittenKeys(int tableId) {
+    return history.getWrittenKeys(tableId);
   }
 
   /** Applies {@code command}. An invalid one is rejected, and leaves the state as it was. */
@@ -80,7 +87,7 @@ public final class MetadataStore {
 
   public synchronized void loadSnapshot(Path file) throws IOException {
     MetadataSnapshot snapshot = MetadataSnapshot.readFile(file);
-    history = new CommitHistory(snapshot.history());
+    history = new CommitHistory(snapshot.history(), snapshot.state().catalog());
     publishState(snapshot.restoreState());
   }
 
@@ -148,7 +155,7 @@ public final class MetadataStore {
       result = new CommitResult.Committed(editor.appendBatch(commit));
     }
     closeBatch(commit.stagingId(), editor);
-    history.recordOutcome(commit, result);
+    history.recordOutcome(commit, result, state.catalog());
     return result;
   }
 

@@ -225,6 +225,28 @@ class MetadataStoreTest {
     assertSqlState(SqlState.DATA_CORRUPTED, () -> store.loadSnapshot(file));
   }
 
+  @Test
+  void remembersWrittenKeysAcrossSnapshots(@TempDir Path directory) throws IOException {
+    commitBatch(createCommit(null, 0, createInsert(9)));
+    commitBatch(createCommit(null, 1, createInsert(3)));
+    Path file = directory.resolve("snapshot");
+    store.writeSnapshot(file);
+    store = new MetadataStore();
+    store.loadSnapshot(file);
+
+    assertThat(store.getWrittenKeys(TABLE_ID).bounds()).containsExactly(3, 3, 9, 9);
+  }
+
+  @Test
+  void assumesAnyKeyInASnapshotWithoutWrittenKeys() {
+    CommitHistory history =
+        new CommitHistory(
+            new CommitHistory.Contents(Map.of(), Map.of(), Map.of(), Map.of(), List.of(), null),
+            store.getState().catalog());
+
+    assertThat(history.getWrittenKeys(TABLE_ID)).isEqualTo(KeyRanges.ALL);
+  }
+
   private static CatalogChange createView(String name, String dependency) {
     return new CatalogChange.CreateView(
         new View(
