@@ -44,7 +44,7 @@ final class BatchCommitter {
   private final BatchContents contents;
   private final @Nullable BatchIdentity identity;
   private @Nullable Long openStagingId;
-  private boolean splitsNewKeys = true;
+  private boolean countsStoredRows = true;
 
   BatchCommitter(
       LoadContext context,
@@ -71,7 +71,7 @@ final class BatchCommitter {
               committed.get().contentDigest().equals(identity.contentDigest()));
         }
         if (staged != null && lostSplitRace(staged, state)) {
-          splitsNewKeys = false;
+          countsStoredRows = false;
           staged = null;
         }
         BatchRouter.Routing routing = staged == null ? null : routeRows(state, (_, _, _, _) -> {});
@@ -121,8 +121,8 @@ final class BatchCommitter {
 
   /**
    * Returns whether the batch changes split keys that a concurrent batch has changed first. It then
-   * leaves its heavy keys to a later batch, or only one of many concurrent batches would commit in
-   * each round of staging.
+   * splits only the keys that its own rows make heavy, and leaves the others to a later batch; else
+   * only one of many concurrent batches would commit in each round of staging.
    */
   @SuppressWarnings("ReferenceEquality") // A manifest shares the unchanged rows of its predecessor.
   private static boolean lostSplitRace(StagedBatch staged, ClusterState state) {
@@ -200,7 +200,7 @@ final class BatchCommitter {
   }
 
   private BatchRouter.Routing routeRows(ClusterState state, BatchRouter.RowSink sink) {
-    try (BatchRouter router = new BatchRouter(context, state, rowSpool, splitsNewKeys)) {
+    try (BatchRouter router = new BatchRouter(context, state, rowSpool, countsStoredRows)) {
       return router.routeChunks(contents, sink);
     }
   }

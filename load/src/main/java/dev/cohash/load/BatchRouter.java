@@ -61,7 +61,7 @@ final class BatchRouter implements AutoCloseable {
   private final LoadContext context;
   private final ClusterState state;
   private final SpoolFile rowSpool;
-  private final boolean splitsNewKeys;
+  private final boolean countsStoredRows;
   private final DeletedKeys deletedKeys;
   private final KeyLocator locator;
   private final SpoolFile scratchSpool;
@@ -79,8 +79,9 @@ final class BatchRouter implements AutoCloseable {
   private long routeDigest;
   private final Map<Integer, KeyRanges> keyRanges = new HashMap<>();
 
-  BatchRouter(LoadContext context, ClusterState state, SpoolFile rowSpool, boolean splitsNewKeys) {
-    this.splitsNewKeys = splitsNewKeys;
+  BatchRouter(
+      LoadContext context, ClusterState state, SpoolFile rowSpool, boolean countsStoredRows) {
+    this.countsStoredRows = countsStoredRows;
     this.context = context;
     this.state = state;
     this.rowSpool = rowSpool;
@@ -101,8 +102,8 @@ final class BatchRouter implements AutoCloseable {
       List<RowChunk.Spooled> tableChunks =
           contents.chunks().stream().filter(chunk -> chunk.table().id() == table.id()).toList();
       KeySplitter splitter = splitters.get(table.id());
-      if (splitter != null && splitsNewKeys) {
-        splitter.detectKeys(contents.chunks(), rowSpool);
+      if (splitter != null) {
+        splitter.detectKeys(contents.chunks(), rowSpool, countsStoredRows);
       }
       if (!tableChunks.isEmpty()) {
         emitChunks(

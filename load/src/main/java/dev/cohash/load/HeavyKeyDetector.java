@@ -80,7 +80,7 @@ final class HeavyKeyDetector {
   /**
    * Returns at most {@code maxKeyCount} heavy keys other than {@code splitKeys}.
    *
-   * @param selectStoredKeys returns those of some keys that have a stored root row
+   * @param selectStoredKeys returns those of some keys whose stored rows are to be counted
    */
   List<Object> findHeavyKeys(
       Set<Object> splitKeys,

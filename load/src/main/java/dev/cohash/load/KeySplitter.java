@@ -69,8 +69,10 @@ final class KeySplitter {
     }
   }
 
-  /** Finds the keys that the child rows among {@code chunks} make heavy. */
-  void detectKeys(List<RowChunk.Spooled> chunks, SpoolFile rowSpool) {
+  /**
+   * Finds the keys that the child rows among {@code chunks} make heavy, alone or with stored rows.
+   */
+  void detectKeys(List<RowChunk.Spooled> chunks, SpoolFile rowSpool, boolean countsStoredRows) {
     if (Objects.equals(root.splitThreshold(), Table.SPLITTING_DISABLED)
         || state.catalog().partitionCount() == 1) {
       return;
@@ -89,7 +91,7 @@ final class KeySplitter {
                   .findHeavyKeys(
                       rowsByKey.keySet(),
                       MAX_SPLIT_KEY_COUNT - rowsByKey.size() - newKeys.size(),
-                      keys -> readStoredRows(keys).keySet()));
+                      keys -> countsStoredRows ? readStoredRows(keys).keySet() : Set.of()));
         }
       }
     }
