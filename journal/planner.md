@@ -82,8 +82,13 @@ that no rule specializes one of them. `DeduplicatingRunner` then gives equal fra
 CTE that aggregates is scanned once as a side effect; the cost is that filters no longer move into it,
 as with a materialized CTE in PostgreSQL.
 
-Not covered: a repeated subplan that stays inside the partitions is evaluated twice there, possibly on
-two replicas. `row_number()` over ties, or a per-customer float sum, can then differ between the copies.
+A repeated subplan that stays inside the partitions is still evaluated twice there: in two rounds on two
+replicas, whose row order differs after compaction, or by parallel workers, which take morsels in any
+order. Loading the same rows in reverse changed a per-key float sum, an `array_agg` and the row that
+`row_number() = 1` picks. Sharing one result would need every round pinned to one replica, which defeats
+hedging. So `ReproducibleOperators` makes such copies independent of row order: a sort by all columns
+breaks the ties of a window or an `array_agg`, and a float sum is kept exactly and rounded once. Sorting
+would have fixed the sum too, but it buffers every row where the exact sum needs 16 bytes per group.
 
 ## Each rule's own gain
 

@@ -84,8 +84,7 @@ record MorselPlan(
       if (node instanceof PlanNode.Scan scan) {
         return findScanKeys(scan);
       }
-      Set<Variable> keys =
-          node.getInputs().isEmpty() ? null : findKeys(node.getInputs().getFirst());
+      Set<Variable> keys = node.getInputs().isEmpty() ? null : findKeys(skipTieBreaker(node));
       if (keys == null) {
         return null;
       }
@@ -99,6 +98,14 @@ record MorselPlan(
           };
       keys.retainAll(node.getOutputs());
       return isDivisible ? keys : null;
+    }
+
+    /** Returns the first input. A sort below a window matters only within each window partition. */
+    private static PlanNode skipTieBreaker(PlanNode node) {
+      PlanNode input = node.getInputs().getFirst();
+      return node instanceof PlanNode.Window && input instanceof PlanNode.Sort sort
+          ? sort.input()
+          : input;
     }
 
     private boolean addIfLocal(PlanNode node, List<Variable> groupKeys, Set<Variable> keys) {

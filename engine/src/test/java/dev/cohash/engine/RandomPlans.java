@@ -147,6 +147,8 @@ final class RandomPlans {
         orderBy = createSortKeys(List.of(argument));
       }
       case 7 -> arguments = List.of();
+      case 8 ->
+          function = type.kind() == TypeKind.DOUBLE ? AggregateFunction.REPRODUCIBLE_SUM : function;
       default -> {}
     }
     DataType outputType =

@@ -43,7 +43,7 @@ final class ReferenceFunctions {
       return null;
     }
     return switch (call.function()) {
-      case SUM -> computeSum(sorted, call.output().type());
+      case SUM, REPRODUCIBLE_SUM -> computeSum(sorted, call.output().type());
       case MAX -> sorted.getLast();
       case PERCENTILE_DISC -> sorted.get((sorted.size() - 1) / 2);
       case PERCENTILE_CONT ->

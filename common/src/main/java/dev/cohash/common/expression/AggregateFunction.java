@@ -9,6 +9,8 @@ public enum AggregateFunction {
   COUNT,
   /** Exact for integers and numerics. The result has the type of the call's output. */
   SUM,
+  /** A floating-point SUM that is rounded only once, so that the order of rows has no effect. */
+  REPRODUCIBLE_SUM,
   MIN,
   MAX,
   /** The value of any row, for a column that the group keys determine. */

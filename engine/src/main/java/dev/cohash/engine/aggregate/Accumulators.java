@@ -42,6 +42,7 @@ final class Accumulators {
               outputType.kind().isFloatingPoint()
                   ? new FloatSumAccumulator(outputType, limits)
                   : new ExactSumAccumulator(inputTypes.getFirst(), outputType, limits);
+          case REPRODUCIBLE_SUM -> new ReproducibleSumAccumulator(outputType, limits);
           case MIN -> new ExtremeAccumulator(outputType, false, limits);
           case MAX -> new ExtremeAccumulator(outputType, true, limits);
           case ANY_VALUE, SINGLE_VALUE, PERCENTILE_CONT, PERCENTILE_DISC, ARRAY_AGG ->

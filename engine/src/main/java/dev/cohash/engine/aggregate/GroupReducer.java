@@ -50,7 +50,7 @@ final class GroupReducer {
       }
       case PERCENTILE_CONT -> computePercentile(start, end, true);
       case PERCENTILE_DISC -> computePercentile(start, end, false);
-      case COUNT, SUM, MIN, MAX ->
+      case COUNT, SUM, REPRODUCIBLE_SUM, MIN, MAX ->
           throw new IllegalArgumentException(call.function() + " does not collect rows");
     };
   }

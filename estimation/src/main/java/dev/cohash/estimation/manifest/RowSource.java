@@ -304,7 +304,7 @@ public final class RowSource {
       case "COUNT", "ROW_NUMBER", "RANK", "DENSE_RANK", "NTILE" ->
           new Range(0, rowCounts.getMaxRowCount(input, summary, extent));
       case "PERCENT_RANK", "CUME_DIST" -> new Range(0, 1);
-      case "SUM" -> getSumRange(input, arguments.getFirst(), summary, extent);
+      case "SUM", "REPRODUCIBLE_SUM" -> getSumRange(input, arguments.getFirst(), summary, extent);
       case "ARRAY_AGG" -> Range.UNBOUNDED;
       case "LAG", "LEAD" ->
           getRange(arguments.getFirst(), summary).spanRange(getRange(arguments.getLast(), summary));

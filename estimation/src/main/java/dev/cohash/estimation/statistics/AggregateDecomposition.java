@@ -113,7 +113,7 @@ public final class AggregateDecomposition {
                 switch (call.function()) {
                   case COUNT, SUM, MIN, MAX, ANY_VALUE -> true;
                   case PERCENTILE_CONT, PERCENTILE_DISC -> call.arguments().size() == 2;
-                  case SINGLE_VALUE, ARRAY_AGG -> false;
+                  case SINGLE_VALUE, ARRAY_AGG, REPRODUCIBLE_SUM -> false;
                 });
   }
 

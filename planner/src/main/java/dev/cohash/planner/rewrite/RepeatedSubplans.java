@@ -2,33 +2,21 @@ package dev.cohash.planner.rewrite;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.WindowCall;
 import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.RelationEstimator;
 import java.util.IdentityHashMap;
-import java.util.Set;
 
 /**
  * Keeps the occurrences of a repeated subplan identical, by an optimization barrier above each.
  * Their fragments are then equal and run once. That saves a scan, and it is needed for correctness
  * where two runs could differ: in the rounding of a floating-point sum, or in the choice among
- * ties.
+ * ties. Copies inside the partitions do run twice; {@link ReproducibleOperators} makes them agree.
  */
 public final class RepeatedSubplans {
-  private static final Set<WindowCall.Function> TIE_INDEPENDENT_FUNCTIONS =
-      Set.of(
-          WindowCall.Function.RANK,
-          WindowCall.Function.DENSE_RANK,
-          WindowCall.Function.PERCENT_RANK,
-          WindowCall.Function.CUME_DIST,
-          WindowCall.Function.COUNT,
-          WindowCall.Function.MIN,
-          WindowCall.Function.MAX);
 
   private final PlannerContext context;
   private final IdentityHashMap<PlanNode, PlanNode> canonicalForms = new IdentityHashMap<>();
@@ -59,25 +47,16 @@ public final class RepeatedSubplans {
           if (!Barriers.isBarrier(node)) {
             return node;
           }
-          PlanNode input = node.getInputs().getFirst();
+          PlanNode input = ReproducibleOperators.rewritePlan(node.getInputs().getFirst(), context);
           if (!Plans.containsMatch(input, PlanNode.Gather.class::isInstance)
               || context.getProperties(input).isPartitioned()
-              || !Plans.containsMatch(input, RepeatedSubplans::hasFloatingPointSum)) {
+              || !Plans.containsMatch(input, ReproducibleOperators::hasFloatingPointSum)) {
             return input;
           }
           PlanCopy copy = new PlanCopy(input, context);
           return Barriers.createBarrier(
               new PlanNode.Project(copy.getPlan(), copy.restoreOutputs(input.getOutputs())));
         });
-  }
-
-  private static boolean hasFloatingPointSum(PlanNode node) {
-    return node instanceof PlanNode.Aggregate aggregate
-        && aggregate.calls().stream()
-            .anyMatch(
-                call ->
-                    call.function() == AggregateFunction.SUM
-                        && call.output().type().kind().isFloatingPoint());
   }
 
   private void countOccurrences(PlanNode node) {
@@ -97,10 +76,11 @@ public final class RepeatedSubplans {
   private boolean shouldRunOnce(PlanNode node) {
     return switch (node) {
       case PlanNode.Project _, PlanNode.Filter _ -> shouldRunOnce(node.getInputs().getFirst());
-      case PlanNode.Aggregate aggregate -> isGathered(aggregate) || hasFloatingPointSum(aggregate);
-      case PlanNode.Window window ->
-          !window.calls().stream()
-              .allMatch(call -> TIE_INDEPENDENT_FUNCTIONS.contains(call.function()));
+      case PlanNode.Aggregate aggregate ->
+          isGathered(aggregate)
+              || ReproducibleOperators.hasFloatingPointSum(node)
+              || ReproducibleOperators.dependsOnTies(node);
+      case PlanNode.Window _ -> ReproducibleOperators.dependsOnTies(node);
       case PlanNode.Limit limit -> !Barriers.isBarrier(limit);
       default -> false;
     };

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,5 +73,50 @@ final class RepeatedSubplanTest {
       assertThat(ResultTable.executeQuery(connection, sql).rows().getFirst().getFirst())
           .isEqualTo("true");
     }
+  }
+
+  /**
+   * The copies may run on two replicas or on several workers, which read the rows in different
+   * orders. Loading the same rows in reverse stands for that.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT user_id, sum(duration) AS result FROM visits GROUP BY 1",
+        "SELECT user_id, array_agg(duration)::text AS result FROM visits GROUP BY 1",
+        """
+        SELECT user_id, duration AS result
+        FROM (SELECT *, row_number() OVER (PARTITION BY user_id ORDER BY page) AS n FROM visits) v
+        WHERE n = 1"""
+      })
+  void ignoresRowOrderInsidePartitions(String subquery) throws IOException, SQLException {
+    Random random = new Random(2);
+    List<String> lines =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                row ->
+                    "%d\t%d\t%s\n"
+                        .formatted(
+                            row % 50, row % 3, Math.scalb(random.nextGaussian(), row % 7 * 20)))
+            .toList();
+    String sql =
+        """
+        WITH t AS (%s) SELECT user_id, a.result, b.result FROM t a JOIN t b USING (user_id)
+        ORDER BY 1"""
+            .formatted(subquery);
+
+    assertThat(queryVisits(lines.reversed(), sql)).hasSize(50).isEqualTo(queryVisits(lines, sql));
+  }
+
+  private static List<List<String>> queryVisits(List<String> lines, String sql)
+      throws IOException, SQLException {
+    Sql.execute(connection, "DROP TABLE IF EXISTS visits");
+    Sql.execute(
+        connection,
+        "CREATE TABLE visits (user_id integer NOT NULL, page integer, duration float8) DISTRIBUTED BY (user_id)");
+    Sql.copyIn(connection, "COPY visits FROM STDIN", String.join("", lines));
+    return ResultTable.executeQuery(connection, sql).rows().stream()
+        .map(row -> row.subList(0, 3))
+        .toList();
   }
 }
