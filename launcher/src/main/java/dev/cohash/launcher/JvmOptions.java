@@ -4,12 +4,13 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /**
- * The JVM options of a local cluster's processes, which share one machine's cores and memory. See
- * journal/node-jvm.md.
+ * The JVM options of the servers, which depend on how many of them share the machine. Both the
+ * local cluster and {@code bin/cohash} take them from here. See journal/node-jvm.md.
  */
-final class JvmOptions {
+public final class JvmOptions {
   private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
   private static final long MIN_NODE_HEAP_MIB = 256;
   private static final long MIN_COORDINATOR_HEAP_MIB = 1024;
@@ -20,7 +21,14 @@ final class JvmOptions {
 
   private JvmOptions() {}
 
-  static List<String> getOptions(ProcessEntry.Role role, ClusterSpec spec) {
+  /** Prints the options for a role, {@code arguments[0]}, and a count, {@code arguments[1]}. */
+  public static void main(String[] arguments) {
+    ProcessEntry.Role role = ProcessEntry.Role.valueOf(arguments[0].toUpperCase(Locale.ROOT));
+    System.out.println(String.join(" ", getOptions(role, Integer.parseInt(arguments[1]))));
+  }
+
+  /** Returns the options for one of {@code processCount} processes of a role on this machine. */
+  static List<String> getOptions(ProcessEntry.Role role, int processCount) {
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -31,8 +39,8 @@ final class JvmOptions {
                 "-XX:-UsePerfData"));
     options.addAll(
         switch (role) {
-          case COORDINATOR -> getCoordinatorOptions(spec.coordinatorCount());
-          case NODE -> getNodeOptions(spec.nodeCount());
+          case COORDINATOR -> getCoordinatorOptions(processCount);
+          case NODE -> getNodeOptions(processCount);
         });
     return options;
   }

@@ -38,7 +38,7 @@ final class ProcessLauncher {
     List<String> command =
         new ArrayList<>(
             List.of("nohup", Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-    command.addAll(JvmOptions.getOptions(process.role(), cluster.spec()));
+    command.addAll(JvmOptions.getOptions(process.role(), countProcesses(process.role())));
     command.addAll(
         List.of(
             MAIN_CLASS,
@@ -59,6 +59,10 @@ final class ProcessLauncher {
     // Not an option: ProcessHandle reads only the first 4 KiB of a command line.
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     return builder.start().pid();
+  }
+
+  private int countProcesses(ProcessEntry.Role role) {
+    return (int) cluster.processes().stream().filter(process -> process.role() == role).count();
   }
 
   private List<String> getRoleOptions(ProcessEntry process) {
