@@ -1,18 +1,21 @@
 package dev.cohash.coordinator.dispatch;
 
 import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.query.PartitionSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Turns overload into smaller planned samples. It keeps about {@link #WINDOW_SECONDS} of work on
  * the nodes, and holds further queries briefly. A query's sample is chosen when it leaves the
- * queue, when both the backlog and the saturated throughput are known. Work is measured in whole
- * queries of an average user. Confined to the event loop. See journal/admission.md.
+ * queue, when both the backlog and the saturated throughput are known. It never refuses a query: a
+ * wrong estimate only makes a sample too small, and that sample then grows. Work is measured in
+ * whole queries of an average user. Confined to the event loop. See journal/admission.md.
  */
 final class AdmissionController {
   /** A query, as admission sees it. */
@@ -20,10 +23,10 @@ final class AdmissionController {
     /** Starts the query on {@code fraction} of all partitions. */
     void admitQuery(double fraction);
 
-    /** Fails the query, because even its smallest sample cannot finish in time. */
-    void refuseQuery();
+    /** Returns the partitions that responsive nodes have queued or are executing, in any round. */
+    PartitionSet getOutstandingPartitions();
 
-    /** Returns the fraction of all partitions that nodes have queued or are executing. */
+    /** Returns their fraction of all partitions, summed over the rounds. */
     double getOutstandingFraction();
 
     /** Returns the fraction of all partitions that have returned, summed over the rounds. */
@@ -31,20 +34,27 @@ final class AdmissionController {
   }
 
   /** What a query asks for, as fractions of all partitions. */
-  record Demand(String user, double minFraction, double maxFraction, long deadlineNanos) {}
+  record Demand(String user, double minFraction, double maxFraction, long deadlineNanos) {
+    boolean requiresExact() {
+      return minFraction == 1;
+    }
+  }
 
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
   private static final double WINDOW_SECONDS = 0.4;
   private static final double INITIAL_QUERIES_PER_SECOND = 8;
 
   /** Samples are sized to finish within this share of a query's timeout. */
-  private static final double TARGET_TIMEOUT_SHARE = 0.6;
+  static final double TARGET_TIMEOUT_SHARE = 0.6;
 
   /** A query leaves the queue after this share of its timeout, even if the window is full. */
   private static final double MAX_WAIT_SHARE = 0.35;
 
-  /** A query is refused if the work ahead of it lasts beyond this share of its timeout. */
-  private static final double REFUSAL_TIMEOUT_SHARE = 0.9;
+  /** So many queries may occupy the nodes whatever the estimate, which they then correct. */
+  private static final int MIN_CONCURRENCY = 2;
+
+  /** A longer interval between measurements is a pause of this process, not work on the nodes. */
+  private static final Duration MAX_BUSY_INTERVAL = TICK_INTERVAL.multipliedBy(10);
 
   private static final class Entry {
     final Applicant applicant;
@@ -65,9 +75,18 @@ final class AdmissionController {
     long getTimeNanos(double share) {
       return arrivalNanos + (long) (share * (demand.deadlineNanos() - arrivalNanos));
     }
+
+    boolean isOverdue(long nowNanos) {
+      return nowNanos - getTimeNanos(MAX_WAIT_SHARE) >= 0;
+    }
+
+    boolean occupiesNodes() {
+      return applicant.getOutstandingFraction() > sampleFraction / 4;
+    }
   }
 
   private final EventLoop eventLoop;
+  private final Supplier<ServingNodes> servingNodes;
   private final ThroughputEstimator throughput =
       new ThroughputEstimator(INITIAL_QUERIES_PER_SECOND);
   private final UserCosts userCosts = new UserCosts();
@@ -77,15 +96,16 @@ final class AdmissionController {
   private double outstandingWork;
 
   /**
-   * Estimates the share of nodes that have work, as the largest unfinished share of any query. The
-   * time spent waiting for a few slow nodes then hardly lowers the throughput.
+   * The share of nodes that have work. Dividing by it keeps slow nodes, lost nodes and small
+   * samples from lowering the throughput.
    */
   private double utilization;
 
   private long measurementTimeNanos;
   private boolean isTickScheduled;
 
-  AdmissionController(EventLoop eventLoop) {
+  AdmissionController(EventLoop eventLoop, Supplier<ServingNodes> servingNodes) {
+    this.servingNodes = servingNodes;
     this.eventLoop = eventLoop;
     measurementTimeNanos = eventLoop.getTimeNanos();
   }
@@ -101,6 +121,11 @@ final class AdmissionController {
     measureProgress();
     waiting.removeIf(entry -> entry.applicant.equals(applicant));
     running.removeIf(entry -> entry.applicant.equals(applicant));
+    measureUtilization();
+  }
+
+  boolean hasWaitingQueries() {
+    return !waiting.isEmpty();
   }
 
   void recordCost(String user, double nanosPerPartition) {
@@ -112,8 +137,6 @@ final class AdmissionController {
   }
 
   private void measureProgress() {
-    double previousUtilization = utilization;
-    utilization = 0;
     double completedWork = 0;
     outstandingWork = 0;
     outstandingByUser.clear();
@@ -124,14 +147,25 @@ final class AdmissionController {
       addOutstandingWork(entry, entry.applicant.getOutstandingFraction());
     }
     long nowNanos = eventLoop.getTimeNanos();
+    Duration interval = Duration.ofNanos(nowNanos - measurementTimeNanos);
     throughput.recordInterval(
-        Duration.ofNanos(nowNanos - measurementTimeNanos), previousUtilization, completedWork);
+        interval, interval.compareTo(MAX_BUSY_INTERVAL) > 0 ? 0 : utilization, completedWork);
     measurementTimeNanos = nowNanos;
+  }
+
+  private void measureUtilization() {
+    PartitionSet outstanding =
+        PartitionSet.collectUnion(running, entry -> entry.applicant.getOutstandingPartitions());
+    utilization = outstanding.isEmpty() ? 0 : servingNodes.get().computeBusyShare(outstanding);
+  }
+
+  /** Returns the work per second of the nodes that are up. */
+  private double getCapacity() {
+    return throughput.getWorkPerSecond() * servingNodes.get().getUpShare();
   }
 
   private void addOutstandingWork(Entry entry, double fraction) {
     outstandingWork += entry.weight * fraction;
-    utilization = Math.clamp(fraction / entry.sampleFraction, utilization, 1);
     outstandingByUser.merge(entry.demand.user(), entry.weight * fraction, Double::sum);
   }
 
@@ -142,59 +176,53 @@ final class AdmissionController {
   private void admitQueries() {
     measureProgress();
     long nowNanos = eventLoop.getTimeNanos();
-    for (Entry entry : List.copyOf(waiting)) {
-      if (nowNanos - entry.getTimeNanos(MAX_WAIT_SHARE) >= 0) {
+    // The newest first, because an exact query that has waited longer is less likely to finish.
+    for (Entry entry : List.copyOf(waiting).reversed()) {
+      if (entry.isOverdue(nowNanos) && (!entry.demand.requiresExact() || hasSpareExactSlot())) {
         admitEntry(entry);
       }
     }
-    // Counting a user's own work twice leaves half of the window to the others.
-    double window = 2 * WINDOW_SECONDS * throughput.getWorkPerSecond();
     while (!waiting.isEmpty()) {
       Entry next =
           waiting.stream()
               .min(
-                  Comparator.comparingDouble(this::getOutstandingWork)
+                  Comparator.<Entry, Boolean>comparing(entry -> entry.isOverdue(nowNanos))
+                      .thenComparingDouble(this::getOutstandingWork)
                       .thenComparingLong(entry -> entry.demand.deadlineNanos() - nowNanos))
               .orElseThrow();
-      // Two queries at once show whether throughput grows with concurrency.
-      if (outstandingWork + getOutstandingWork(next) > window && !hasSpareSlot()) {
+      // Counting a user's own work twice leaves half of the window to the others.
+      if (outstandingWork + getOutstandingWork(next) > 2 * WINDOW_SECONDS * getCapacity()
+          && running.stream().filter(Entry::occupiesNodes).count() >= MIN_CONCURRENCY) {
         break;
       }
       admitEntry(next);
     }
+    measureUtilization();
     scheduleTick();
   }
 
-  private boolean hasSpareSlot() {
+  /** An exact query cannot shrink, so admitting every overdue one would let none of them finish. */
+  private boolean hasSpareExactSlot() {
     return running.stream()
-            .filter(entry -> entry.applicant.getOutstandingFraction() > entry.sampleFraction / 4)
+            .filter(entry -> entry.demand.requiresExact() && entry.occupiesNodes())
             .count()
-        < 2;
+        < MIN_CONCURRENCY;
   }
 
   private void admitEntry(Entry entry) {
     Demand demand = entry.demand;
-    double computedFraction = computeFraction(entry);
-    double fraction = Math.clamp(computedFraction, demand.minFraction(), demand.maxFraction());
-    boolean isHopeless =
-        !hasSpareSlot()
-            && computeSpareWork(entry.getTimeNanos(REFUSAL_TIMEOUT_SHARE)) < 0
-            && computedFraction < demand.minFraction();
+    entry.sampleFraction =
+        Math.clamp(computeFraction(entry), demand.minFraction(), demand.maxFraction());
     waiting.remove(entry);
-    if (isHopeless) {
-      entry.applicant.refuseQuery();
-    } else {
-      entry.sampleFraction = fraction;
-      running.add(entry);
-      addOutstandingWork(entry, fraction);
-      entry.applicant.admitQuery(fraction);
-    }
+    running.add(entry);
+    addOutstandingWork(entry, entry.sampleFraction);
+    entry.applicant.admitQuery(entry.sampleFraction);
   }
 
   /** Returns the further work that the nodes can finish by {@code timeNanos}. */
   private double computeSpareWork(long timeNanos) {
     double seconds = (timeNanos - eventLoop.getTimeNanos()) / 1e9;
-    return throughput.getWorkPerSecond() * seconds - outstandingWork;
+    return getCapacity() * seconds - outstandingWork;
   }
 
   /** Divides the spare work among the waiting users with max-min fairness. */

@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.coordinator.dispatch.Topology.Cell;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.rpc.Address;
@@ -39,12 +41,15 @@ public final class HealthMonitor implements NodeHealth {
   private final FailureDetector detector;
   private final Map<Address, CellStatus> statuses = new HashMap<>();
   private @Nullable Topology topology;
+  private @Nullable ServingNodes servingNodes;
+  private long heartbeatTimeNanos;
   private volatile Set<Integer> downNodeIds = Set.of();
 
   /** Creates a monitor that reports every node as up until {@link #startHeartbeats}. */
   public HealthMonitor(Transport transport) {
     this.transport = transport;
     detector = new FailureDetector(transport, () -> true);
+    heartbeatTimeNanos = transport.getEventLoop().getTimeNanos();
   }
 
   /** Starts monitoring the nodes in the states that {@code stateSupplier} returns at once. */
@@ -66,8 +71,19 @@ public final class HealthMonitor implements NodeHealth {
   Topology getTopology(ClusterState state) {
     if (topology == null || !topology.isBuiltFrom(state)) {
       topology = new Topology(state);
+      servingNodes = null;
     }
     return topology;
+  }
+
+  /** Returns the serving nodes of the last topology, as of the last heartbeat. */
+  ServingNodes getServingNodes() {
+    if (servingNodes == null) {
+      servingNodes =
+          new ServingNodes(
+              requireNonNull(topology, "topology is null").getPlacement(), downNodeIds);
+    }
+    return servingNodes;
   }
 
   /** Returns the members that may aggregate {@code cell} now; none if all are silent. */
@@ -93,6 +109,8 @@ public final class HealthMonitor implements NodeHealth {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The detector handles a missing response.
   private void sendHeartbeats(ClusterState state) {
+    detector.recordLocalDelay(heartbeatTimeNanos + HEARTBEAT_INTERVAL.toNanos());
+    heartbeatTimeNanos = transport.getEventLoop().getTimeNanos();
     Set<Integer> down = new HashSet<>();
     Map<Address, CellStatus> retainedStatuses = new HashMap<>();
     for (Cell cell : getTopology(state).getCells()) {
@@ -123,7 +141,10 @@ public final class HealthMonitor implements NodeHealth {
     }
     statuses.clear();
     statuses.putAll(retainedStatuses);
-    downNodeIds = Set.copyOf(down);
+    if (!down.equals(downNodeIds)) {
+      downNodeIds = Set.copyOf(down);
+      servingNodes = null;
+    }
   }
 
   /** Returns the members that are silent to this process, or to every responsive aggregator. */

@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * A fixed number of partitions from a random permutation, shared by the rounds of one query. It is
- * drawn before execution, so unlike the partitions that finish first it is independent of the data.
+ * Partitions from a random permutation, shared by the rounds of one query. Each is drawn before its
+ * execution, so unlike the partitions that finish first the sample is independent of the data.
  */
 final class PlannedSample {
   /** Longer blocks would load the nodes unevenly, and have little fixed cost left to save. */
@@ -24,7 +24,6 @@ final class PlannedSample {
   private static final int MIN_BLOCKS_PER_NODE = 5;
 
   private final int[] permutation;
-  private final int targetCount;
   private final BitSet selected = new BitSet();
   private final BitSet replaced = new BitSet();
 
@@ -35,7 +34,6 @@ final class PlannedSample {
 
   private PlannedSample(int[] permutation, int targetCount) {
     this.permutation = permutation;
-    this.targetCount = targetCount;
 
     while (prefixLength < targetCount) {
       selected.set(permutation[prefixLength++]);
@@ -85,11 +83,10 @@ final class PlannedSample {
     return new PlannedSample(Ints.toArray(order), targetCount);
   }
 
-  int getTargetCount() {
-    return targetCount;
+  int getSize() {
+    return partitions.getCount();
   }
 
-  /** Returns the partitions to request, of which there are always {@link #getTargetCount}. */
   PartitionSet getPartitions() {
     return partitions;
   }
@@ -99,24 +96,41 @@ final class PlannedSample {
     return PartitionSet.fromBits(replaced);
   }
 
-  /** Replaces {@code missing} with the next partitions that satisfy {@code isReachable}, if any. */
-  void replacePartitions(PartitionSet missing, IntPredicate isReachable) {
+  /** Replaces {@code missing} with the next partitions that satisfy {@code isEligible}, if any. */
+  void replacePartitions(PartitionSet missing, IntPredicate isEligible) {
     if (prefixLength == permutation.length || !partitions.intersects(missing)) {
       return;
     }
     int[] missingIndexes = missing.intersectWith(partitions).toIndexes();
-    int replacedCount = 0;
+    int addedCount = addPartitions(missingIndexes.length, isEligible);
+    for (int index = 0; index < addedCount; index++) {
+      selected.clear(missingIndexes[index]);
+      replaced.set(missingIndexes[index]);
+    }
+    partitions = PartitionSet.fromBits(selected);
+  }
+
+  /**
+   * Adds the next {@code maxCount} partitions that satisfy {@code isEligible}; returns the count.
+   */
+  int addPartitions(int maxCount, IntPredicate isEligible) {
+    int addedCount = 0;
     for (int position = prefixLength;
-        position < permutation.length && replacedCount < missingIndexes.length;
+        position < permutation.length && addedCount < maxCount;
         position++) {
-      if (isReachable.test(permutation[position])) {
-        selected.clear(missingIndexes[replacedCount]);
-        replaced.set(missingIndexes[replacedCount++]);
+      if (isEligible.test(permutation[position])) {
         selected.set(permutation[position]);
         swapPositions(prefixLength++, position);
+        addedCount++;
       }
     }
     partitions = PartitionSet.fromBits(selected);
+    return addedCount;
+  }
+
+  /** Makes further partitions a simple random sample, which spreads them over all nodes. */
+  void shuffleRemainder(RandomGenerator random) {
+    Collections.shuffle(Ints.asList(permutation).subList(prefixLength, permutation.length), random);
   }
 
   private void swapPositions(int first, int second) {

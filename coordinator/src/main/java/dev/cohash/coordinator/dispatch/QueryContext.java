@@ -10,6 +10,13 @@ record QueryContext(
     return state.manifest().partitions().size();
   }
 
+  /** Returns {@code fraction} of all partitions, rounded up. */
+  int countPartitions(double fraction) {
+    // The tolerance keeps a rounding error, as in 0.07 * 100, from adding a partition.
+    return Math.clamp(
+        (long) Math.ceil(fraction * getPartitionCount() - 1e-9), 1, getPartitionCount());
+  }
+
   long getTimeNanos() {
     return requester.getTransport().getEventLoop().getTimeNanos();
   }

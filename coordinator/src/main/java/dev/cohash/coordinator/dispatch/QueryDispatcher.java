@@ -38,7 +38,7 @@ public final class QueryDispatcher {
     this.health = health;
     this.decoder = decoder;
     requester = new Requester(transport, health.getDetector(), random);
-    admission = new AdmissionController(transport.getEventLoop());
+    admission = new AdmissionController(transport.getEventLoop(), health::getServingNodes);
   }
 
   /**
@@ -67,7 +67,7 @@ public final class QueryDispatcher {
         new QueryRounds(requester, health, admission, state, demand));
   }
 
-  /** Opens a query that overload may delay or refuse with SQLSTATE 53000, but never samples. */
+  /** Opens a query that overload may delay, even past its deadline, but never samples. */
   public DispatchedQuery openExactQuery(ClusterState state, String user, long deadlineNanos) {
     return openQuery(state, new Demand(user, 1, 1, deadlineNanos));
   }

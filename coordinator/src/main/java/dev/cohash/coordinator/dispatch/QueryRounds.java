@@ -1,25 +1,34 @@
 package dev.cohash.coordinator.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.MissingReason;
 import dev.cohash.coordinator.dispatch.AdmissionController.Demand;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.Requester;
 import dev.cohash.rpc.query.Task;
+import dev.cohash.rpc.query.Usage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rounds of one query. The first that reads partitions applies for admission, which fixes the
- * sample for all of them. Confined to the event loop.
+ * The rounds of one query. The first that reads partitions applies for admission, which sizes the
+ * sample for all of them. If that sample returns early while no query waits, it grows. Confined to
+ * the event loop.
  */
 final class QueryRounds implements AdmissionController.Applicant {
+  /** Bounds the load that many samples add by growing at the same time. */
+  private static final double MAX_GROWTH_FACTOR = 8;
+
   private final Requester requester;
   private final EventLoop eventLoop;
   private final HealthMonitor health;
@@ -31,7 +40,13 @@ final class QueryRounds implements AdmissionController.Applicant {
   private @Nullable PlannedSample sample;
   private @Nullable SqlException failure;
   private boolean hasApplied;
+  private int maxSampleSize;
   private long finishedPartitionCount;
+
+  /** The partitions that were last added to the sample, and when. */
+  private int incrementCount;
+
+  private long incrementTimeNanos;
 
   QueryRounds(
       Requester requester,
@@ -60,6 +75,8 @@ final class QueryRounds implements AdmissionController.Applicant {
     long endNanos = deadlineNanos + Math.min(0, demand.deadlineNanos() - deadlineNanos);
     Round round = new Round(task, endNanos, future);
     rounds.add(round);
+    round.deadlineTimer =
+        eventLoop.scheduleTask(Duration.ofNanos(endNanos - round.startNanos), round::finishRound);
     round.startIfAdmitted();
     if (!task.isReplicatedOnly() && !hasApplied) {
       hasApplied = true;
@@ -79,9 +96,11 @@ final class QueryRounds implements AdmissionController.Applicant {
 
   @Override
   public void admitQuery(double fraction) {
-    // The tolerance keeps a rounding error, as in 0.07 * 100, from adding a partition.
-    int sampleSize =
-        Math.clamp((long) Math.ceil(fraction * partitionCount - 1e-9), 1, partitionCount);
+    QueryContext context = createContext();
+    int sampleSize = context.countPartitions(fraction);
+    maxSampleSize = context.countPartitions(demand.maxFraction());
+    incrementCount = sampleSize;
+    incrementTimeNanos = eventLoop.getTimeNanos();
     sample =
         fraction < demand.maxFraction()
             ? PlannedSample.drawByNode(
@@ -94,21 +113,15 @@ final class QueryRounds implements AdmissionController.Applicant {
   }
 
   @Override
-  public void refuseQuery() {
-    failQuery(
-        new SqlException(
-            SqlState.INSUFFICIENT_RESOURCES,
-            "the cluster is overloaded: %.2f%% of %d partitions cannot respond before the deadline"
-                .formatted(100 * demand.minFraction(), partitionCount),
-            "Retry later, or increase cohash.deadline."));
+  public PartitionSet getOutstandingPartitions() {
+    return PartitionSet.collectUnion(rounds, Round::getOutstanding);
   }
 
   @Override
   public double getOutstandingFraction() {
     long outstandingCount = 0;
     for (Round round : rounds) {
-      outstandingCount +=
-          round.dispatch instanceof TreeDispatch tree ? tree.getOutstandingCount() : 0;
+      outstandingCount += round.getOutstanding().getCount();
     }
     return (double) outstandingCount / partitionCount;
   }
@@ -122,9 +135,64 @@ final class QueryRounds implements AdmissionController.Applicant {
     return (double) includedCount / partitionCount;
   }
 
+  private void checkRounds() {
+    List<Round> partitioned =
+        rounds.stream().filter(round -> round.dispatch instanceof TreeDispatch).toList();
+    boolean isGrowing = canGrowSample(partitioned);
+    if (isGrowing
+        && !admission.hasWaitingQueries()
+        && partitioned.stream().allMatch(Round::isFinished)) {
+      isGrowing = growSample(partitioned);
+    }
+    for (Round round : List.copyOf(rounds)) {
+      // Concurrent rounds share the sample, so a finished one awaits the decision to grow it.
+      if (round.hasError() || (round.isFinished() && !(isGrowing && partitioned.contains(round)))) {
+        round.finishRound();
+      }
+    }
+  }
+
+  /**
+   * Returns whether there is time to repeat the last increment. A sample that returned far earlier
+   * than planned is also kept open briefly while other queries wait, since the queue may be
+   * draining.
+   */
+  private boolean canGrowSample(List<Round> partitioned) {
+    return sample != null
+        && sample.getSize() < maxSampleSize
+        && finishedPartitionCount == 0
+        && !partitioned.isEmpty()
+        && computeGrowthFactor(partitioned)
+            >= (admission.hasWaitingQueries() ? MAX_GROWTH_FACTOR : 1);
+  }
+
+  /** Returns how many times the last increment fits into the time that remains for the sample. */
+  private double computeGrowthFactor(List<Round> partitioned) {
+    long nowNanos = eventLoop.getTimeNanos();
+    long remainingNanos =
+        partitioned.stream().mapToLong(round -> round.getTargetNanos() - nowNanos).min().orElse(0);
+    return (double) remainingNanos / Math.max(1, nowNanos - incrementTimeNanos);
+  }
+
+  /** Extrapolates from the query's own speed, so it needs no estimate; returns whether it grew. */
+  private boolean growSample(List<Round> partitioned) {
+    List<TreeDispatch> dispatches =
+        partitioned.stream().map(round -> (TreeDispatch) requireNonNull(round.dispatch)).toList();
+    double factor = Math.min(MAX_GROWTH_FACTOR, computeGrowthFactor(partitioned));
+    incrementCount = dispatches.getFirst().growSample((int) (factor * incrementCount));
+    incrementTimeNanos = eventLoop.getTimeNanos();
+    dispatches.forEach(TreeDispatch::startDispatch);
+    return incrementCount > 0;
+  }
+
+  private QueryContext createContext() {
+    return new QueryContext(requester, health, state, health.getTopology(state));
+  }
+
   /** Ends a dispatch when it finishes or fails, or at its deadline. */
   private final class Round {
     private final Task task;
+    private final long startNanos = eventLoop.getTimeNanos();
     private final long deadlineNanos;
     private final CompletableFuture<Outcome> future;
     private @Nullable Dispatch dispatch;
@@ -140,34 +208,48 @@ final class QueryRounds implements AdmissionController.Applicant {
       if (dispatch != null) {
         return;
       }
-      QueryContext context = new QueryContext(requester, health, state, health.getTopology(state));
+      QueryContext context = createContext();
+      Runnable listener = QueryRounds.this::checkRounds;
       if (task.isReplicatedOnly()) {
-        dispatch = new ReplicatedDispatch(context, task, deadlineNanos, this::checkRound);
+        dispatch = new ReplicatedDispatch(context, task, deadlineNanos, listener);
       } else if (sample != null) {
-        dispatch =
-            new TreeDispatch(
-                context, sample, task, deadlineNanos, demand.minFraction() == 1, this::checkRound);
+        dispatch = new TreeDispatch(context, sample, task, deadlineNanos, demand, listener);
       } else {
         return;
       }
-      Duration timeout = Duration.ofNanos(deadlineNanos - eventLoop.getTimeNanos());
-      deadlineTimer = eventLoop.scheduleTask(timeout, this::finishRound);
       dispatch.startDispatch();
     }
 
-    private void checkRound() {
-      if (dispatch != null && (dispatch.getError() != null || dispatch.isFinished())) {
-        finishRound();
-      }
+    /** Returns the time by which the sample should have returned. */
+    long getTargetNanos() {
+      return startNanos
+          + (long) (AdmissionController.TARGET_TIMEOUT_SHARE * (deadlineNanos - startNanos));
+    }
+
+    PartitionSet getOutstanding() {
+      return dispatch instanceof TreeDispatch tree ? tree.getOutstanding() : PartitionSet.EMPTY;
+    }
+
+    boolean isFinished() {
+      return dispatch != null && dispatch.isFinished();
+    }
+
+    boolean hasError() {
+      return dispatch != null && dispatch.getError() != null;
     }
 
     void finishRound() {
-      rounds.remove(this);
+      if (!rounds.remove(this)) {
+        return;
+      }
       deadlineTimer.cancelTimer();
       if (failure != null) {
         future.completeExceptionally(failure);
       }
       if (dispatch == null) {
+        Map<MissingReason, PartitionSet> missing =
+            Map.of(MissingReason.LATE, PartitionSet.createRange(partitionCount));
+        future.complete(new Outcome(List.of(), PartitionSet.EMPTY, missing, Usage.NONE));
         return;
       }
       Outcome outcome = dispatch.closeDispatch();

@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.dispatch;
 
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.coordinator.dispatch.AdmissionController.Demand;
 import dev.cohash.coordinator.dispatch.Topology.Cell;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.RemoteError;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * and extends the sample past unavailable partitions. See journal/query-tree.md.
  */
 final class TreeDispatch implements Dispatch {
+  /** The share of all partitions without which a query is refused. */
+  private static final double MIN_INCLUDED_FRACTION = 0.01;
+
   private final QueryContext query;
   private final PlannedSample sample;
   private final FailureDetector detector;
@@ -40,22 +45,33 @@ final class TreeDispatch implements Dispatch {
   /** From this time on, the round does not wait for a few partitions that are only stalled. */
   private final long earlyEndNanos;
 
+  /** At this time, a sample that has not returned enough partitions for an answer gets others. */
+  private final long shortfallCheckNanos;
+
+  private final int maxSampleSize;
   private PartitionSet requested = PartitionSet.EMPTY;
-  private int outstandingCount;
+  private PartitionSet outstanding = PartitionSet.EMPTY;
+
+  /** The partitions that were running when the sample replaced them. */
+  private PartitionSet interrupted = PartitionSet.EMPTY;
+
+  private boolean hasCheckedShortfall;
 
   TreeDispatch(
       QueryContext query,
       PlannedSample sample,
       Task task,
       long deadlineNanos,
-      boolean requiresExact,
+      Demand demand,
       Runnable listener) {
     this.query = query;
     this.sample = sample;
     detector = query.requester().getDetector();
     long timeoutNanos = deadlineNanos - query.getTimeNanos();
     stallDeadlineNanos = query.getTimeNanos() + timeoutNanos / 4;
-    earlyEndNanos = requiresExact ? deadlineNanos : deadlineNanos - timeoutNanos / 3;
+    shortfallCheckNanos = query.getTimeNanos() + timeoutNanos / 2;
+    maxSampleSize = query.countPartitions(demand.maxFraction());
+    earlyEndNanos = demand.requiresExact() ? deadlineNanos : deadlineNanos - timeoutNanos / 3;
     group =
         new AttemptGroup(
             query.requester(),
@@ -75,12 +91,12 @@ final class TreeDispatch implements Dispatch {
 
   @Override
   public boolean isFinished() {
-    int missingCount = sample.getTargetCount() - group.getIncluded().getCount();
     PartitionSet awaited = group.getPending().minus(unavailable.getPartitions());
-    if (query.getTimeNanos() - earlyEndNanos > 0 && 100 * missingCount < sample.getTargetCount()) {
-      awaited = awaited.minus(getStalled().minus(group.getRunning()));
-    }
-    return missingCount <= 0 || awaited.isEmpty();
+    return awaited.isEmpty()
+        || (query.getTimeNanos() - earlyEndNanos > 0
+            && 100 * awaited.getCount() < getIncludedCount()
+            && getIncludedCount() >= query.countPartitions(MIN_INCLUDED_FRACTION)
+            && getStalled().minus(group.getRunning()).containsAll(awaited));
   }
 
   private PartitionSet getStalled() {
@@ -100,12 +116,13 @@ final class TreeDispatch implements Dispatch {
         group
             .getPending()
             .intersectWith(unavailable.getPartitions())
-            .plus(skipped.intersectWith(sample.getReplaced()));
-    PartitionSet cutOff = group.getRunning().minus(down);
+            .plus(skipped.intersectWith(sample.getReplaced()))
+            .minus(interrupted);
+    PartitionSet cutOff = group.getRunning().minus(down).plus(interrupted);
     Map<MissingReason, PartitionSet> missing =
         Map.of(
             MissingReason.SAMPLED,
-            skipped.minus(down),
+            skipped.minus(down).minus(cutOff),
             MissingReason.DOWN,
             down,
             MissingReason.CUT_OFF,
@@ -120,9 +137,15 @@ final class TreeDispatch implements Dispatch {
     return group.getIncluded().getCount();
   }
 
-  /** Returns how many partitions occupy nodes, as opposed to waiting for one that is stalled. */
-  int getOutstandingCount() {
-    return outstandingCount;
+  /** Returns the partitions that occupy nodes, as opposed to waiting for one that is stalled. */
+  PartitionSet getOutstanding() {
+    return outstanding;
+  }
+
+  /** Adds up to {@code partitionCount} reachable partitions to the sample; returns their count. */
+  int growSample(int partitionCount) {
+    return sample.addPartitions(
+        Math.min(partitionCount, maxSampleSize - sample.getSize()), this::isReachable);
   }
 
   private void startAttempts() {
@@ -143,14 +166,13 @@ final class TreeDispatch implements Dispatch {
       }
     }
     unavailable.recordUnreachable(unreachable, query.getTimeNanos());
-    outstandingCount =
-        PartitionSet.collectUnion(group.getActiveAttempts(), this::getOutstanding).getCount();
+    outstanding = PartitionSet.collectUnion(group.getActiveAttempts(), this::findOutstanding);
     if (requestSample()) {
       startAttempts();
     }
   }
 
-  private PartitionSet getOutstanding(Attempt attempt) {
+  private PartitionSet findOutstanding(Attempt attempt) {
     return detector.getStatus(attempt.getPeer()) == PeerStatus.SUSPECTED
         ? PartitionSet.EMPTY
         : attempt.getPartitions().minus(attempt.getProgress().stalled());
@@ -161,7 +183,41 @@ final class TreeDispatch implements Dispatch {
       unavailable.addPartitions(attempt.getProgress().unavailable());
       downNodeIds.addAll(attempt.getProgress().downNodeIds());
     }
+    if (!hasCheckedShortfall && query.getTimeNanos() - shortfallCheckNanos > 0) {
+      hasCheckedShortfall = true;
+      coverShortfall();
+    }
     requestSample();
+  }
+
+  /**
+   * Keeps the slow nodes of a small sample from causing a refusal, by adding partitions of other
+   * nodes. A sample at its requested size replaces its late partitions instead, if the included
+   * ones show that the remaining time suffices.
+   */
+  private void coverShortfall() {
+    int shortfallCount = query.countPartitions(MIN_INCLUDED_FRACTION) - getIncludedCount();
+    if (shortfallCount <= 0) {
+      return;
+    }
+    sample.shuffleRemainder(query.requester().getRandom());
+    Set<Integer> lateNodeIds = new HashSet<>();
+    for (int partitionIndex : group.getPending().toIndexes()) {
+      lateNodeIds.add(getFirstReplicaId(partitionIndex));
+    }
+    IntPredicate isEligible =
+        index -> isReachable(index) && !lateNodeIds.contains(getFirstReplicaId(index));
+    int spareCount = maxSampleSize - sample.getSize();
+    if (spareCount >= shortfallCount) {
+      sample.addPartitions(Math.min(spareCount, 2 * shortfallCount), isEligible);
+    } else if (getIncludedCount() > 0) {
+      sample.replacePartitions(group.getPending(), isEligible);
+      interrupted = group.getRunning().minus(sample.getPartitions());
+    }
+  }
+
+  private int getFirstReplicaId(int partitionIndex) {
+    return query.state().placement().getReplicaNodeIds(partitionIndex).getFirst();
   }
 
   /** Replaces missing partitions in the sample; returns whether it has new ones to request. */

@@ -1,18 +1,15 @@
 package dev.cohash.coordinator.dispatch;
 
+import static dev.cohash.coordinator.dispatch.SimulatedCluster.HEAVY_FRAGMENT;
 import static dev.cohash.coordinator.dispatch.SimulatedCluster.PARTITIONED_FRAGMENT;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.query.MissingReason;
-import dev.cohash.common.type.DataType;
-import dev.cohash.common.vector.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,39 +18,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OverloadTest {
   private static final int NODE_COUNT = 16;
   private static final int PARTITION_COUNT = 800;
-  private static final Fragment HEAVY_FRAGMENT =
-      new Fragment(
-          PARTITIONED_FRAGMENT.plan(),
-          null,
-          List.of(),
-          List.of(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("x".repeat(1_000))))));
 
   private final SimulatedCluster cluster = new SimulatedCluster(1, NODE_COUNT, PARTITION_COUNT);
 
-  /** Sets the cost of a query; {@link #HEAVY_FRAGMENT} costs 20 times as much. */
   private void setCapacity(double queriesPerSecond) {
-    long nanos =
-        (long)
-            (1e9 * NODE_COUNT * SimulatedBackend.WORKER_COUNT / PARTITION_COUNT / queriesPerSecond);
-    cluster.configureBackends(
-        backend -> {
-          backend.partitionRowCount = 200_000;
-          backend.partitionNanos = task -> task.fragment().length > 1_000 ? 20 * nanos : nanos;
-        });
+    cluster.setCapacity(queriesPerSecond, 200_000);
     cluster.warmUp();
-  }
-
-  /** Schedules Poisson arrivals from now on, and returns the list that they are added to. */
-  private List<SimulatedQuery> scheduleQueries(
-      double queriesPerSecond, Duration duration, IntFunction<String> users, Fragment fragment) {
-    List<SimulatedQuery> queries = new ArrayList<>();
-    for (long nanos = 0; nanos < duration.toNanos(); ) {
-      cluster.simulation.scheduleTask(
-          Duration.ofNanos(nanos),
-          () -> queries.add(cluster.submitQuery(users.apply(queries.size()), 100, fragment)));
-      nanos += (long) (cluster.simulation.getRandom().nextExponential() * 1e9 / queriesPerSecond);
-    }
-    return queries;
   }
 
   private static double getIncludedShare(List<SimulatedQuery> queries) {
@@ -81,7 +51,7 @@ class OverloadTest {
   void overloadShrinksPlannedSamples(int capacity, int rate, int seconds, int userCount) {
     setCapacity(capacity);
     List<SimulatedQuery> queries =
-        scheduleQueries(
+        cluster.scheduleQueries(
             rate, ofSeconds(seconds), index -> "user" + index % userCount, PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(seconds + 3));
     double share = getIncludedShare(queries);
@@ -111,7 +81,7 @@ class OverloadTest {
   void loadBelowCapacityIsNeverSampled() {
     setCapacity(20);
     List<SimulatedQuery> queries =
-        scheduleQueries(14, ofSeconds(30), _ -> "analyst", PARTITIONED_FRAGMENT);
+        cluster.scheduleQueries(14, ofSeconds(30), _ -> "analyst", PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(33));
     assertThat(getIncludedShare(queries)).isEqualTo(1.0);
   }
@@ -122,17 +92,34 @@ class OverloadTest {
     cluster.backends[5].partitionRowCount = 1_000;
     cluster.backends[5].partitionNanos = _ -> Duration.ofMillis(25).toNanos();
     List<SimulatedQuery> queries =
-        scheduleQueries(4, ofSeconds(60), _ -> "analyst", PARTITIONED_FRAGMENT);
+        cluster.scheduleQueries(4, ofSeconds(60), _ -> "analyst", PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(63));
     assertThat(queries).allMatch(query -> query.getMissing(MissingReason.SAMPLED).isEmpty());
   }
 
   @Test
+  void exactQueriesAtTenTimesCapacityStillCompleteAtCapacity() {
+    setCapacity(10);
+    List<SimulatedQuery> queries = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      long deadlineNanos = cluster.simulation.getTimeNanos() + ofSeconds(3).toNanos();
+      DispatchedQuery runner = cluster.dispatcher.openExactQuery(cluster.state, "a", deadlineNanos);
+      queries.add(cluster.submitOnlyRound(runner, PARTITIONED_FRAGMENT));
+      cluster.simulation.runFor(Duration.ofMillis(10));
+    }
+    cluster.simulation.runFor(ofSeconds(3));
+    assertThat(queries.stream().filter(query -> query.getIncludedCount() == PARTITION_COUNT))
+        .hasSizeGreaterThan(50);
+  }
+
+  @Test
   void heavyUserDoesNotStarveOthers() {
     setCapacity(20);
-    List<SimulatedQuery> heavy = scheduleQueries(10, ofSeconds(40), _ -> "heavy", HEAVY_FRAGMENT);
+    List<SimulatedQuery> heavy =
+        cluster.scheduleQueries(10, ofSeconds(40), _ -> "heavy", HEAVY_FRAGMENT);
     List<SimulatedQuery> light =
-        scheduleQueries(2, ofSeconds(40), index -> "light" + index % 3, PARTITIONED_FRAGMENT);
+        cluster.scheduleQueries(
+            2, ofSeconds(40), index -> "light" + index % 3, PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(43));
     assertThat(getIncludedShare(light)).isGreaterThan(0.9);
     assertThat(getIncludedShare(heavy)).isBetween(0.05, 0.15);

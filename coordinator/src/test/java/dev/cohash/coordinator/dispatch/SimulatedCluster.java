@@ -8,6 +8,8 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.node.query.QueryService;
 import dev.cohash.rpc.Address;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The production dispatcher and query services, on a simulated network and simulated engines. */
@@ -33,6 +36,15 @@ final class SimulatedCluster {
   static final Fragment PARTITIONED_FRAGMENT =
       new Fragment(new PlanNode.ForEachPartition(SCAN, List.of()), null, List.of(), List.of());
   static final Fragment REPLICATED_FRAGMENT = new Fragment(SCAN, null, List.of(), List.of());
+
+  /** Costs 20 times as much as {@link #PARTITIONED_FRAGMENT} after {@link #setCapacity}. */
+  static final Fragment HEAVY_FRAGMENT =
+      new Fragment(
+          PARTITIONED_FRAGMENT.plan(),
+          null,
+          List.of(),
+          List.of(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("x".repeat(1_000))))));
+
   private static final int CELL_SIZE = 40;
 
   final Simulation simulation;
@@ -43,6 +55,7 @@ final class SimulatedCluster {
   final SimulatedTransport[] nodes;
   final SimulatedBackend[] backends;
   final int partitionCount;
+  Duration timeout = TIMEOUT;
   private final SimulatedTransport injector;
   private final List<SimulatedQuery> activeQueries = new ArrayList<>();
   private final List<Runnable> pendingChecks = new ArrayList<>();
@@ -102,6 +115,22 @@ final class SimulatedCluster {
     List.of(backends).forEach(settings);
   }
 
+  /** Sets the cost of a partition so that all workers together finish {@code queriesPerSecond}. */
+  void setCapacity(double queriesPerSecond, long partitionRowCount) {
+    long nanos =
+        (long)
+            (1e9
+                * nodes.length
+                * SimulatedBackend.WORKER_COUNT
+                / partitionCount
+                / queriesPerSecond);
+    configureBackends(
+        backend -> {
+          backend.partitionRowCount = partitionRowCount;
+          backend.partitionNanos = task -> task.fragment().length > 1_000 ? 20 * nanos : nanos;
+        });
+  }
+
   /** Runs queries and heartbeats until every node is preferred equally. */
   SimulatedCluster warmUp() {
     IntStream.range(0, 12).forEach(_ -> runQuery());
@@ -152,16 +181,33 @@ final class SimulatedCluster {
     return query;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   SimulatedQuery submitQuery(String user, double samplePercent, Fragment fragment) {
-    DispatchedQuery runner = openQuery(user, samplePercent);
-    SimulatedQuery query = submitRound(runner, fragment, TIMEOUT);
+    return submitOnlyRound(openQuery(user, samplePercent), fragment);
+  }
+
+  /** Closes {@code runner} when the round ends. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  SimulatedQuery submitOnlyRound(DispatchedQuery runner, Fragment fragment) {
+    SimulatedQuery query = submitRound(runner, fragment, timeout);
     query.future.whenComplete((_, _) -> runner.close());
     return query;
   }
 
   SimulatedQuery submitQuery() {
     return submitQuery("analyst", 100, PARTITIONED_FRAGMENT);
+  }
+
+  /** Schedules Poisson arrivals from now on, and returns the list that they are added to. */
+  List<SimulatedQuery> scheduleQueries(
+      double queriesPerSecond, Duration duration, IntFunction<String> users, Fragment fragment) {
+    List<SimulatedQuery> queries = new ArrayList<>();
+    for (long nanos = 0; nanos < duration.toNanos(); ) {
+      simulation.scheduleTask(
+          Duration.ofNanos(nanos),
+          () -> queries.add(submitQuery(users.apply(queries.size()), 100, fragment)));
+      nanos += (long) (simulation.getRandom().nextExponential() * 1e9 / queriesPerSecond);
+    }
+    return queries;
   }
 
   SimulatedQuery awaitQuery(SimulatedQuery query) {

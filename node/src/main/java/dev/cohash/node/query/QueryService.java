@@ -4,7 +4,6 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Address;
-import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.membership.FailureDetector;
 import dev.cohash.rpc.query.Assignment;
@@ -12,11 +11,14 @@ import dev.cohash.rpc.query.CellAggregation;
 import dev.cohash.rpc.query.DelayInjection;
 import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.Poll;
+import dev.cohash.rpc.query.Progress;
 import dev.cohash.rpc.query.Report;
 import dev.cohash.rpc.query.Requester;
 import dev.cohash.rpc.query.ResultSource;
+import dev.cohash.rpc.query.Usage;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -70,12 +72,12 @@ public final class QueryService {
     } else if (poll.partitions().isEmpty()) {
       return;
     } else if (assignment == null) {
-      sendFailure(sender, poll, null);
+      sendProgress(sender, poll, null);
     } else if (responders.size() >= MAX_ATTEMPT_COUNT) {
-      String message =
-          "the node at %s has %d active query requests, which is its limit"
-              .formatted(transport.getLocalAddress(), responders.size());
-      sendFailure(sender, poll, new RemoteError(SqlState.INSUFFICIENT_RESOURCES, message, null));
+      // The requester fails over, or answers without these partitions.
+      PartitionSet none = PartitionSet.EMPTY;
+      sendProgress(
+          sender, poll, new Progress(none, none, poll.partitions(), List.of(), Usage.NONE));
     } else {
       responder =
           new PollResponder(
@@ -90,9 +92,9 @@ public final class QueryService {
     }
   }
 
-  private void sendFailure(Address sender, Poll poll, @Nullable RemoteError error) {
+  private void sendProgress(Address sender, Poll poll, @Nullable Progress progress) {
     transport.sendMessage(
-        sender, new Report(poll.attemptId(), poll.sequenceNumber(), null, null, error));
+        sender, new Report(poll.attemptId(), poll.sequenceNumber(), progress, null, null));
   }
 
   private ResultSource createSource(

@@ -108,10 +108,22 @@ public final class CellAggregation implements ResultSource {
     }
     return new Progress(
         group.getRunning(),
-        stalled,
+        stalled.plus(findSilentPartitions()),
         unavailable.getPartitions().intersectWith(group.getPending()),
         downNodeIds,
         group.getUsage().plus(new Usage(0, hedgeCount, 0)));
+  }
+
+  /** Returns the partitions that only suspected nodes were asked for. They are not node load. */
+  private PartitionSet findSilentPartitions() {
+    PartitionSet responsive =
+        PartitionSet.collectUnion(
+            group.getActiveAttempts(),
+            attempt ->
+                detector.getStatus(attempt.getPeer()) == PeerStatus.SUSPECTED
+                    ? PartitionSet.EMPTY
+                    : attempt.getPartitions());
+    return group.getPending().minus(responsive);
   }
 
   @Override
