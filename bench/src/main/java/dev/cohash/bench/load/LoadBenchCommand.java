@@ -58,6 +58,9 @@ public final class LoadBenchCommand implements Callable<Integer> {
   @Option(names = "--partitions", paramLabel = "COUNT")
   private int partitionCount = 4000;
 
+  @Option(names = "--coordinators", paramLabel = "COUNT")
+  private int coordinatorCount = 1;
+
   @Option(
       names = "--directory",
       paramLabel = "DIRECTORY",
@@ -65,13 +68,15 @@ public final class LoadBenchCommand implements Callable<Integer> {
   private @Nullable Path directory;
 
   @Mixin private RetailOptions data = new RetailOptions(24_000_000, 6);
+  @Mixin private LiveBatchRun liveRun = new LiveBatchRun();
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     PrintWriter output = commandSpec.commandLine().getOut();
     RetailGenerator generator = data.createGenerator();
     Path fileDirectory = Files.createTempDirectory("cohash-csv");
-    ClusterSpec spec = new ClusterSpec(nodeCount, partitionCount, 1, REPLICATION_FACTOR, false);
+    ClusterSpec spec =
+        new ClusterSpec(nodeCount, partitionCount, coordinatorCount, REPLICATION_FACTOR, false);
     try (TemporaryCluster cluster =
             TemporaryCluster.start(directory, spec, commandSpec.commandLine().getErr());
         Connection connection = cluster.openConnection();
@@ -86,6 +91,10 @@ public final class LoadBenchCommand implements Callable<Integer> {
       output.printf(
           "One copy takes %,d bytes, %.2f times DuckDB's %,d.%n",
           byteCount, (double) byteCount / referenceByteCount, referenceByteCount);
+      if (liveRun.getBatchCount() > 0) {
+        output.println(liveRun.loadBatches(cluster.getCluster(), generator));
+        reference.loadBatch(liveRun.getLoadedOrders(generator.getSpec()));
+      }
       return checkTotals(connection, reference, output) ? 0 : 1;
     } finally {
       MoreFiles.deleteRecursively(fileDirectory);

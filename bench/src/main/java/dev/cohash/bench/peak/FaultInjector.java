@@ -25,7 +25,6 @@ final class FaultInjector implements AutoCloseable {
   static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
 
   private static final int STEPS_PER_SLOW_SET = 5;
-  private static final int STEPS_PER_DOWN_SET = 45;
 
   private final PeakTarget cluster;
   private final PeakOptions options;
@@ -58,7 +57,7 @@ final class FaultInjector implements AutoCloseable {
     if (!recoveringNodes.isEmpty()) {
       observeRecoveries();
     }
-    if (stepCount % STEPS_PER_DOWN_SET == 0) {
+    if (stepCount % options.downSeconds == 0) {
       restoreNodes();
       failNodes(drawSubset(List.copyOf(status.nodes().keySet()), options.downPercent));
     }
@@ -104,7 +103,7 @@ final class FaultInjector implements AutoCloseable {
       cluster.failNode(
           nodeId,
           Objects.requireNonNull(status.nodes().get(nodeId)),
-          STEP_INTERVAL.multipliedBy(STEPS_PER_DOWN_SET));
+          STEP_INTERVAL.multipliedBy(options.downSeconds));
     }
   }
 

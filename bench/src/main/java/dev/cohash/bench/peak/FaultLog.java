@@ -1,6 +1,12 @@
 package dev.cohash.bench.peak;
 
+import dev.cohash.launcher.SqlUrl;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +38,22 @@ final class FaultLog {
 
   FaultLog(List<List<Integer>> nodeIdsByPartition) {
     this.nodeIdsByPartition = nodeIdsByPartition;
+  }
+
+  /** Returns an empty log for the current placement of a cluster. */
+  static FaultLog createLog(String sqlUrl) throws SQLException {
+    List<List<Integer>> nodeIdsByPartition = new ArrayList<>();
+    try (Connection connection = SqlUrl.openConnection(sqlUrl);
+        Statement statement = connection.createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "SELECT node_ids FROM cohash.partitions ORDER BY partition_index")) {
+      while (row.next()) {
+        nodeIdsByPartition.add(
+            Arrays.stream((Long[]) row.getArray(1).getArray()).map(Math::toIntExact).toList());
+      }
+    }
+    return new FaultLog(nodeIdsByPartition);
   }
 
   List<Replica> listReplicas() {

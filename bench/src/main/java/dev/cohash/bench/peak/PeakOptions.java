@@ -31,8 +31,14 @@ public final class PeakOptions {
   @Option(
       names = "--down-percent",
       paramLabel = "PERCENT",
-      description = "Nodes that are killed or paused, drawn every 45 s.")
+      description = "Nodes that are killed or paused.")
   double downPercent = 1;
+
+  @Option(
+      names = "--down-duration",
+      paramLabel = "SECONDS",
+      description = "The nodes that are down return after this time, and others fail.")
+  int downSeconds = 45;
 
   @Option(
       names = "--load-interval",

@@ -11,8 +11,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
@@ -39,7 +37,7 @@ public final class PeakScenario {
     SplittableRandom random = new SplittableRandom(options.faultSeed);
     long startVersion = cluster.readStatus().loadVersion();
     int earlierBatchCount = countLiveBatches();
-    FaultLog faultLog = new FaultLog(readPlacement());
+    FaultLog faultLog = FaultLog.createLog(cluster.getSqlUrls().getFirst());
     LiveLoader loader =
         new LiveLoader(cluster.getSqlUrls(), generator, options.loadLineCount, earlierBatchCount);
     try (QueryDriver driver =
@@ -136,20 +134,5 @@ public final class PeakScenario {
         return Math.toIntExact(addedCount / (first.end() - first.start()));
       }
     }
-  }
-
-  private List<List<Integer>> readPlacement() throws IOException, SQLException {
-    List<List<Integer>> nodeIdsByPartition = new ArrayList<>();
-    try (Connection connection = SqlUrl.openConnection(cluster.getSqlUrls().getFirst());
-        Statement statement = connection.createStatement();
-        ResultSet row =
-            statement.executeQuery(
-                "SELECT node_ids FROM cohash.partitions ORDER BY partition_index")) {
-      while (row.next()) {
-        nodeIdsByPartition.add(
-            Arrays.stream((Long[]) row.getArray(1).getArray()).map(Math::toIntExact).toList());
-      }
-    }
-    return nodeIdsByPartition;
   }
 }
