@@ -3,19 +3,16 @@ package dev.cohash.engine;
 import static java.util.stream.Collectors.toMap;
 
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.rewrite.ColumnPruner;
 import dev.cohash.engine.rewrite.FragmentRewriter;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 /** Executes plans. A failure of the query is a {@code SqlException}. */
 public final class Engine {
@@ -42,30 +39,18 @@ public final class Engine {
         FragmentRewriter.rewritePlan(fragment.plan(), shared::getTable), shared);
   }
 
-  /** Combines partial results of disjoint sets of partitions into one with the same columns. */
-  public static Batch mergeResults(
-      Fragment fragment, List<Batch> partialResults, ExecutionContext context) {
-    PlanNode mergePlan = fragment.mergePlan();
-    if (mergePlan == null || partialResults.size() == 1) {
-      return Batch.concatenateBatches(
-          Layouts.getTypes(fragment.plan().getOutputs()), partialResults);
-    }
-    return executePlan(
-        Plans.transformBottomUp(
-            mergePlan,
-            node -> node instanceof PlanNode.Input input ? readAll(input, partialResults) : node),
-        List.of(),
-        context);
+  /**
+   * Returns a fragment, if there is one, whose results {@link #mergeResults} accepts in place of
+   * those of {@code fragment}, and which is cheaper to run and to send for a few partitions.
+   */
+  public static Optional<Fragment> deferAggregation(Fragment fragment) {
+    return PartialResults.findPartitionRows(fragment)
+        .map(rows -> new Fragment(rows, null, fragment.tables(), fragment.inputs()));
   }
 
-  /** Returns a plan that reads {@code batches} one after another, without copying them. */
-  private static PlanNode readAll(PlanNode.Input input, List<Batch> batches) {
-    List<Variable> outputs = input.outputs();
-    Batch noRows = Batch.fromRows(Layouts.getTypes(outputs), List.of());
-    return new PlanNode.UnionAll(
-        Stream.concat(Stream.of(noRows), batches.stream())
-            .<PlanNode>map(batch -> new PlanNode.Values(outputs, batch))
-            .toList(),
-        outputs);
+  /** Combines partial results of disjoint sets of partitions into one with the plan's columns. */
+  public static Batch mergeResults(
+      Fragment fragment, List<Batch> partialResults, ExecutionContext context) {
+    return PartialResults.mergeResults(fragment, partialResults, context);
   }
 }

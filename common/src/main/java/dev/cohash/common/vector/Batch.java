@@ -42,7 +42,17 @@ public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
 
   @JsonValue
   public byte[] toBytes() {
-    return BatchCodec.encodeBatch(this);
+    return BatchCodec.encodeBatch(this, false);
+  }
+
+  /** Like {@link #toBytes}, but smaller and slower, for the network. */
+  public byte[] toPackedBytes() {
+    return BatchCodec.encodePackedBatch(this);
+  }
+
+  /** Returns about how much memory {@link #fromBytes} needs for the result. */
+  public static long getDecodedByteCount(byte[] bytes) {
+    return BatchCodec.getDecodedByteCount(bytes);
   }
 
   /** Returns a copy of the rows at {@code rowIndexes[start, end)}, in that order. */

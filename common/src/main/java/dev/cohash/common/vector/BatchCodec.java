@@ -1,5 +1,6 @@
 package dev.cohash.common.vector;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.type.DataType;
@@ -27,12 +28,23 @@ import org.jspecify.annotations.Nullable;
  * OBJECT  = per non-NULL row: scale:i32 length:i32 unscaled bytes (numeric),
  *           months:i32 days:i32 micros:i64 (interval), or length:i32 vector (array)
  * </pre>
+ *
+ * A LONG or DOUBLE vector may instead be packed, with its arrays as {@link PackedLongs}:
+ *
+ * <pre>
+ * vector  = 2:u8 encoding:u8 [min:i64 max:i64] hasNulls:u8 [nullFlags] nonNullValues
+ * </pre>
  */
 final class BatchCodec {
   private static final byte LONG = 0;
   private static final byte DOUBLE = 1;
   private static final byte TEXT = 2;
   private static final byte OBJECT = 3;
+  private static final byte PACKED_VECTOR = 2;
+
+  /** Packing a smaller batch saves too little. */
+  private static final int MIN_PACKED_ROW_COUNT = 64;
+
   private static final List<TypeKind> KINDS = List.of(TypeKind.values());
 
   private ByteBuffer buffer;
@@ -41,7 +53,19 @@ final class BatchCodec {
     this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  static byte[] encodeBatch(Batch batch) {
+  static byte[] encodePackedBatch(Batch batch) {
+    byte[] bytes = encodeBatch(batch, batch.rowCount() >= MIN_PACKED_ROW_COUNT);
+    // The padding to a bit per row lets the decoder reject a row count before it allocates.
+    int minLength = Math.ceilDiv(batch.rowCount(), Byte.SIZE);
+    return bytes.length < minLength ? Arrays.copyOf(bytes, minLength) : bytes;
+  }
+
+  static long getDecodedByteCount(byte[] bytes) {
+    ByteBuffer header = new BatchCodec(ByteBuffer.wrap(bytes)).buffer;
+    return Math.max(bytes.length, (long) header.getInt() * header.getInt() * Long.BYTES);
+  }
+
+  static byte[] encodeBatch(Batch batch, boolean packsNumbers) {
     int columnCount = batch.columns().size();
     BatchCodec codec =
         new BatchCodec(ByteBuffer.allocate(8 + columnCount * (32 + batch.rowCount() * 8)));
@@ -49,7 +73,12 @@ final class BatchCodec {
     for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
       DataType type = batch.types().get(columnIndex);
       codec.writeType(type);
-      codec.writeVector(type, batch.columns().get(columnIndex), batch.rowCount());
+      Vector vector = batch.columns().get(columnIndex);
+      if (packsNumbers && (vector instanceof LongVector || vector instanceof DoubleVector)) {
+        codec.writePackedVector(vector, batch.rowCount());
+      } else {
+        codec.writeVector(type, vector, batch.rowCount());
+      }
     }
     byte[] bytes = new byte[codec.buffer.position()];
     codec.buffer.get(0, bytes);
@@ -111,9 +140,76 @@ final class BatchCodec {
     }
   }
 
-  private Vector readVector(DataType type, int rowCount) {
-    checkRemaining(rowCount);
+  private void writePackedVector(Vector vector, int rowCount) {
+    reserveBytes(18 + 2 * PackedLongs.getMaxByteCount(rowCount)).put(PACKED_VECTOR);
+    long[] values = new long[rowCount];
+    if (vector instanceof LongVector longs) {
+      buffer.put(LONG).putLong(longs.min()).putLong(longs.max());
+      System.arraycopy(longs.values(), 0, values, 0, rowCount);
+    } else {
+      buffer.put(DOUBLE);
+      double[] doubles = ((DoubleVector) vector).values();
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        values[rowIndex] = Double.doubleToRawLongBits(doubles[rowIndex]);
+      }
+    }
+    boolean[] nulls = vector.nulls();
+    int valueCount = rowCount;
+    if (nulls != null) {
+      long[] nullFlags = new long[rowCount];
+      valueCount = 0;
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        nullFlags[rowIndex] = nulls[rowIndex] ? 1 : 0;
+        values[valueCount] = values[rowIndex];
+        valueCount += nulls[rowIndex] ? 0 : 1;
+      }
+      PackedLongs.writeValues(nullFlags, rowCount, buffer.put((byte) 1));
+    } else {
+      buffer.put((byte) 0);
+    }
+    PackedLongs.writeValues(values, valueCount, buffer);
+  }
+
+  private Vector readPackedVector(int rowCount) {
+    checkArgument(
+        rowCount >= 0 && rowCount / Byte.SIZE <= buffer.capacity(),
+        "%s rows exceed what %s bytes can hold",
+        rowCount,
+        buffer.capacity());
+    boolean isLong = buffer.get() == LONG;
+    long min = isLong ? buffer.getLong() : 0;
+    long max = isLong ? buffer.getLong() : 0;
+    long[] values = new long[rowCount];
     boolean[] nulls = buffer.get() == 0 ? null : new boolean[rowCount];
+    int valueCount = rowCount;
+    if (nulls != null) {
+      PackedLongs.readValues(buffer, values, rowCount);
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        nulls[rowIndex] = values[rowIndex] != 0;
+        valueCount -= nulls[rowIndex] ? 1 : 0;
+      }
+    }
+    PackedLongs.readValues(buffer, values, valueCount);
+    for (int rowIndex = rowCount - 1; nulls != null && rowIndex >= 0; rowIndex--) {
+      values[rowIndex] = nulls[rowIndex] ? 0 : values[--valueCount];
+    }
+    if (isLong) {
+      return new LongVector(values, nulls, min, max);
+    }
+    double[] doubles = new double[rowCount];
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      doubles[rowIndex] = Double.longBitsToDouble(values[rowIndex]);
+    }
+    return new DoubleVector(doubles, nulls);
+  }
+
+  private Vector readVector(DataType type, int rowCount) {
+    byte header = buffer.get();
+    if (header == PACKED_VECTOR) {
+      return readPackedVector(rowCount);
+    }
+    checkRemaining(rowCount);
+    boolean[] nulls = header == 0 ? null : new boolean[rowCount];
     for (int rowIndex = 0; nulls != null && rowIndex < rowCount; rowIndex++) {
       nulls[rowIndex] = buffer.get() != 0;
     }

@@ -13,9 +13,11 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.Task;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -23,6 +25,7 @@ import java.util.concurrent.Executor;
 /** The {@link FragmentRunner} of one query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4;
+  private static final int MIN_PARALLEL_DECODING_BYTES = 8 << 20;
 
   private final EventLoop eventLoop;
   private final Executor decoder;
@@ -88,12 +91,19 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         || node.getInputs().stream().anyMatch(DispatchedQuery::readsPartitions);
   }
 
+  private static List<Batch> decodeResults(List<PartialResult> results) {
+    long byteCount = results.stream().mapToLong(PartialResult::getByteCount).sum();
+    return (byteCount < MIN_PARALLEL_DECODING_BYTES ? results.stream() : results.parallelStream())
+        .map(result -> Batch.fromBytes(result.rows()))
+        .toList();
+  }
+
   private static FragmentResult decodeOutcome(Outcome outcome) {
     Map<MissingReason, BitSet> missing = new EnumMap<>(MissingReason.class);
     outcome.missing().forEach((reason, partitions) -> missing.put(reason, partitions.toBits()));
     missing.values().removeIf(BitSet::isEmpty);
     return new FragmentResult(
-        outcome.results().stream().map(result -> Batch.fromBytes(result.rows())).toList(),
+        decodeResults(outcome.results()),
         outcome.included().toBits(),
         missing,
         outcome.usage().executionCount(),

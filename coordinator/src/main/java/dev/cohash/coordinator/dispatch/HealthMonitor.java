@@ -32,7 +32,7 @@ public final class HealthMonitor implements NodeHealth {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
   /** A second aggregator keeps its connections open and its code compiled, for a fast failover. */
-  private static final int AGGREGATOR_COUNT = 2;
+  static final int AGGREGATOR_COUNT = 2;
 
   /** A node that returns is busy reconnecting and catching up, and would delay its whole cell. */
   private static final Duration RECOVERY_PERIOD = Duration.ofSeconds(30);
@@ -90,7 +90,7 @@ public final class HealthMonitor implements NodeHealth {
   List<Address> findAggregators(Cell cell) {
     List<Address> preferred = new ArrayList<>();
     List<Address> others = new ArrayList<>();
-    for (Address member : cell.addresses()) {
+    for (Address member : cell.aggregatorOrder()) {
       if (detector.getStatus(member) == PeerStatus.RESPONSIVE) {
         (isPreferred(member, cell) && !detector.hasRecoveredWithin(member, RECOVERY_PERIOD)
                 ? preferred

@@ -2,6 +2,8 @@ package dev.cohash.coordinator.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.NodeInfo;
@@ -9,6 +11,7 @@ import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.query.PartitionSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +22,14 @@ final class Topology {
   /**
    * The partitions whose first replica is in one cell, and the nodes of that cell. While a
    * partition moves between cells, {@code members} ends with its replicas in other cells.
+   *
+   * @param aggregatorOrder the addresses, in the order in which they are preferred as aggregators
    */
-  record Cell(List<NodeInfo> members, List<Address> addresses, PartitionSet partitions) {}
+  record Cell(
+      List<NodeInfo> members,
+      List<Address> addresses,
+      List<Address> aggregatorOrder,
+      PartitionSet partitions) {}
 
   private final Placement placement;
   private final Map<Integer, NodeInfo> nodes;
@@ -46,11 +55,30 @@ final class Topology {
       replicaIds.stream().filter(nodeId -> !cellIds.contains(nodeId)).forEach(cellIds::add);
       replicaIndexes[partitionIndex] = replicaIds.stream().mapToInt(cellIds::indexOf).toArray();
     }
+    Multiset<String> aggregatorHosts = HashMultiset.create();
     for (int cellIndex = 0; cellIndex < partitions.size(); cellIndex++) {
       List<NodeInfo> members = memberIds.get(cellIndex).stream().map(state::getNode).toList();
       List<Address> addresses = members.stream().map(NodeInfo::getAddress).toList();
-      cells.add(new Cell(members, addresses, PartitionSet.fromBits(partitions.get(cellIndex))));
+      cells.add(
+          new Cell(
+              members,
+              addresses,
+              orderAggregators(addresses, aggregatorHosts),
+              PartitionSet.fromBits(partitions.get(cellIndex))));
     }
+  }
+
+  /** Prefers the hosts with fewest aggregators so far, and adds to {@code aggregatorHosts}. */
+  private static List<Address> orderAggregators(
+      List<Address> addresses, Multiset<String> aggregatorHosts) {
+    List<Address> order = new ArrayList<>(addresses);
+    for (int index = 0; index < Math.min(order.size(), HealthMonitor.AGGREGATOR_COUNT); index++) {
+      order
+          .subList(index, order.size())
+          .sort(Comparator.comparingInt(address -> aggregatorHosts.count(address.host())));
+      aggregatorHosts.add(order.get(index).host());
+    }
+    return order;
   }
 
   @SuppressWarnings("ReferenceEquality") // ClusterState keeps unchanged components.

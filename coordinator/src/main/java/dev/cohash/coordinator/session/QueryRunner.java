@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -164,9 +165,11 @@ final class QueryRunner {
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
     ClusterState state = read.state();
     ExecutionContext context =
-        ExecutionContext.createSerial(
+        new ExecutionContext(
             () -> cancelled || System.nanoTime() - deadlineNanos > 0,
-            Runtime.getRuntime().maxMemory() / MEMORY_LIMIT_DIVISOR);
+            Runtime.getRuntime().maxMemory() / MEMORY_LIMIT_DIVISOR,
+            ForkJoinPool.commonPool(),
+            ForkJoinPool.getCommonPoolParallelism());
     try (DispatchedQuery query =
         mode == AnswerMode.EXACT && samplePercent == 100
             ? services.dispatcher().openExactQuery(state, user, deadlineNanos)

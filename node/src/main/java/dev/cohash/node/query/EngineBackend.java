@@ -34,6 +34,9 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   private static final long MEMORY_LIMIT_BYTES =
       Runtime.getRuntime().maxMemory() / (Runtime.getRuntime().availableProcessors() + 4);
 
+  /** Up to this many partitions, their rows are smaller than the moments of those rows. */
+  private static final int MAX_DEFERRED_PARTITION_COUNT = 4;
+
   private final ReplicaStore store;
   private final LongFunction<CompletableFuture<?>> versionWaiter;
   private final int workerCount = Runtime.getRuntime().availableProcessors();
@@ -111,7 +114,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return computation.get().toBytes();
+            return computation.get().toPackedBytes();
           } catch (OutOfMemoryError error) {
             String message =
                 "concurrent queries exhausted a data node's heap of %d bytes"
@@ -135,19 +138,27 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
   private final class EngineExecution implements Execution {
     private final Task task;
-    private final Supplier<Fragment> fragment;
-    private final Supplier<PreparedFragment> prepared = Suppliers.memoize(this::prepareFragment);
+
+    private final Supplier<PreparedFragment> prepared;
+    private final Supplier<PreparedFragment> deferred;
     private volatile boolean isCanceled;
     private volatile boolean isActive;
 
     EngineExecution(Task task) {
       this.task = task;
-      fragment = Suppliers.memoize(() -> fragments.getUnchecked(task));
+      Supplier<Fragment> fragment = Suppliers.memoize(() -> fragments.getUnchecked(task));
+      prepared = Suppliers.memoize(() -> prepareFragment(fragment.get()));
+      deferred =
+          Suppliers.memoize(
+              () ->
+                  Engine.deferAggregation(fragment.get())
+                      .map(this::prepareFragment)
+                      .orElseGet(prepared));
     }
 
-    private PreparedFragment prepareFragment() {
+    private PreparedFragment prepareFragment(Fragment fragment) {
       return Engine.prepareFragment(
-          fragment.get(),
+          fragment,
           getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX, task.replicatedContentId()),
           new ExecutionContext(
               this::checkCancellation, MEMORY_LIMIT_BYTES, morselWorkers, workerCount));
@@ -169,7 +180,9 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
             for (int index = 0; index < partitionIndexes.length; index++) {
               snapshots.add(getSnapshot(partitionIndexes[index], contentIds[index]));
             }
-            return prepared.get().execute(snapshots);
+            return (snapshots.size() <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared)
+                .get()
+                .execute(snapshots);
           },
           workers);
     }

@@ -1,5 +1,7 @@
 package dev.cohash.node.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
@@ -30,7 +32,13 @@ final class PollResponder {
   /** The first report of a stalled partition comes this early, so that its hedge starts early. */
   private static final int STALL_REPORT_MILLIS = 10;
 
-  private static final int MERGE_INPUT_BYTES = Transport.MAX_MESSAGE_BYTES / 8;
+  /** Bounds the new input of one merge, and the merged result to which more is added. */
+  private static final long MERGE_INPUT_BYTES =
+      Math.min(Transport.MAX_MESSAGE_BYTES / 4, Runtime.getRuntime().maxMemory() / 32);
+
+  /** Each report of a large result repeats most groups, so it waits for the other partitions. */
+  private static final int LARGE_RESULT_BYTES = 256 << 10;
+
   private static final int MAX_ROW_BYTES = Transport.MAX_MESSAGE_BYTES / 8 * 7;
 
   private final Transport transport;
@@ -38,6 +46,10 @@ final class PollResponder {
   private final Function<List<byte[]>, CompletableFuture<byte[]>> merger;
   private final Runnable closeListener;
   private final ResultSource source;
+
+  /** From this time on, a large result no longer waits, so that it arrives by the deadline. */
+  private final long holdDeadlineNanos;
+
   private Poll poll;
   private boolean isAnswered = true;
   private boolean isMerging;
@@ -63,6 +75,8 @@ final class PollResponder {
     this.merger = merger;
     this.closeListener = closeListener;
     poll = firstPoll;
+    long timeoutNanos = requireNonNull(firstPoll.assignment()).timeoutNanos();
+    holdDeadlineNanos = transport.getEventLoop().getTimeNanos() + timeoutNanos / 2;
     source = sourceFactory.apply(this::reportIfReady);
   }
 
@@ -94,35 +108,75 @@ final class PollResponder {
     if (isAnswered || isClosed) {
       return;
     }
-    if (merged != null || mergeError != null || source.getError() != null) {
-      sendReport(merged);
-    } else if (!isMerging && source.isReportDue()) {
-      PartialResult result = prepareResult();
-      if (!isMerging) {
+    if (mergeError != null || source.getError() != null) {
+      sendReport(null);
+    } else if (!isMerging) {
+      PartialResult result = prepareResult(merged != null || source.isReportDue());
+      if (result != null || (!isMerging && source.isReportDue())) {
         sendReport(result);
       }
     }
   }
 
   private void handleTimeout() {
-    sendReport(isMerging ? null : prepareResult());
+    sendReport(isMerging ? null : prepareResult(true));
   }
 
-  /** Returns the next result if it needs no merge; otherwise starts that merge, if there is one. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private @Nullable PartialResult prepareResult() {
+  /**
+   * Returns the result to report now, if {@code isRequested}. Returns null if there is none, if it
+   * waits for more partitions, or if this call has started its merge.
+   */
+  private @Nullable PartialResult prepareResult(boolean isRequested) {
+    List<PartialResult> results = source.getResults();
     List<PartialResult> inputs = new ArrayList<>();
     long byteCount = 0;
-    for (PartialResult result : source.getResults()) {
-      byteCount += result.rows().length;
-      if (byteCount > MERGE_INPUT_BYTES && !inputs.isEmpty()) {
-        break;
+    boolean isFull = false;
+    for (PartialResult result : results) {
+      if (merged == null || !merged.partitions().intersects(result.partitions())) {
+        if (byteCount + result.getByteCount() > MERGE_INPUT_BYTES && !inputs.isEmpty()) {
+          isFull = true;
+          break;
+        }
+        inputs.add(result);
+        byteCount += result.getByteCount();
       }
-      inputs.add(result);
     }
-    if (inputs.size() < 2) {
+    if (merged != null) {
+      byteCount += merged.getByteCount();
+      // A small result is not merged again, since further arrivals could delay it without end.
+      if (merged.getByteCount() > MERGE_INPUT_BYTES || byteCount < LARGE_RESULT_BYTES) {
+        return merged;
+      }
+      inputs.addFirst(merged);
+    }
+    if (!isFull && (!isRequested || (byteCount >= LARGE_RESULT_BYTES && awaitsResults(results)))) {
+      return null;
+    }
+    if (inputs.size() < 2 || (merged != null && isPastHoldDeadline() && !source.isReportDue())) {
       return inputs.isEmpty() ? null : inputs.getFirst();
     }
+    startMerge(inputs);
+    return null;
+  }
+
+  /** Returns whether a partition that is not among {@code results} is expected soon. */
+  private boolean awaitsResults(List<PartialResult> results) {
+    if (source.isReportDue() || isPastHoldDeadline()) {
+      return false;
+    }
+    Progress progress = source.getProgress();
+    return !PartitionSet.collectUnion(results, PartialResult::partitions)
+        .plus(progress.stalled())
+        .plus(progress.unavailable())
+        .containsAll(poll.partitions());
+  }
+
+  private boolean isPastHoldDeadline() {
+    return transport.getEventLoop().getTimeNanos() - holdDeadlineNanos > 0;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void startMerge(List<PartialResult> inputs) {
     isMerging = true;
     PartitionSet partitions = PartitionSet.collectUnion(inputs, PartialResult::partitions);
     merger
@@ -138,7 +192,6 @@ final class PollResponder {
               reportIfReady();
             },
             transport.getEventLoop());
-    return null;
   }
 
   private void sendReport(@Nullable PartialResult result) {

@@ -26,14 +26,14 @@ final class DisjointResults {
     }
     results.add(result);
     included = included.plus(partitions);
-    byteCount += result.rows().length;
+    byteCount += result.getByteCount();
   }
 
   /** Removes each result that counts a partition outside {@code partitions}. */
   void retainResults(PartitionSet partitions) {
     results.removeIf(result -> !partitions.containsAll(result.partitions()));
     included = PartitionSet.collectUnion(results, PartialResult::partitions);
-    byteCount = results.stream().mapToLong(result -> result.rows().length).sum();
+    byteCount = results.stream().mapToLong(PartialResult::getByteCount).sum();
   }
 
   List<PartialResult> getResults() {

@@ -251,24 +251,28 @@ final class InProcessWarehouse implements AutoCloseable {
   }
 
   private FragmentResult runFragment(Fragment fragment, Map<MissingReason, BitSet> missing) {
-    PreparedFragment prepared =
-        Engine.prepareFragment(
-            fragment, getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX), EXECUTION);
+    PreparedFragment prepared = prepareFragment(fragment);
     if (!Plans.containsMatch(fragment.plan(), PlanNode.ForEachPartition.class::isInstance)) {
       return new FragmentResult(List.of(prepared.execute(List.of())), new BitSet(), Map.of(), 1, 0);
     }
     BitSet included = new BitSet();
     included.set(0, partitionCount);
     missing.values().forEach(included::andNot);
-    // Two partial results, so that the merge plan runs too.
-    List<Batch> results =
+    // Up to two partial results, one of each form, so that the merge plan runs too.
+    List<Batch> results = new ArrayList<>();
+    for (List<PartitionSnapshot> snapshots :
         Lists.partition(
-                included.stream().mapToObj(this::getSnapshot).toList(),
-                Math.ceilDiv(partitionCount, 2))
-            .stream()
-            .map(prepared::execute)
-            .toList();
+            included.stream().mapToObj(this::getSnapshot).toList(),
+            Math.ceilDiv(partitionCount, 2))) {
+      results.add(prepared.execute(snapshots));
+      prepared = prepareFragment(Engine.deferAggregation(fragment).orElse(fragment));
+    }
     return new FragmentResult(results, included, missing, included.cardinality(), 0);
+  }
+
+  private PreparedFragment prepareFragment(Fragment fragment) {
+    return Engine.prepareFragment(
+        fragment, getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX), EXECUTION);
   }
 
   private PartitionSnapshot getSnapshot(int partition) {

@@ -1,0 +1,117 @@
+package dev.cohash.common.vector;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A lossless encoding of an array of longs, as bit-packed offsets from the minimum, of the values
+ * or of their runs.
+ *
+ * <pre>
+ * array  = runCount:i32 (packed | packedValues packedLengths)     runCount is 0 without runs
+ * packed = min:i64 shift:u8 width:u8 word:i64*                    value = min + (offset &lt;&lt; shift)
+ * </pre>
+ */
+final class PackedLongs {
+  private static final int MIN_MEAN_RUN_LENGTH = 16;
+
+  private PackedLongs() {}
+
+  /** Returns an upper bound on the encoded size of {@code count} values. */
+  static long getMaxByteCount(int count) {
+    return 64 + (long) count * Long.BYTES;
+  }
+
+  static void writeValues(long[] values, int count, ByteBuffer output) {
+    int runCount = Math.min(count, 1);
+    for (int index = 1; index < count; index++) {
+      runCount += values[index] == values[index - 1] ? 0 : 1;
+    }
+    if (count == 0 || runCount > count / MIN_MEAN_RUN_LENGTH) {
+      packValues(values, count, output.putInt(0));
+      return;
+    }
+    long[] runValues = new long[runCount];
+    long[] runLengths = new long[runCount];
+    for (int index = 0, runIndex = -1; index < count; index++) {
+      if (index == 0 || values[index] != values[index - 1]) {
+        runValues[++runIndex] = values[index];
+      }
+      runLengths[runIndex]++;
+    }
+    packValues(runValues, runCount, output.putInt(runCount));
+    packValues(runLengths, runCount, output);
+  }
+
+  /** Reads {@code count} values into the start of {@code values}. */
+  static void readValues(ByteBuffer input, long[] values, int count) {
+    int runCount = input.getInt();
+    if (runCount == 0) {
+      unpackValues(input, values, count);
+      return;
+    }
+    checkArgument(runCount > 0 && runCount <= count, "%s runs in %s values", runCount, count);
+    long[] runValues = new long[runCount];
+    long[] runLengths = new long[runCount];
+    unpackValues(input, runValues, runCount);
+    unpackValues(input, runLengths, runCount);
+    for (int runIndex = 0, start = 0; runIndex < runCount; runIndex++) {
+      int end = start + (int) runLengths[runIndex];
+      Arrays.fill(values, start, end, runValues[runIndex]);
+      start = end;
+    }
+  }
+
+  private static void packValues(long[] values, int count, ByteBuffer output) {
+    long min = Long.MAX_VALUE;
+    for (int index = 0; index < count; index++) {
+      min = Math.min(min, values[index]);
+    }
+    long usedBits = 0;
+    for (int index = 0; index < count; index++) {
+      usedBits |= values[index] - min;
+    }
+    int shift = Long.numberOfTrailingZeros(usedBits) % Long.SIZE;
+    int width = Long.SIZE - Long.numberOfLeadingZeros(usedBits >>> shift);
+    long[] words = createWords(count, width);
+    for (int index = 0; index < count; index++) {
+      long offset = (values[index] - min) >>> shift;
+      long bitIndex = (long) index * width;
+      int wordIndex = (int) (bitIndex >>> 6);
+      words[wordIndex] |= offset << bitIndex;
+      // Two shifts, because a shift by 64 is a shift by 0.
+      words[wordIndex + 1] |= offset >>> 1 >>> ~bitIndex;
+    }
+    output.putLong(min).put((byte) shift).put((byte) width);
+    output.asLongBuffer().put(words, 0, countWords(count, width));
+    output.position(output.position() + countWords(count, width) * Long.BYTES);
+  }
+
+  private static void unpackValues(ByteBuffer input, long[] values, int count) {
+    long min = input.getLong();
+    int shift = input.get();
+    int width = input.get();
+    checkArgument(width >= 0 && width <= Long.SIZE, "the bit width is %s", width);
+    long[] words = createWords(count, width);
+    input.asLongBuffer().get(words, 0, countWords(count, width));
+    input.position(input.position() + countWords(count, width) * Long.BYTES);
+    long mask = width == 0 ? 0 : -1L >>> -width;
+    for (int index = 0; index < count; index++) {
+      long bitIndex = (long) index * width;
+      int wordIndex = (int) (bitIndex >>> 6);
+      long offset = (words[wordIndex] >>> bitIndex) | (words[wordIndex + 1] << 1 << ~bitIndex);
+      values[index] = min + ((offset & mask) << shift);
+    }
+  }
+
+  /** Adds padding, so that every value can be accessed as two words. */
+  private static long[] createWords(int count, int width) {
+    return new long[countWords(count, width) + 2];
+  }
+
+  private static int countWords(int count, int width) {
+    return (int) Math.ceilDiv((long) count * width, Long.SIZE);
+  }
+}
