@@ -166,6 +166,16 @@ class DispatchScenarioTest {
   }
 
   @Test
+  void startsNoPartitionThatWouldBeCutOff() {
+    SimulatedCluster cluster = createCluster(16);
+    cluster.setCapacity(0.1, 2_000_000);
+    SimulatedQuery query = cluster.runQuery();
+    // The nodes can finish 1,120 partitions by the deadline.
+    assertThat(query.getIncludedCount()).isGreaterThan(1_000);
+    assertThat(query.getResult().missingPartitions()).containsOnlyKeys(MissingReason.LATE);
+  }
+
+  @Test
   void failsOverFromWipedAndCorruptReplicasAndNeverCountsThemAsEmpty() {
     SimulatedCluster cluster = createCluster(16);
     IntStream.range(0, PARTITION_COUNT).forEach(cluster.backends[3].absentPartitions::add);

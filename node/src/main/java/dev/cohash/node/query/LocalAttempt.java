@@ -179,7 +179,7 @@ final class LocalAttempt implements ResultSource {
       }
     }
     createChunks(uncovered);
-    scheduler.startChunks();
+    scheduler.submitTask(localTask);
   }
 
   private void recordFailure(PartitionSet partitions, RemoteError failure) {

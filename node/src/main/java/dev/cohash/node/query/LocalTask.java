@@ -9,6 +9,8 @@ import dev.cohash.rpc.query.Task;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks of one task on this node, which all attempts on the task share. */
@@ -21,6 +23,11 @@ final class LocalTask {
 
   private static final long MAX_RESULT_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+  /** A chunk starts only if this multiple of its predicted time fits before the deadline. */
+  private static final int DURATION_MARGIN = 2;
+
+  private record ChunkTiming(int partitionCount, long busyNanos) {}
+
   private final Task task;
   private final QueryBackend backend;
   private final EventLoop eventLoop;
@@ -32,6 +39,9 @@ final class LocalTask {
   private int runningCount;
   private long busyNanos;
   private long activityTimeNanos;
+
+  /** The finished chunk that took the least time. */
+  private @Nullable ChunkTiming fastestChunk;
 
   LocalTask(Task task, long timeoutNanos, QueryBackend backend, EventLoop eventLoop) {
     this.task = task;
@@ -82,7 +92,26 @@ final class LocalTask {
   }
 
   boolean hasQueuedChunk() {
-    return chunks.stream().anyMatch(chunk -> chunk.state == State.QUEUED);
+    return findQueuedChunk().isPresent();
+  }
+
+  /**
+   * Predicts from the other partitions only. A partition that is never started is then missing at
+   * random, whereas one that is cut off is likely to be large. See journal/admission.md.
+   */
+  boolean canFinishNextChunk() {
+    if (fastestChunk == null) {
+      return true;
+    }
+    // A smaller chunk's time is mostly fixed cost, so it is not scaled up.
+    int partitionCount = findQueuedChunk().orElseThrow().contentIds.length;
+    double sizeRatio = Math.min(1, (double) partitionCount / fastestChunk.partitionCount());
+    return DURATION_MARGIN * sizeRatio * fastestChunk.busyNanos()
+        < deadlineNanos - eventLoop.getTimeNanos();
+  }
+
+  private Optional<Chunk> findQueuedChunk() {
+    return chunks.stream().filter(chunk -> chunk.state == State.QUEUED).findFirst();
   }
 
   boolean isRunning() {
@@ -101,11 +130,10 @@ final class LocalTask {
     return isRunning() && eventLoop.getTimeNanos() - activityTimeNanos > STALL_NANOS;
   }
 
-  /** Starts the first queued chunk, and runs {@code listener} when its worker is free again. */
+  /** Starts the first queued chunk, and passes the size of its result to {@code listener}. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  void startChunk(Runnable listener) {
-    Chunk chunk =
-        chunks.stream().filter(queued -> queued.state == State.QUEUED).findFirst().orElseThrow();
+  void startChunk(IntConsumer listener) {
+    Chunk chunk = findQueuedChunk().orElseThrow();
     if (execution == null) {
       execution = backend.openExecution(task);
     }
@@ -123,7 +151,7 @@ final class LocalTask {
               chunk.busyNanos = activityTimeNanos - chunkStartNanos;
               busyNanos += chunk.busyNanos;
               finishChunk(chunk, rows, failure);
-              listener.run();
+              listener.accept(rows == null ? 0 : rows.length);
             },
             eventLoop);
   }
@@ -131,6 +159,9 @@ final class LocalTask {
   private void finishChunk(Chunk chunk, byte @Nullable [] rows, @Nullable Throwable failure) {
     chunk.state = State.FINISHED;
     chunk.rows = rows;
+    if (failure == null && (fastestChunk == null || chunk.busyNanos < fastestChunk.busyNanos())) {
+      fastestChunk = new ChunkTiming(chunk.contentIds.length, chunk.busyNanos);
+    }
     if (failure != null) {
       chunk.error = RemoteError.fromThrowable(failure);
     } else if (getResultBytes() > MAX_RESULT_BYTES) {

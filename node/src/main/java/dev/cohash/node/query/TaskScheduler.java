@@ -4,7 +4,9 @@ import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.query.Assignment;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Holds this node's tasks, and assigns their chunks to workers. Confined to the event loop. */
@@ -18,6 +20,13 @@ final class TaskScheduler {
   private final QueryBackend backend;
   private final EventLoop eventLoop;
   private final Map<Long, LocalTask> tasks = new LinkedHashMap<>();
+
+  /** The tasks that may have a queued chunk. Most other tasks only hold delivered results. */
+  private final Set<LocalTask> runnableTasks = new LinkedHashSet<>();
+
+  /** An upper bound on the bytes of all results, which {@link #evictResults} makes exact. */
+  private long keptBytes;
+
   private int runningCount;
   private long openedTaskCount;
 
@@ -42,14 +51,22 @@ final class TaskScheduler {
     return openedTaskCount;
   }
 
-  /** Starts queued chunks while there are workers for them. */
-  void startChunks() {
+  /** Schedules the queued chunks of {@code task}. */
+  void submitTask(LocalTask task) {
+    runnableTasks.add(task);
+    startChunks();
+  }
+
+  private void startChunks() {
     for (LocalTask task = findNextTask(); task != null; task = findNextTask()) {
       runningCount++;
       task.startChunk(
-          () -> {
+          resultBytes -> {
             runningCount--;
-            evictResults();
+            keptBytes += resultBytes;
+            if (keptBytes > MAX_KEPT_BYTES) {
+              evictResults();
+            }
             startChunks();
           });
     }
@@ -61,11 +78,12 @@ final class TaskScheduler {
     if (runningCount >= workerCount + EXTRA_WORKER_COUNT) {
       return null;
     }
+    runnableTasks.removeIf(task -> !task.hasQueuedChunk());
     LocalTask best = null;
-    for (LocalTask task : tasks.values()) {
+    for (LocalTask task : runnableTasks) {
       if ((runningCount < workerCount || !task.isRunning())
           && (best == null || task.getPriorityNanos() - best.getPriorityNanos() < 0)
-          && task.hasQueuedChunk()) {
+          && task.canFinishNextChunk()) {
         best = task;
       }
     }
@@ -74,17 +92,14 @@ final class TaskScheduler {
 
   /** Drops delivered results, oldest first, while the kept results exceed their limit. */
   private void evictResults() {
-    long excessBytes = -MAX_KEPT_BYTES;
+    keptBytes = tasks.values().stream().mapToLong(LocalTask::getResultBytes).sum();
     for (LocalTask task : tasks.values()) {
-      excessBytes += task.getResultBytes();
-    }
-    for (LocalTask task : tasks.values()) {
-      if (excessBytes <= 0) {
+      if (keptBytes <= MAX_KEPT_BYTES) {
         return;
       }
-      excessBytes -= task.getResultBytes();
+      keptBytes -= task.getResultBytes();
       task.dropUnneededResults();
-      excessBytes += task.getResultBytes();
+      keptBytes += task.getResultBytes();
     }
   }
 
