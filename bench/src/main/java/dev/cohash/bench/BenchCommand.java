@@ -2,6 +2,7 @@ package dev.cohash.bench;
 
 import dev.cohash.bench.coverage.CoverageCommand;
 import dev.cohash.bench.depth.DepthCommand;
+import dev.cohash.bench.depth.ScaleCommand;
 import dev.cohash.bench.load.LoadBenchCommand;
 import dev.cohash.bench.peak.LocalTarget;
 import dev.cohash.bench.peak.PeakOptions;
@@ -33,7 +34,12 @@ import picocli.CommandLine.Spec;
 /** The {@code bench} command. It exits with 1 if a promise was broken. */
 @Command(
     name = "bench",
-    subcommands = {CoverageCommand.class, LoadBenchCommand.class, DepthCommand.class},
+    subcommands = {
+      CoverageCommand.class,
+      LoadBenchCommand.class,
+      DepthCommand.class,
+      ScaleCommand.class
+    },
     description = "Runs the peak scenario on a new local cluster, and checks every answer.")
 public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec commandSpec;

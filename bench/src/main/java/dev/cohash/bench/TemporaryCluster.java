@@ -37,6 +37,12 @@ public final class TemporaryCluster implements AutoCloseable {
     if (keptDirectory != null && LocalCluster.containsCluster(keptDirectory)) {
       throw new IOException(keptDirectory + " already holds a cluster; choose a new directory");
     }
+    return startOrResume(keptDirectory, spec, progress);
+  }
+
+  /** Like {@link #start}, but restarts the cluster that {@code keptDirectory} may hold. */
+  public static TemporaryCluster startOrResume(
+      @Nullable Path keptDirectory, ClusterSpec spec, PrintWriter progress) throws IOException {
     progress.printf(
         "Starting %d coordinators and %d nodes with %d partitions%n",
         spec.coordinatorCount(), spec.nodeCount(), spec.partitionCount());

@@ -80,7 +80,7 @@ final class DepthReport {
         .toList();
   }
 
-  private static double computeGeometricMean(List<Double> values) {
+  static double computeGeometricMean(List<Double> values) {
     return Math.exp(values.stream().mapToDouble(Math::log).average().orElse(Double.NaN));
   }
 }
