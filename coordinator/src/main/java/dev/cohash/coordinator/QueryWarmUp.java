@@ -80,14 +80,7 @@ final class QueryWarmUp {
             Resources.toString(Resources.getResource(QueryWarmUp.class, "warm-up.sql"), UTF_8))) {
       switch (warmUp.bindStatement(parsed)) {
         case Statement.ChangeCatalog(CatalogChange.CreateTable(Table table, _), _) ->
-            warmUp.tables.add(
-                new Table(
-                    warmUp.tables.size() + 1,
-                    table.name(),
-                    table.columns(),
-                    table.primaryKey(),
-                    table.foreignKeys(),
-                    table.distribution()));
+            warmUp.tables.add(table.withId(warmUp.tables.size() + 1));
         case Statement.Insert insert ->
             (insert.table().isReplicated() ? warmUp.replicatedRows : warmUp.partitionedRows)
                 .put(

@@ -36,14 +36,7 @@ final class PlannerFixture {
     for (ParsedStatement statement : SqlParser.parseStatements(ddl)) {
       CatalogChange change = ((Statement.ChangeCatalog) bindStatement(statement)).change();
       Table table = ((CatalogChange.CreateTable) change).table();
-      tables.add(
-          new Table(
-              tables.size(),
-              table.name(),
-              table.columns(),
-              table.primaryKey(),
-              table.foreignKeys(),
-              table.distribution()));
+      tables.add(table.withId(tables.size()));
     }
   }
 

@@ -69,15 +69,7 @@ final class TestSchema {
   void executeDdl(String sql) {
     for (ParsedStatement parsed : SqlParser.parseStatements(sql)) {
       switch (((Statement.ChangeCatalog) Binder.bindStatement(parsed, createContext())).change()) {
-        case CatalogChange.CreateTable(Table table, _) ->
-            tables.add(
-                new Table(
-                    tables.size(),
-                    table.name(),
-                    table.columns(),
-                    table.primaryKey(),
-                    table.foreignKeys(),
-                    table.distribution()));
+        case CatalogChange.CreateTable(Table table, _) -> tables.add(table.withId(tables.size()));
         case CatalogChange.CreateView(View view, _) -> views.add(view);
         default -> throw new IllegalArgumentException("unsupported DDL " + parsed.sql());
       }

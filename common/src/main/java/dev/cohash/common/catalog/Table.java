@@ -35,6 +35,10 @@ public record Table(
     this(id, name, columns, primaryKey, foreignKeys, distribution, null);
   }
 
+  public Table withId(int newId) {
+    return new Table(newId, name, columns, primaryKey, foreignKeys, distribution, splitThreshold);
+  }
+
   public boolean isReplicated() {
     return distribution instanceof Distribution.Replicated;
   }

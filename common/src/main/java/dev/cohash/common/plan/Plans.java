@@ -4,6 +4,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,6 +19,12 @@ import java.util.stream.Stream;
 /** Builds, inspects and rewrites plan trees. */
 public final class Plans {
   private Plans() {}
+
+  /** Returns constant {@code rows} of boxed values. */
+  public static PlanNode createValues(List<Variable> outputs, List<? extends List<?>> rows) {
+    return new PlanNode.Values(
+        List.copyOf(outputs), Batch.fromRows(outputs.stream().map(Variable::type).toList(), rows));
+  }
 
   /** Returns {@code input} filtered, or itself if {@code predicate} is TRUE. */
   public static PlanNode createFilter(PlanNode input, Expression predicate) {

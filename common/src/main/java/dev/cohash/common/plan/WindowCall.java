@@ -8,6 +8,18 @@ import org.jspecify.annotations.Nullable;
 /** Defines {@code output} as a window function. A FILTER clause is a CASE in the argument. */
 public record WindowCall(
     Variable output, Function function, List<Expression> arguments, Frame frame) {
+  /** The frame of a window that has no frame clause. */
+  public static final Frame DEFAULT_FRAME =
+      new Frame(
+          Unit.RANGE,
+          new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
+          new Bound(BoundKind.CURRENT_ROW, null));
+
+  /** Returns a call of a ranking function, which has no argument and ignores its frame. */
+  public static WindowCall createRankingCall(Variable output, Function function) {
+    return new WindowCall(output, function, List.of(), DEFAULT_FRAME);
+  }
+
   /** LAG and LEAD take (value, bigint offset, default); NTH_VALUE takes (value, bigint). */
   public enum Function {
     ROW_NUMBER,

@@ -8,7 +8,7 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.vector.Batch;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.planner.support.Barriers;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +24,8 @@ record KeyRestriction(SplitKeys splitKeys, boolean selectsRegular) {
     return List.of(new KeyRestriction(splitKeys, true), new KeyRestriction(splitKeys, false));
   }
 
-  static PlanNode createEmptyPlan(PlanNode plan) {
-    List<Variable> outputs = plan.getOutputs();
-    return new PlanNode.Values(
-        outputs, Batch.fromRows(outputs.stream().map(Variable::type).toList(), List.of()));
+  private static PlanNode createEmptyPlan(PlanNode plan) {
+    return Plans.createValues(plan.getOutputs(), List.of());
   }
 
   /** Returns the selected rows of {@code plan}, or empty if its filters prove that it has none. */

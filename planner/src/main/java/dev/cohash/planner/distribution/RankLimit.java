@@ -11,7 +11,6 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.planner.support.PlannerContext;
-import dev.cohash.planner.support.Windows;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +53,7 @@ record RankLimit(WindowCall.Function function, long maxRank) {
             local,
             window.partitionBy(),
             window.orderBy(),
-            List.of(Windows.createRankingCall(rank, function)));
+            List.of(WindowCall.createRankingCall(rank, function)));
     Expression withinLimit =
         Expressions.createComparison(
             ScalarFunction.LESS_OR_EQUAL, rank, Expressions.createBigint(maxRank));

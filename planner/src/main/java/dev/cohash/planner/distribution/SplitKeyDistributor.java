@@ -10,7 +10,6 @@ import dev.cohash.common.plan.PartitionKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.planner.rewrite.PredicatePushdown;
 import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.Joins;
@@ -74,13 +73,13 @@ record SplitKeyDistributor(
             regular ->
                 parts.add(SplitPlan.createLocal(Plans.selectOutputs(regular, node.getOutputs()))));
     if (new KeyRestriction(splitKeys, false).restrictPlan(rows, key).isPresent()) {
-      Batch values =
-          Batch.fromRows(
-              scan.outputs().stream().map(Variable::type).toList(),
+      PlanNode values =
+          Plans.createValues(
+              scan.outputs(),
               splitKeys.getRowsByKey().values().stream()
                   .map(row -> scan.columnIndexes().stream().map(row::get).toList())
                   .toList());
-      PlanNode splitRows = replaceScan(node, new PlanNode.Values(scan.outputs(), values));
+      PlanNode splitRows = replaceScan(node, values);
       parts.add(SplitPlan.createGlobal(Plans.selectOutputs(splitRows, node.getOutputs())));
     }
     return SplitPlan.concatenatePlans(node.getOutputs(), parts, context);

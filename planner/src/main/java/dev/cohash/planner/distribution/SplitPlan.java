@@ -3,7 +3,6 @@ package dev.cohash.planner.distribution;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.ArrayList;
@@ -57,8 +56,7 @@ record SplitPlan(
       }
     }
     if (locals.isEmpty() && globals.isEmpty()) {
-      Batch noRows = Batch.fromRows(outputs.stream().map(Variable::type).toList(), List.of());
-      return createGlobal(new PlanNode.Values(outputs, noRows));
+      return createGlobal(Plans.createValues(outputs, List.of()));
     }
     return new SplitPlan(
         outputs,

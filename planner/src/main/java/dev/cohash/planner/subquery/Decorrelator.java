@@ -26,7 +26,6 @@ import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.Rewrites;
-import dev.cohash.planner.support.Windows;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -254,7 +253,7 @@ final class Decorrelator {
             input.plan(),
             input.prependBindings(List.of()),
             input.order(),
-            List.of(Windows.createRankingCall(rowNumber, WindowCall.Function.ROW_NUMBER)));
+            List.of(WindowCall.createRankingCall(rowNumber, WindowCall.Function.ROW_NUMBER)));
     List<Expression> conjuncts = new ArrayList<>();
     if (limit.count() != null) {
       // An equality proves that at most one row remains.

@@ -205,7 +205,7 @@ final class Aggregation {
     return new PlanNode.Filter(
         new PlanNode.Join(
             JoinType.LEFT,
-            FromBinder.createValues(List.of(listedIndex, isTotal), rows),
+            Plans.createValues(List.of(listedIndex, isTotal), rows),
             aggregate,
             List.of(),
             Expressions.createComparison(ScalarFunction.EQUAL, listedIndex, setIndex)),

@@ -11,6 +11,7 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.function.SetFunction;
 import dev.cohash.sql.syntax.Errors;
@@ -96,7 +97,7 @@ final class SetFunctionRows {
 
   private PlanNode createPositions(long count) {
     context.countRelation();
-    return FromBinder.createValues(
+    return Plans.createValues(
         List.of(getPosition()), LongStream.rangeClosed(1, count).mapToObj(List::of).toList());
   }
 }

@@ -43,11 +43,6 @@ import org.jspecify.annotations.Nullable;
 final class WindowBinder {
   private static final Set<Function> AGGREGATES =
       Set.of(Function.COUNT, Function.SUM, Function.MIN, Function.MAX);
-  private static final WindowCall.Frame DEFAULT_FRAME =
-      new WindowCall.Frame(
-          Unit.RANGE,
-          new WindowCall.Bound(BoundKind.UNBOUNDED_PRECEDING, null),
-          new WindowCall.Bound(BoundKind.CURRENT_ROW, null));
 
   private final StatementContext context;
   private final Coercer coercer;
@@ -79,7 +74,7 @@ final class WindowBinder {
         input,
         partitionBy,
         orderBy,
-        List.of(new WindowCall(output, Function.ROW_NUMBER, List.of(), DEFAULT_FRAME)));
+        List.of(WindowCall.createRankingCall(output, Function.ROW_NUMBER)));
   }
 
   /** Adds one node per distinct window; {@code rewrite} adapts expressions to {@code input}. */
@@ -246,7 +241,8 @@ final class WindowBinder {
     List<SortExpression> orderBy = binder.bindSortItems(definition.orderBy());
     WindowDefinition.Frame frame = definition.frame();
     if (frame == null) {
-      return new BoundWindow(new SelectCalls.WindowOrder(partitionBy, orderBy), DEFAULT_FRAME);
+      return new BoundWindow(
+          new SelectCalls.WindowOrder(partitionBy, orderBy), WindowCall.DEFAULT_FRAME);
     }
     checkFrame(frame, orderBy.size());
     Expression start = bindOffset(frame.start(), frame.unit(), orderBy);

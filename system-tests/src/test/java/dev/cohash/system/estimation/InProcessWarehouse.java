@@ -92,14 +92,7 @@ final class InProcessWarehouse implements AutoCloseable {
       Table table =
           ((CatalogChange.CreateTable) ((Statement.ChangeCatalog) bindStatement(sql)).change())
               .table();
-      tables.add(
-          new Table(
-              tables.size(),
-              table.name(),
-              table.columns(),
-              table.primaryKey(),
-              table.foreignKeys(),
-              table.distribution()));
+      tables.add(table.withId(tables.size()));
     }
     manifest = createManifest(0);
   }
