@@ -2,10 +2,10 @@ package dev.cohash.sql;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.format.InputSettings;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -30,11 +30,8 @@ public record BindContext(
   /** The PostgreSQL release whose dialect and catalog the binder follows. */
   public static final String SERVER_VERSION = "15.0";
 
-  /** Returns the order of day and month that the setting {@code datestyle} names. */
-  public DateOrder getDateOrder() {
-    String style = settings.getOrDefault("datestyle", "").toUpperCase(Locale.ROOT);
-    return style.contains("DMY")
-        ? DateOrder.DMY
-        : style.contains("MDY") ? DateOrder.MDY : DateOrder.UNSPECIFIED;
+  public InputSettings getInputSettings() {
+    return new InputSettings(
+        timeZone, DateOrder.fromDateStyle(settings.getOrDefault("datestyle", "")));
   }
 }

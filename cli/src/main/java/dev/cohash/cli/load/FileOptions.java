@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.format.DateOrder;
-import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.format.TimeZones;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -68,6 +68,10 @@ final class FileOptions {
         decimalSeparator == null || decimalSeparator == '.' || decimalSeparator == ',',
         "--decimal-separator is \"%s\", not \".\" or \",\"",
         decimalSeparator);
+    checkArgument(
+        !timeZoneName.matches("(?i)(utc|gmt)[-+].*|[-+]?\\d+:.*"),
+        "--time-zone %s is ambiguous: ISO 8601 counts east of Greenwich, and PostgreSQL west. Pass a name such as Asia/Kolkata, or hours east such as 5.5",
+        timeZoneName);
     var _ = getTimeZone();
   }
 
@@ -81,6 +85,6 @@ final class FileOptions {
   }
 
   ZoneId getTimeZone() {
-    return TextFormat.parseZone(timeZoneName);
+    return TimeZones.parseSessionZone(timeZoneName);
   }
 }

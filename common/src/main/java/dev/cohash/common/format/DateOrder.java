@@ -5,5 +5,10 @@ public enum DateOrder {
   /** Accepts only the dates that have one reading. */
   UNSPECIFIED,
   MDY,
-  DMY
+  DMY;
+
+  /** Returns the order that {@code dateStyle}, a value of the setting DateStyle, names. */
+  public static DateOrder fromDateStyle(String dateStyle) {
+    return dateStyle.contains("DMY") ? DMY : dateStyle.contains("MDY") ? MDY : UNSPECIFIED;
+  }
 }

@@ -8,12 +8,14 @@ import static dev.cohash.common.format.DateField.SECOND;
 import static dev.cohash.common.format.DateField.WEEK;
 import static dev.cohash.common.format.DateField.YEAR;
 
+import com.google.common.collect.ImmutableMap;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -27,9 +29,21 @@ final class IntervalText {
       List.of(YEAR, MONTH, WEEK, DAY, HOUR, MINUTE, SECOND);
   private static final Pattern CLOCK =
       Pattern.compile("([-+]?)(\\d{1,20}):([0-5]?\\d)(?::([0-5]?\\d(?:\\.\\d{0,20})?))?[\\s,]*+");
+  private static final Pattern MINUTES_AND_SECONDS =
+      Pattern.compile("([-+]?)([0-5]?\\d):([0-5]?\\d\\.\\d{0,20})[\\s,]*+");
   private static final Pattern YEARS_AND_MONTHS =
       Pattern.compile("([-+]?)(\\d{1,20})-(1[01]|0?\\d)(?:\\s++|$)");
   private static final Pattern AMOUNT = Pattern.compile(NUMBER + "\\s*+([a-z]*+)[\\s,]*+");
+
+  /** The signed terms that have several fields, in the order in which they are tried. */
+  private static final ImmutableMap<Pattern, List<DateField>> COMPOUND_TERMS =
+      ImmutableMap.of(
+          MINUTES_AND_SECONDS,
+          List.of(MINUTE, SECOND),
+          CLOCK,
+          List.of(HOUR, MINUTE, SECOND),
+          YEARS_AND_MONTHS,
+          List.of(YEAR, MONTH));
 
   private IntervalText() {}
 
@@ -73,13 +87,11 @@ final class IntervalText {
   /** Adds the first term of {@code remainder}, a suffix of {@code text}; returns its length. */
   private static int addLeadingTerm(
       IntervalBuilder builder, String remainder, BigDecimal direction, String text) {
-    for (Pattern form : List.of(CLOCK, YEARS_AND_MONTHS)) {
-      Matcher term = form.matcher(remainder);
+    for (Map.Entry<Pattern, List<DateField>> form : COMPOUND_TERMS.entrySet()) {
+      Matcher term = form.getKey().matcher(remainder);
       if (term.lookingAt()) {
         BigDecimal sign = term.group(1).equals("-") ? direction.negate() : direction;
-        List<DateField> units =
-            form.equals(CLOCK) ? List.of(HOUR, MINUTE, SECOND) : List.of(YEAR, MONTH);
-        addGroups(builder, term, 2, sign, units);
+        addGroups(builder, term, 2, sign, form.getValue());
         return term.end();
       }
     }

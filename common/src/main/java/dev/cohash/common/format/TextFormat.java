@@ -84,11 +84,6 @@ public final class TextFormat {
     return TypeLimits.fitValue(type, value);
   }
 
-  /** Returns the time zone that PostgreSQL calls {@code name}, or throws SQLSTATE 22023. */
-  public static ZoneId parseZone(String name) {
-    return TimeZones.parseZone(name);
-  }
-
   static SqlException createSyntaxError(DataType type, String text) {
     TypeKind kind = type.kind();
     return new SqlException(

@@ -17,16 +17,17 @@ import java.util.regex.Pattern;
 
 /** PostgreSQL's time zone names, and its reading of local times near a transition. */
 public final class TimeZones {
-  private static final Pattern OFFSET =
-      Pattern.compile(
-          "(?:utc|gmt|<[^>]*>)?([-+]?)(\\d{1,2})(?::?(\\d\\d)(?::?(\\d\\d))?)?",
-          Pattern.CASE_INSENSITIVE);
+  private static final Pattern POSIX_OFFSET =
+      Pattern.compile("(?:utc|gmt|<[^>]*>)?([-+]?)(\\d{1,2})(?::(\\d\\d)(?::(\\d\\d))?)?");
+  private static final Pattern ISO_OFFSET =
+      Pattern.compile("([-+]?)(\\d{1,2})(?::?(\\d\\d)(?::?(\\d\\d))?)?");
+  private static final Pattern HOUR_COUNT = Pattern.compile("[-+]?\\d{1,2}(?:\\.\\d+)?");
   private static final Map<String, String> OFFSETS_BY_ABBREVIATION =
       Splitter.on(' ')
           .withKeyValueSeparator('=')
           .split(
               "z=Z est=-5 edt=-4 cst=-6 cdt=-5 mst=-7 mdt=-6 pst=-8 pdt=-7 akst=-9 akdt=-8 hst=-10"
-                  + " wet=Z bst=+1 cet=+1 cest=+2 eet=+2 eest=+3 msk=+3 jst=+9 kst=+9 aest=+10"
+                  + " wet=Z bst=+1 cet=+1 cest=+2 met=+1 mest=+2 eet=+2 eest=+3 msk=+3 jst=+9 kst=+9 aest=+10"
                   + " aedt=+11 nzst=+12 nzdt=+13");
   private static final Map<String, String> REGIONS_BY_LOWER_CASE_NAME =
       ZoneId.getAvailableZoneIds().stream()
@@ -39,23 +40,60 @@ public final class TimeZones {
     return localTime.atZone(zone).withLaterOffsetAtOverlap().toInstant();
   }
 
-  /** Parses a zone name, in which an offset counts west of Greenwich, as in POSIX. */
-  static ZoneId parseZone(String name) {
-    return parseZone(name, -1);
+  /**
+   * Parses the zone of AT TIME ZONE. An abbreviation such as CET is a fixed offset, and an offset
+   * counts west of Greenwich, as in POSIX.
+   */
+  public static ZoneId parseZone(String name) {
+    return parseZone(name, POSIX_OFFSET, -1);
+  }
+
+  /**
+   * Parses the setting {@code TimeZone}. Unlike in {@link #parseZone}, CET has daylight saving
+   * time, and a plain number counts hours east of Greenwich.
+   */
+  public static ZoneId parseSessionZone(String name) {
+    String key = name.strip().toLowerCase(Locale.ROOT);
+    String region = REGIONS_BY_LOWER_CASE_NAME.get(key);
+    if (region != null) {
+      return ZoneId.of(region);
+    }
+    if (!HOUR_COUNT.matcher(key).matches()) {
+      return parseZone(name);
+    }
+    try {
+      return ZoneOffset.ofTotalSeconds((int) Math.round(Double.parseDouble(key) * 3600));
+    } catch (DateTimeException _) {
+      throw createUnknownZoneError(name);
+    }
+  }
+
+  /** Returns the value that PostgreSQL reports for the setting {@code TimeZone = name}. */
+  public static String normalizeSessionZone(String name) {
+    ZoneId zone = parseSessionZone(name);
+    if (!(zone instanceof ZoneOffset offset)) {
+      return zone.getId();
+    }
+    if (!HOUR_COUNT.matcher(name.strip()).matches()) {
+      return name;
+    }
+    String isoOffset = DateTimeText.formatOffset(offset);
+    return "<%s>%s%s"
+        .formatted(isoOffset, offset.getTotalSeconds() < 0 ? "+" : "-", isoOffset.substring(1));
   }
 
   /** Parses the zone at the end of a timestamp, in which a bare offset counts east. */
   public static ZoneId parseTimestampSuffix(String name) {
-    return parseZone(name, Character.isLetter(name.charAt(0)) ? -1 : 1);
+    return Character.isLetter(name.charAt(0)) ? parseZone(name) : parseZone(name, ISO_OFFSET, 1);
   }
 
-  private static ZoneId parseZone(String name, int positiveDirection) {
+  private static ZoneId parseZone(String name, Pattern offsetPattern, int positiveDirection) {
     String key = name.strip().toLowerCase(Locale.ROOT);
     String id = OFFSETS_BY_ABBREVIATION.getOrDefault(key, REGIONS_BY_LOWER_CASE_NAME.get(key));
     if (id != null) {
       return ZoneId.of(id);
     }
-    Matcher matcher = OFFSET.matcher(key);
+    Matcher matcher = offsetPattern.matcher(key);
     if (!matcher.matches()) {
       throw createUnknownZoneError(name);
     }

@@ -4,7 +4,7 @@ import com.google.common.base.Splitter;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
-import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.format.TimeZones;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.pgwire.Notice;
 import java.time.Duration;
@@ -182,15 +182,11 @@ final class SessionSettings {
   }
 
   ZoneId getTimeZone() {
-    return TextFormat.parseZone(getValue(Setting.TIME_ZONE));
+    return TimeZones.parseSessionZone(getValue(Setting.TIME_ZONE));
   }
 
   DateOrder getDateOrder() {
-    return switch (getValue(Setting.DATE_STYLE)) {
-      case "ISO, MDY" -> DateOrder.MDY;
-      case "ISO, DMY" -> DateOrder.DMY;
-      default -> DateOrder.UNSPECIFIED;
-    };
+    return DateOrder.fromDateStyle(getValue(Setting.DATE_STYLE));
   }
 
   boolean isSeverityEnabled(Notice.Severity severity) {

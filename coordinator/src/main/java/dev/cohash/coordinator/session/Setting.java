@@ -2,6 +2,7 @@ package dev.cohash.coordinator.session;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.TimeZones;
 import dev.cohash.sql.BindContext;
 import java.util.Arrays;
 import java.util.Locale;
@@ -21,7 +22,7 @@ enum Setting {
   LOAD_VERSION("cohash.load_version", SettingValues.LATEST, SettingValues::normalizeLoadVersion),
   BATCH_ID("cohash.batch_id", "", SettingValues::normalizeBatchId),
   CHECK_ONLY("cohash.check_only", "off", SettingValues::normalizeBoolean),
-  TIME_ZONE("TimeZone", "UTC", SettingValues::normalizeTimeZone),
+  TIME_ZONE("TimeZone", "UTC", TimeZones::normalizeSessionZone),
   DATE_STYLE("DateStyle", "ISO, YMD", SettingValues::normalizeDateStyle),
   CLIENT_MIN_MESSAGES(
       "client_min_messages",

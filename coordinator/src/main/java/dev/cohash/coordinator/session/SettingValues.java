@@ -89,11 +89,6 @@ final class SettingValues {
     return text;
   }
 
-  static String normalizeTimeZone(String text) {
-    var _ = TextFormat.parseZone(text);
-    return text;
-  }
-
   /** YMD, the default, refuses a date such as 01/02/2024 instead of guessing its order. */
   static String normalizeDateStyle(String text) {
     String order = "YMD";

@@ -253,7 +253,8 @@ class MetadataStoreTest {
             name,
             List.of(new Column("id", DataType.BIGINT, true)),
             "TABLE " + dependency,
-            Map.of(dependency, 1)),
+            Map.of(dependency, 1),
+            null),
         true);
   }
 

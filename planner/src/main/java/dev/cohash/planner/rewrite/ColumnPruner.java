@@ -8,7 +8,6 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.WindowCall;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.HashSet;
@@ -59,7 +58,7 @@ public final class ColumnPruner {
       case PlanNode.Window window -> pruneWindow(window, required);
       case PlanNode.Expand expand -> pruneExpand(expand, required);
       case PlanNode.UnionAll union -> pruneUnion(union, required);
-      default -> pruneBufferedInput(node, required);
+      default -> pruneBufferedInput(node, required, false);
     };
   }
 
@@ -69,12 +68,13 @@ public final class ColumnPruner {
   }
 
   /** Prunes the input of a node that stores or sends whole rows to exactly the required columns. */
-  private PlanNode pruneBufferedInput(PlanNode node, Set<Variable> required) {
+  private PlanNode pruneBufferedInput(
+      PlanNode node, Set<Variable> required, boolean orderRequired) {
     Set<Variable> inputRequired = addReferencedVariables(node, required);
     return Plans.mapInputs(
         node,
         input -> {
-          PlanNode pruned = pruneNode(input, inputRequired, false);
+          PlanNode pruned = pruneNode(input, inputRequired, orderRequired);
           return Plans.selectOutputs(
               pruned, pruned.getOutputs().stream().filter(inputRequired::contains).toList());
         });
@@ -108,7 +108,19 @@ public final class ColumnPruner {
         ? pruneNode(window.input(), required, false)
         : pruneBufferedInput(
             new PlanNode.Window(window.input(), window.partitionBy(), window.orderBy(), calls),
-            required);
+            required,
+            window.partitionBy().isEmpty()
+                && window.orderBy().isEmpty()
+                && calls.stream().anyMatch(ColumnPruner::readsRowPositions));
+  }
+
+  /** Queries rely on {@code row_number() OVER ()} following the order of a sorted subquery. */
+  private static boolean readsRowPositions(WindowCall call) {
+    return switch (call.function()) {
+      case ROW_NUMBER, NTILE, LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
+      case COUNT, SUM, MIN, MAX -> call.frame().unit() == WindowCall.Unit.ROWS;
+      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
+    };
   }
 
   private PlanNode pruneExpand(PlanNode.Expand expand, Set<Variable> required) {
@@ -138,13 +150,8 @@ public final class ColumnPruner {
 
   private static PlanNode pruneValues(PlanNode.Values values, Set<Variable> required) {
     List<Integer> indexes = getRequiredIndexes(values.outputs(), required);
-    Batch rows = values.rows();
     return new PlanNode.Values(
-        selectItems(values.outputs(), indexes),
-        new Batch(
-            selectItems(rows.types(), indexes),
-            selectItems(rows.columns(), indexes),
-            rows.rowCount()));
+        selectItems(values.outputs(), indexes), values.rows().selectColumns(indexes));
   }
 
   private static Set<Variable> addReferencedVariables(PlanNode node, Set<Variable> required) {

@@ -145,7 +145,13 @@ public final class CommandBinder {
     if (context.readsTemporaryTable()) {
       throw createUnsupportedError("a view of a temporary table", "Use a WITH query.");
     }
-    View view = new View(name, columns, create.querySql(), context.getDependencyColumnCounts());
+    View view =
+        new View(
+            name,
+            columns,
+            create.querySql(),
+            context.getDependencyColumnCounts(),
+            context.getFunctionContext().session().getInputSettings());
     if (create.orReplace()) {
       context.getCatalog().findView(name).ifPresent(existing -> checkReplacement(existing, view));
     }

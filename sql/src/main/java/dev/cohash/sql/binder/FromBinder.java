@@ -16,8 +16,8 @@ import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.sql.SqlParser;
 import dev.cohash.sql.SystemTable;
 import dev.cohash.sql.function.SetFunction;
@@ -37,7 +37,7 @@ import java.util.stream.IntStream;
 /** Binds the items of a FROM clause. */
 final class FromBinder {
   /** The input of a SELECT without FROM. */
-  static final PlanNode SINGLE_ROW = createValues(List.of(), List.of(List.of()));
+  static final PlanNode SINGLE_ROW = Plans.createValues(List.of(), List.of(List.of()));
 
   private final StatementContext context;
   private final Scope outer;
@@ -48,11 +48,6 @@ final class FromBinder {
   FromBinder(StatementContext context, Scope outer) {
     this.context = context;
     this.outer = outer;
-  }
-
-  static PlanNode createValues(List<Variable> outputs, List<? extends List<?>> rows) {
-    return new PlanNode.Values(
-        List.copyOf(outputs), Batch.fromRows(outputs.stream().map(Variable::type).toList(), rows));
   }
 
   static PlanNode createCrossJoin(PlanNode left, PlanNode right) {
@@ -135,7 +130,7 @@ final class FromBinder {
   private Source bindSystemTable(SystemTable table) {
     List<Variable> outputs = createVariables(table.columns());
     return new Source(
-        createValues(outputs, table.rows().get()),
+        Plans.createValues(outputs, table.rows().get()),
         Namespace.fromRelation(table.name(), Field.fromVariables(outputs), List.of()));
   }
 
@@ -151,11 +146,16 @@ final class FromBinder {
             table.primaryKey().stream().<Expression>map(outputs::get).toList()));
   }
 
-  Source bindView(View view) {
+  private Source bindView(View view) {
     Command command = SqlParser.parseStatements(view.querySql()).getFirst().command();
     BoundQuery query =
-        new QueryBinder(context)
-            .bindQuery(((Command.Query) command).query(), Scope.createRoot(view));
+        context
+            .getCoercer()
+            .applyInputSettings(
+                view.inputSettings(),
+                () ->
+                    new QueryBinder(context)
+                        .bindQuery(((Command.Query) command).query(), Scope.createRoot(view)));
     List<Field> fields =
         Field.renameFields(query.fields(), view.columnNames(), "view \"" + view.name() + "\"")
             .subList(0, getVisibleColumnCount(view.name(), view.columnNames().size()));

@@ -8,6 +8,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.syntax.Limits;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a query: its WITH clause, its body, and the ORDER BY, LIMIT and OFFSET of the whole. */
@@ -62,15 +64,22 @@ final class QueryBinder {
       columns.add(column);
       outputs.add(context.deriveVariable("column" + (index + 1), column.getFirst().type(), column));
     }
+    List<List<Expression>> typedRows =
+        IntStream.range(0, rows.size()).mapToObj(index -> selectElements(columns, index)).toList();
+    return new BoundQuery(concatenateRows(typedRows, outputs), Field.fromVariables(outputs));
+  }
+
+  /** Returns {@code rows} in order, with one Values node for each run of constant rows. */
+  private PlanNode concatenateRows(List<List<Expression>> rows, List<Variable> outputs) {
     List<PlanNode> inputs = new ArrayList<>();
     List<List<@Nullable Object>> constantRows = new ArrayList<>();
-    for (int index = 0; index < rows.size(); index++) {
-      List<Expression> row = selectElements(columns, index);
+    for (List<Expression> row : rows) {
       List<Literal> constants =
           row.stream().flatMap(value -> Constants.findConstant(value).stream()).toList();
-      if (constants.size() == columnCount) {
+      if (constants.size() == outputs.size()) {
         constantRows.add(constants.stream().<@Nullable Object>map(Literal::value).toList());
       } else {
+        flushConstantRows(constantRows, outputs, inputs);
         context.countRelation();
         inputs.add(
             context.projectFields(
@@ -79,17 +88,21 @@ final class QueryBinder {
       }
     }
     if (inputs.isEmpty()) {
-      return new BoundQuery(
-          FromBinder.createValues(outputs, constantRows), Field.fromVariables(outputs));
+      return Plans.createValues(outputs, constantRows);
     }
-    if (!constantRows.isEmpty()) {
+    flushConstantRows(constantRows, outputs, inputs);
+    return new PlanNode.UnionAll(List.copyOf(inputs), outputs);
+  }
+
+  private void flushConstantRows(
+      List<List<@Nullable Object>> rows, List<Variable> outputs, List<PlanNode> inputs) {
+    if (!rows.isEmpty()) {
       inputs.add(
-          FromBinder.createValues(
+          Plans.createValues(
               outputs.stream().map(item -> context.createVariable("value", item.type())).toList(),
-              constantRows));
+              rows));
+      rows.clear();
     }
-    return new BoundQuery(
-        new PlanNode.UnionAll(List.copyOf(inputs), outputs), Field.fromVariables(outputs));
   }
 
   private static List<Expression> selectElements(List<List<Expression>> lists, int index) {

@@ -5,8 +5,10 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.ColumnRole;
@@ -221,6 +223,9 @@ final class SelectBinder {
       throw createUnsupportedError(
           "a set-returning function in GROUP BY", "Move the function to the FROM clause.");
     }
+    if (value instanceof Literal constant && select.groupingSets().size() > 1) {
+      return bindConstantKey(key, constant);
+    }
     if (Coercer.isUnknown(value)) {
       // Grouping gives the select item its default type.
       Expression typed = context.getCoercer().resolveUnknown(value);
@@ -228,6 +233,25 @@ final class SelectBinder {
       return typed;
     }
     return value;
+  }
+
+  /**
+   * Hides the constant select item that {@code key} names behind a cast. It is then NULL outside
+   * its grouping sets, as other keys are, while equal constants elsewhere keep their value.
+   */
+  private Expression bindConstantKey(ParsedExpression key, Literal constant) {
+    Expression typed = context.getCoercer().resolveUnknown(constant);
+    Expression hidden = Call.createCall(typed.type(), ScalarFunction.CAST, typed);
+    for (int index = 0; index < fields.size(); index++) {
+      Field field = fields.get(index);
+      if (field.value().equals(constant)
+          && (key.equals(new NumberLiteral(Integer.toString(index + 1)))
+              || key.equals(new ColumnReference(List.of(field.name())))
+              || select.items().contains(new SelectItem(key, field.name())))) {
+        fields.set(index, field.replaceValue(hidden));
+      }
+    }
+    return hidden;
   }
 
   /** Projects the select list, and applies DISTINCT and ORDER BY. */

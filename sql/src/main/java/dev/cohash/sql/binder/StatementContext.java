@@ -55,11 +55,7 @@ final class StatementContext {
         new FunctionContext(
             session,
             systemCatalog,
-            new Coercer(
-                session.timeZone(),
-                session.getDateOrder(),
-                parameters,
-                new CatalogNames(systemCatalog)));
+            new Coercer(session.getInputSettings(), parameters, new CatalogNames(systemCatalog)));
   }
 
   FunctionContext getFunctionContext() {

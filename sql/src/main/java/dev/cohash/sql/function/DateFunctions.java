@@ -21,7 +21,7 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.format.DateField;
-import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.format.TimeZones;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.type.Constants;
@@ -131,7 +131,7 @@ final class DateFunctions {
             ScalarFunction.DATE_TRUNC,
             arguments.getFirst(),
             arguments.get(1),
-            createText(TextFormat.parseZone(zone).getId()))
+            createText(TimeZones.parseZone(zone).getId()))
         : Expressions.createNull(TIMESTAMPTZ);
   }
 

@@ -14,7 +14,7 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
-import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
@@ -23,21 +23,35 @@ import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.type.Types.CastContext;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the expressions of one statement between types, by PostgreSQL's rules. */
 public final class Coercer {
   private final ZoneId timeZone;
-  private final DateOrder dateOrder;
+
   private final Parameters parameters;
   private final ObjectNames objectNames;
 
-  public Coercer(
-      ZoneId timeZone, DateOrder dateOrder, Parameters parameters, ObjectNames objectNames) {
-    this.timeZone = timeZone;
-    this.dateOrder = dateOrder;
+  /** Those of the session, or of the view whose text is being bound. */
+  private InputSettings inputSettings;
+
+  public Coercer(InputSettings sessionSettings, Parameters parameters, ObjectNames objectNames) {
+    this.timeZone = sessionSettings.timeZone();
+    this.inputSettings = sessionSettings;
     this.parameters = parameters;
     this.objectNames = objectNames;
+  }
+
+  /** Runs {@code binding} with literals read by {@code settings}, unless that is null. */
+  public <T> T applyInputSettings(@Nullable InputSettings settings, Supplier<T> binding) {
+    InputSettings outerSettings = inputSettings;
+    inputSettings = Objects.requireNonNullElse(settings, outerSettings);
+    T result = binding.get();
+    inputSettings = outerSettings;
+    return result;
   }
 
   public static boolean isUnknown(Expression expression) {
@@ -190,7 +204,9 @@ public final class Coercer {
     if (type.equals(PseudoTypes.VECTOR)) {
       throw createUnsupportedError("an int2vector or oidvector literal", "Use an array.");
     }
-    return Constants.createLiteral(type, TextFormat.parseValue(type, text, timeZone, dateOrder));
+    return Constants.createLiteral(
+        type,
+        TextFormat.parseValue(type, text, inputSettings.timeZone(), inputSettings.dateOrder()));
   }
 
   /** Converts {@code text} to a type with a length limit; SQLSTATE 22001 if it is too long. */

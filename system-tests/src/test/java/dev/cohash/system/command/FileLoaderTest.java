@@ -142,6 +142,11 @@ class FileLoaderTest {
   }
 
   @Test
+  void refusesATimeZoneWhoseSignIsAmbiguous() throws Exception {
+    assertThat(loadText(HEADER + ROW, "--time-zone=+01:00").errorOutput()).contains("is ambiguous");
+  }
+
+  @Test
   void keepsTextUnchanged() throws Exception {
     assertLoaded(
         loadText(

@@ -6,7 +6,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateField;
 import dev.cohash.common.format.IntervalBuilder;
-import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.format.TimeZones;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.LongEncoding;
@@ -67,7 +67,7 @@ public final class DateTimeFunctions {
           DateTimeArithmetic.computeAge(
               (LocalDateTime) first, (LocalDateTime) arguments.getValue(1));
       case AT_TIME_ZONE -> {
-        ZoneId zone = TextFormat.parseZone(arguments.getText(1));
+        ZoneId zone = TimeZones.parseZone(arguments.getText(1));
         yield Casts.castValue(first, arguments.getType(0), arguments.getResultType(), zone);
       }
       default -> throw arguments.createSignatureError();
