@@ -8,7 +8,6 @@ import dev.cohash.metadata.repair.CommitSubmitter;
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
-import dev.cohash.metadata.repair.ReplicaCensus;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.MetadataState;
@@ -18,14 +17,11 @@ import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One coordinator's access to the replicated metadata. Methods are thread-safe and may block, so
@@ -38,6 +34,7 @@ public final class MetadataService implements AutoCloseable {
   /** Long enough for several elections. */
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
 
+  private static final Duration HEALTH_READ_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final RandomGenerator random = new SecureRandom();
@@ -48,13 +45,9 @@ public final class MetadataService implements AutoCloseable {
   private final OpenBatches openBatches;
   private volatile boolean isClosed;
 
-  // Confined to the event loop.
-  private final List<Consumer<ClusterState>> listeners = new ArrayList<>();
-  private @Nullable ClusterState notifiedState;
-
   private MetadataService(MetadataConfig config, Transport transport) {
     eventLoop = transport.getEventLoop();
-    consensus = new RatisConsensus(config, transport, store, this::notifyListeners);
+    consensus = new RatisConsensus(config, transport, store);
     synchronizer = new NodeSynchronizer(consensus, transport);
     openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
@@ -100,15 +93,6 @@ public final class MetadataService implements AutoCloseable {
     ClusterState state = getLastKnownState();
     return new ClusterState(
         state.catalog(), store.getManifest(loadVersion), state.placement(), state.nodes());
-  }
-
-  /** Passes the current state and each later one to {@code listener}, on the event loop. */
-  public void addStateListener(Consumer<ClusterState> listener) {
-    eventLoop.execute(
-        () -> {
-          listeners.add(listener);
-          listener.accept(getLastKnownState());
-        });
   }
 
   /** Applies {@code change} once, and returns its notices, such as for a skipped IF EXISTS. */
@@ -167,14 +151,11 @@ public final class MetadataService implements AutoCloseable {
     submitCommand(new Command.DecommissionNode(nodeId));
   }
 
-  /** Polls every node, waiting at most {@code timeout} for the quorum and again for the nodes. */
-  public ClusterHealth checkHealth(Duration timeout) {
-    boolean isConfirmed = confirmState(timeout);
-    MetadataState state = store.getState();
-    var reports =
-        Futures.awaitResult(
-            Futures.composeOn(eventLoop, () -> synchronizer.pollNodes(state, timeout)));
-    return new ReplicaCensus(state, reports).computeHealth(isConfirmed);
+  /** Polls every node, waiting a second at most for the quorum, and two for the nodes. */
+  public ClusterHealth checkHealth() {
+    boolean isConfirmed = confirmState(HEALTH_READ_TIMEOUT);
+    return Futures.awaitResult(Futures.composeOn(eventLoop, synchronizer::requestCensus))
+        .computeHealth(isConfirmed);
   }
 
   /** Takes a snapshot now, and purges the log that it covers. */
@@ -230,14 +211,6 @@ public final class MetadataService implements AutoCloseable {
   private CommandResult submitCommand(Command command) {
     checkWritable();
     return Futures.awaitResult(consensus.submitCommand(command, WRITE_TIMEOUT));
-  }
-
-  private void notifyListeners() {
-    ClusterState state = getLastKnownState();
-    if (!state.equals(notifiedState)) {
-      notifiedState = state;
-      listeners.forEach(listener -> listener.accept(state));
-    }
   }
 
   private boolean waitUntil(BooleanSupplier condition, Duration timeout) {

@@ -8,6 +8,8 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.node.replication.ReplicationContext;
 import dev.cohash.node.replication.ReplicationService;
 import dev.cohash.rpc.Address;
+import dev.cohash.rpc.ChannelSecurity;
+import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;
@@ -30,6 +32,7 @@ final class InProcessCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final Path directory;
+  private final ChannelSecurity security;
   private final int nodeCount;
   private final int partitionCount;
   private final List<Address> addresses = new ArrayList<>();
@@ -40,18 +43,33 @@ final class InProcessCluster implements AutoCloseable {
   private volatile Set<Integer> isolatedIndexes = Set.of();
 
   InProcessCluster(Path directory, int coordinatorCount, int nodeCount, int partitionCount) {
+    this(directory, coordinatorCount, nodeCount, partitionCount, ChannelSecurity.PLAINTEXT);
+    IntStream.range(0, nodeCount).forEach(this::startNode);
+    awaitReady();
+    getCoordinator(0).changeCatalog(Fixtures.createRootTable("customers"));
+  }
+
+  /** Starts only the coordinators. */
+  InProcessCluster(
+      Path directory,
+      int coordinatorCount,
+      int nodeCount,
+      int partitionCount,
+      ChannelSecurity security) {
+    this.security = security;
     this.directory = directory;
     this.nodeCount = nodeCount;
     this.partitionCount = partitionCount;
     for (int index = 0; index < coordinatorCount; index++) {
-      Transport transport = NettyTransport.start(Address.createLoopback(0));
+      Transport transport = new NettyTransport(Address.createLoopback(0), security);
       coordinatorTransports.put(index, transport);
       addresses.add(transport.getLocalAddress());
     }
     IntStream.range(0, coordinatorCount).forEach(this::startCoordinator);
-    IntStream.range(0, nodeCount).forEach(this::startNode);
-    awaitReady();
-    getCoordinator(0).changeCatalog(Fixtures.createRootTable("customers"));
+  }
+
+  EventLoop getEventLoop(int coordinatorIndex) {
+    return coordinatorTransports.get(coordinatorIndex).getEventLoop();
   }
 
   MetadataService getCoordinator(int index) {
@@ -69,7 +87,7 @@ final class InProcessCluster implements AutoCloseable {
   void startCoordinator(int index) {
     Transport transport =
         coordinatorTransports.computeIfAbsent(
-            index, _ -> NettyTransport.start(addresses.get(index)));
+            index, _ -> new NettyTransport(addresses.get(index), security));
     MetadataConfig config =
         new MetadataConfig(index, addresses, getDirectory(index), partitionCount, nodeCount);
     Transport filtered =
@@ -116,7 +134,7 @@ final class InProcessCluster implements AutoCloseable {
 
   /** Starts a node on a new port. */
   void startNode(int nodeId) {
-    Transport transport = NettyTransport.start(Address.createLoopback(0));
+    Transport transport = new NettyTransport(Address.createLoopback(0), security);
     nodeTransports.put(nodeId, transport);
     ReplicationService.start(
         new ReplicationContext(
@@ -133,11 +151,7 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   void awaitFullReplication(int coordinatorIndex) {
-    waitUntil(
-        () ->
-            getCoordinator(coordinatorIndex)
-                .checkHealth(Duration.ofSeconds(5))
-                .isFullyReplicated());
+    waitUntil(() -> getCoordinator(coordinatorIndex).checkHealth().isFullyReplicated());
   }
 
   /** Stages one row in every partition and in the replicated tables, on two running nodes. */

@@ -10,7 +10,6 @@ import dev.cohash.common.manifest.Manifest;
 import dev.cohash.metadata.CommitResult.Committed;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,8 +78,7 @@ class MetadataServiceTest {
       MemoryReplicaStorage backup = cluster.getDisk(4).copyDisk();
       cluster.stopNode(0);
       cluster.loadBatch(0, "b");
-      assertThat(
-              cluster.getCoordinator(0).checkHealth(Duration.ofSeconds(5)).healthyPartitionCount())
+      assertThat(cluster.getCoordinator(0).checkHealth().healthyPartitionCount())
           .isLessThanOrEqualTo(20);
       cluster.startNode(0);
       cluster.assertReplicas(0, "a", "b");

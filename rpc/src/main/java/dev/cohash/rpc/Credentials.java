@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -50,8 +51,13 @@ public record Credentials(Path directory) {
             .endpointIdentificationAlgorithm(null)
             .protocols(INTERNAL_PROTOCOL)
             .build();
+    // A handshake takes milliseconds of CPU, and 2,000 at once would stall the event loop.
     return (channel, isClient) ->
-        channel.pipeline().addLast((isClient ? client : server).newHandler(channel.alloc()));
+        channel
+            .pipeline()
+            .addLast(
+                (isClient ? client : server)
+                    .newHandler(channel.alloc(), ForkJoinPool.commonPool()));
   }
 
   /** Returns the TLS context for a coordinator's clients, or empty without a server certificate. */

@@ -11,7 +11,6 @@ import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.sql.SystemTable;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -20,8 +19,6 @@ import java.util.stream.Stream;
 
 /** The views in schema {@code cohash} that describe the cluster. */
 final class ClusterViews {
-  static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
-
   private final MetadataService metadata;
 
   private ClusterViews(MetadataService metadata) {
@@ -80,7 +77,7 @@ final class ClusterViews {
   }
 
   private List<List<?>> listCluster() {
-    ClusterHealth health = metadata.checkHealth(POLL_TIMEOUT);
+    ClusterHealth health = metadata.checkHealth();
     return List.of(
         List.of(
             health.quorumAvailable(),
@@ -91,7 +88,7 @@ final class ClusterViews {
   }
 
   private List<List<?>> listNodes() {
-    List<ClusterHealth.NodeStatus> statuses = metadata.checkHealth(POLL_TIMEOUT).nodes();
+    List<ClusterHealth.NodeStatus> statuses = metadata.checkHealth().nodes();
     ClusterState state = metadata.getLastKnownState();
     return statuses.stream()
         .filter(status -> state.nodes().containsKey(status.nodeId()))

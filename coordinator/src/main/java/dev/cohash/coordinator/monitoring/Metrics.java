@@ -32,9 +32,7 @@ final class Metrics {
 
   Metrics(PrometheusRegistry registry, MetadataService metadata, QueryTotals totals) {
     this.registry = registry;
-    health =
-        Suppliers.memoizeWithExpiration(
-            () -> metadata.checkHealth(ClusterViews.POLL_TIMEOUT), HEALTH_LIFETIME);
+    health = Suppliers.memoizeWithExpiration(metadata::checkHealth, HEALTH_LIFETIME);
     queryDuration =
         Histogram.builder()
             .name("cohash_query_duration_seconds")

@@ -10,10 +10,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -60,16 +60,17 @@ public final class InitialPlacement {
 
   /** Takes one node from each of the hosts that have most left. Leftover nodes join a copyset. */
   private static List<Copyset> createCopysets(Collection<NodeInfo> nodes, int replicaCount) {
-    Map<String, Deque<NodeInfo>> nodesByHost = new TreeMap<>();
+    Map<String, Deque<NodeInfo>> nodesByHost = new LinkedHashMap<>();
     nodes.stream()
         .sorted(Comparator.comparingInt(NodeInfo::id))
         .forEach(
             node -> nodesByHost.computeIfAbsent(node.host(), _ -> new ArrayDeque<>()).add(node));
     int distinctHostCount = Math.min(replicaCount, nodesByHost.size());
+    Map<String, Integer> hostRanks = rankHosts(List.copyOf(nodesByHost.keySet()), replicaCount);
     PriorityQueue<Deque<NodeInfo>> hosts =
         new PriorityQueue<>(
             Comparator.<Deque<NodeInfo>>comparingInt(host -> -host.size())
-                .thenComparingInt(host -> host.getFirst().id()));
+                .thenComparing(host -> hostRanks.get(host.getFirst().host())));
     hosts.addAll(nodesByHost.values());
     List<Copyset> copysets = new ArrayList<>();
     int remainingCount = nodes.size();
@@ -91,6 +92,19 @@ public final class InitialPlacement {
       copysets.get(index % copysets.size()).nodes.add(leftovers.get(index));
     }
     return copysets;
+  }
+
+  /**
+   * Gives consecutive ranks to hosts that are far apart in {@code hosts}. Hosts with consecutive
+   * node ids tend to share a rack, and so must not share a copyset.
+   */
+  private static Map<String, Integer> rankHosts(List<String> hosts, int replicaCount) {
+    int stride = Math.ceilDiv(hosts.size(), replicaCount);
+    Map<String, Integer> ranks = new HashMap<>();
+    for (int index = 0; index < hosts.size(); index++) {
+      ranks.put(hosts.get(index), index % stride * replicaCount + index / stride);
+    }
+    return ranks;
   }
 
   private static final class Copyset {

@@ -39,9 +39,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final RatisLog log;
   private volatile boolean isClosed;
 
-  /** Opens the log. {@code changeListener} runs on the event loop after each applied entry. */
-  public RatisConsensus(
-      MetadataConfig config, Transport transport, MetadataStore store, Runnable changeListener) {
+  public RatisConsensus(MetadataConfig config, Transport transport, MetadataStore store) {
     this.config = config;
     this.transport = transport;
     this.store = store;
@@ -49,13 +47,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     reader = new QuorumReader(transport, config.coordinatorAddresses());
     RatisStateMachine stateMachine =
         new RatisStateMachine(
-            store,
-            index ->
-                eventLoop.execute(
-                    () -> {
-                      changeListener.run();
-                      reader.setAppliedIndex(index);
-                    }));
+            store, index -> eventLoop.execute(() -> reader.setAppliedIndex(index)));
     try {
       log = new RatisLog(config, transport, stateMachine);
     } catch (IOException | RuntimeException exception) {

@@ -10,6 +10,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReplicaAssignment;
@@ -22,22 +23,22 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** One revision of the metadata, indexed by node, so that an assignment costs only its own size. */
+/** The placement and the pending deltas by node, so that an assignment costs only its own size. */
 final class AssignmentIndex {
   /** How many nodes outside its cell a node may ask for the replicated tables. */
   private static final int REMOTE_PEER_COUNT = 4;
 
-  private final MetadataState state;
+  private final Placement placement;
+  private final Map<Integer, List<PendingDelta>> pendingDeltas;
   private final ListMultimap<Integer, Integer> partitionsByNode = ArrayListMultimap.create();
   private final SetMultimap<Integer, Long> heldStagingIds = HashMultimap.create();
   private final Map<Integer, List<Integer>> cellsByNode = new HashMap<>();
   private final List<Integer> placedNodeIds;
-  private final Set<Integer> tableIds;
 
   AssignmentIndex(MetadataState state) {
-    this.state = state;
+    placement = state.placement();
+    pendingDeltas = state.staging().pendingDeltas();
     placedNodeIds = state.placement().getNodeIds();
-    tableIds = state.catalog().tables().stream().map(Table::id).collect(Collectors.toSet());
     List<PartitionPlacement> partitions = state.placement().partitions();
     for (int partitionIndex = 0; partitionIndex < partitions.size(); partitionIndex++) {
       for (int nodeId : partitions.get(partitionIndex).getAssignedNodeIds()) {
@@ -52,11 +53,13 @@ final class AssignmentIndex {
     }
   }
 
-  long getRevision() {
-    return state.revision();
+  /** Stays true while nodes register, so that 2,000 registrations do not build 2,000 indexes. */
+  @SuppressWarnings("ReferenceEquality") // An unchanged component is the same instance.
+  boolean isValidFor(MetadataState state) {
+    return state.placement() == placement && state.staging().pendingDeltas() == pendingDeltas;
   }
 
-  NodeAssignment createAssignment(int nodeId, long omittedVersion) {
+  NodeAssignment createAssignment(MetadataState state, int nodeId, long omittedVersion) {
     List<Integer> cell = cellsByNode.getOrDefault(nodeId, List.of());
     List<Integer> partitionIndexes = new ArrayList<>(partitionsByNode.get(nodeId));
     if (!cell.isEmpty()) {
@@ -90,7 +93,7 @@ final class AssignmentIndex {
         state.revision(),
         replicas,
         nodes,
-        tableIds,
+        state.catalog().tables().stream().map(Table::id).collect(Collectors.toSet()),
         state.lastTableId(),
         state.staging().lastStagingId(),
         retainedIds);
@@ -108,7 +111,7 @@ final class AssignmentIndex {
         peerIds.add(placedNodeIds.get(offset % placedNodeIds.size()));
       }
     } else {
-      peerIds.addAll(state.placement().partitions().get(partitionIndex).getAssignedNodeIds());
+      peerIds.addAll(placement.partitions().get(partitionIndex).getAssignedNodeIds());
     }
     return peerIds.stream().filter(id -> id != nodeId).distinct().toList();
   }

@@ -1,12 +1,16 @@
 package dev.cohash.metadata.repair;
 
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;
@@ -17,6 +21,8 @@ import dev.cohash.rpc.replication.SyncRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -33,15 +39,26 @@ public final class NodeSynchronizer {
   private static final Duration STARTUP_POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(100);
 
+  private static final Duration HEALTH_POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A poll yields the event loop, which also dispatches queries, after this many requests. */
+  private static final int POLL_SLICE_NODE_COUNT = 64;
+
+  private static final Duration POLL_SLICE_INTERVAL = Duration.ofMillis(1);
+
   private final Consensus consensus;
   private final Transport transport;
   private final RollbackDetector rollbackDetector;
+  private final CoalescedTask<MetadataState> latestState;
+  private final CoalescedTask<ReplicaCensus> census;
   private @Nullable AssignmentIndex assignmentIndex;
 
   public NodeSynchronizer(Consensus consensus, Transport transport) {
     this.consensus = consensus;
     this.transport = transport;
-    rollbackDetector = new RollbackDetector(consensus, transport.getEventLoop());
+    latestState = new CoalescedTask<>(() -> consensus.readLatestState(CONSENSUS_TIMEOUT));
+    census = new CoalescedTask<>(() -> pollNodes(consensus.getLocalState(), HEALTH_POLL_TIMEOUT));
+    rollbackDetector = new RollbackDetector(consensus, latestState, transport.getEventLoop());
     transport.registerRequestHandler(AssignmentRequest.class, this::handleAssignmentRequest);
     transport.getEventLoop().execute(this::pollUntilTrusted);
   }
@@ -51,12 +68,15 @@ public final class NodeSynchronizer {
     return rollbackDetector.isLogTrusted();
   }
 
-  /** Brings every node to {@code state}, and returns the reports that arrive, by node id. */
-  public CompletableFuture<Map<Integer, NodeReport>> pollNodes(
-      MetadataState state, Duration timeout) {
-    Map<Integer, NodeInfo> nodes = state.membership().nodes();
-    return Futures.collectSuccesses(
-        nodes.keySet(), nodeId -> syncNode(state.membership().getNode(nodeId), state, timeout));
+  /** Polls every node. Concurrent callers share one poll, which starts after their calls. */
+  public CompletableFuture<ReplicaCensus> requestCensus() {
+    return census.requestRun();
+  }
+
+  /** Brings every node to {@code state}, and returns the reports that arrive. */
+  CompletableFuture<ReplicaCensus> pollNodes(MetadataState state, Duration timeout) {
+    return collectReports(state.membership().nodes().values(), state, timeout)
+        .thenApply(reports -> new ReplicaCensus(state, reports));
   }
 
   /**
@@ -78,11 +98,11 @@ public final class NodeSynchronizer {
       }
     }
     CompletableFuture<Void> published = new CompletableFuture<>();
-    for (NodeInfo node : state.membership().nodes().values()) {
-      syncNode(node, state, timeout)
+    for (var sync : syncNodes(state.membership().nodes().values(), state, timeout).entrySet()) {
+      sync.getValue()
           .whenComplete(
               (report, failure) -> {
-                for (int partitionIndex : partitionsByNode.get(node.id())) {
+                for (int partitionIndex : partitionsByNode.get(sync.getKey())) {
                   boolean isCurrent =
                       failure == null && report.canServe(partitionIndex, state.getLoadVersion());
                   awaitedReplicaCounts.computeIfPresent(
@@ -94,6 +114,24 @@ public final class NodeSynchronizer {
               });
     }
     return published;
+  }
+
+  /** Returns the reports by node id. {@code timeout} starts when a node's request is sent. */
+  private Map<Integer, CompletableFuture<NodeReport>> syncNodes(
+      Collection<NodeInfo> nodes, MetadataState state, Duration timeout) {
+    Map<Integer, CompletableFuture<NodeReport>> reports = new LinkedHashMap<>();
+    CompletableFuture<Void> sliceStart = CompletableFuture.completedFuture(null);
+    for (List<NodeInfo> slice : Iterables.partition(nodes, POLL_SLICE_NODE_COUNT)) {
+      if (!reports.isEmpty()) {
+        sliceStart =
+            sliceStart.thenCompose(
+                _ -> Futures.createDelay(transport.getEventLoop(), POLL_SLICE_INTERVAL));
+      }
+      for (NodeInfo node : slice) {
+        reports.put(node.id(), sliceStart.thenCompose(_ -> syncNode(node, state, timeout)));
+      }
+    }
+    return reports;
   }
 
   private CompletableFuture<NodeReport> syncNode(
@@ -108,16 +146,32 @@ public final class NodeSynchronizer {
                 rollbackDetector.checkVersion(node.id(), report.version()).thenApply(_ -> report));
   }
 
+  private CompletableFuture<Map<Integer, NodeReport>> collectReports(
+      Collection<NodeInfo> nodes, MetadataState state, Duration timeout) {
+    Map<Integer, CompletableFuture<NodeReport>> reports = syncNodes(nodes, state, timeout);
+    return Futures.collectSuccesses(reports.keySet(), id -> requireNonNull(reports.get(id)));
+  }
+
+  /** Polls no node before the partitions are placed, because none could confirm the log. */
   private void pollUntilTrusted() {
     MetadataState state = consensus.getLocalState();
-    if (!isLogTrusted() && state.rollback() == null) {
-      pollNodes(state, STARTUP_POLL_TIMEOUT)
-          .thenRun(
-              () ->
-                  transport
-                      .getEventLoop()
-                      .scheduleTask(STARTUP_POLL_INTERVAL, this::pollUntilTrusted));
+    if (isLogTrusted() || state.rollback() != null) {
+      return;
     }
+    List<NodeInfo> nodes =
+        state.membership().nodes().values().stream()
+            .filter(
+                node -> state.placement().isAssigned() && !rollbackDetector.hasConfirmed(node.id()))
+            .toList();
+    Duration interval =
+        Comparators.max(STARTUP_POLL_INTERVAL, computeMinPollInterval(nodes.size()));
+    collectReports(nodes, state, STARTUP_POLL_TIMEOUT)
+        .thenRun(() -> transport.getEventLoop().scheduleTask(interval, this::pollUntilTrusted));
+  }
+
+  /** Returns the pause between background polls that limits them to 1,000 requests a second. */
+  static Duration computeMinPollInterval(int nodeCount) {
+    return Duration.ofMillis(nodeCount);
   }
 
   private CompletableFuture<NodeAssignment> handleAssignmentRequest(AssignmentRequest request) {
@@ -132,22 +186,22 @@ public final class NodeSynchronizer {
     if (!request.node().equals(state.membership().nodes().get(request.node().id()))) {
       return consensus
           .submitCommand(new Command.RegisterNode(request.node()), CONSENSUS_TIMEOUT)
-          .thenCompose(_ -> consensus.readLatestState(CONSENSUS_TIMEOUT));
+          .thenCompose(_ -> latestState.requestRun());
     }
     if (state.revision() < request.minRevision()
         || state.getLoadVersion() < request.minLoadVersion()) {
-      return consensus.readLatestState(CONSENSUS_TIMEOUT);
+      return latestState.requestRun();
     }
     return CompletableFuture.completedFuture(state);
   }
 
   private NodeAssignment createAssignment(AssignmentRequest request, MetadataState state) {
     state.checkNoRollback();
-    if (assignmentIndex == null || assignmentIndex.getRevision() != state.revision()) {
+    if (assignmentIndex == null || !assignmentIndex.isValidFor(state)) {
       assignmentIndex = new AssignmentIndex(state);
     }
     boolean hasSameReplicas = request.version().placementVersion() == state.placement().version();
     return assignmentIndex.createAssignment(
-        request.node().id(), hasSameReplicas ? request.appliedVersion() : 0);
+        state, request.node().id(), hasSameReplicas ? request.appliedVersion() : 0);
   }
 }

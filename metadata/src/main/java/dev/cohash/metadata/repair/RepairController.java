@@ -1,5 +1,6 @@
 package dev.cohash.metadata.repair;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import dev.cohash.metadata.placement.ClusterCondition;
 import dev.cohash.metadata.placement.Rebalancer;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class RepairController {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairController.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
-  private static final int IDLE_TICK_COUNT = 10;
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(5);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(5);
 
@@ -50,7 +51,7 @@ public final class RepairController {
   private final Map<Integer, NodeReport> lastReports = new HashMap<>();
   private final OutageTracker outages = new OutageTracker();
   private long polledRevision = -1;
-  private int idleTickCount;
+  private long lastPollNanos;
 
   public RepairController(
       Consensus consensus,
@@ -62,6 +63,7 @@ public final class RepairController {
     eventLoop = transport.getEventLoop();
     refresher = new StatisticsRefresher(consensus, transport);
     this.gracePeriod = gracePeriod;
+    lastPollNanos = eventLoop.getTimeNanos();
   }
 
   public void start() {
@@ -73,15 +75,13 @@ public final class RepairController {
     CompletableFuture<?> round = CompletableFuture.completedFuture(null);
     if (!consensus.isLeader() || !synchronizer.isLogTrusted()) {
       outages.resetOutages();
-    } else if (state.revision() != polledRevision
-        || ++idleTickCount >= IDLE_TICK_COUNT
-        || state.placement().partitions().stream().anyMatch(PartitionPlacement::isMoving)) {
+    } else if (isPollDue(state)) {
       polledRevision = state.revision();
-      idleTickCount = 0;
+      lastPollNanos = eventLoop.getTimeNanos();
       round =
           synchronizer
               .pollNodes(state, POLL_TIMEOUT)
-              .thenApply(reports -> planCommands(new ReplicaCensus(state, reports)))
+              .thenApply(this::planCommands)
               .thenCompose(
                   commands ->
                       Futures.collectSuccesses(
@@ -95,6 +95,17 @@ public final class RepairController {
           }
           eventLoop.scheduleTask(TICK_INTERVAL, this::runTick);
         });
+  }
+
+  private boolean isPollDue(MetadataState state) {
+    boolean isActive =
+        state.revision() != polledRevision
+            || state.placement().partitions().stream().anyMatch(PartitionPlacement::isMoving);
+    Duration interval =
+        Comparators.max(
+            isActive ? Duration.ZERO : IDLE_POLL_INTERVAL,
+            NodeSynchronizer.computeMinPollInterval(state.membership().nodes().size()));
+    return eventLoop.getTimeNanos() - lastPollNanos >= interval.toNanos();
   }
 
   private List<Command> planCommands(ReplicaCensus census) {

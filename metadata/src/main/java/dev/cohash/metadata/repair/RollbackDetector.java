@@ -5,6 +5,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.time.Duration;
@@ -25,12 +26,15 @@ final class RollbackDetector {
   private static final Duration MINORITY_WAIT = Duration.ofSeconds(5);
 
   private final Consensus consensus;
+  private final CoalescedTask<MetadataState> latestState;
   private final EventLoop eventLoop;
   private final Set<Integer> confirmingNodeIds = new HashSet<>();
   private volatile boolean isConfirmed;
   private volatile MetadataVersion contradictingVersion = MetadataVersion.NONE;
 
-  RollbackDetector(Consensus consensus, EventLoop eventLoop) {
+  RollbackDetector(
+      Consensus consensus, CoalescedTask<MetadataState> latestState, EventLoop eventLoop) {
+    this.latestState = latestState;
     this.consensus = consensus;
     this.eventLoop = eventLoop;
   }
@@ -42,13 +46,17 @@ final class RollbackDetector {
         && state.rollback() == null;
   }
 
+  boolean hasConfirmed(int nodeId) {
+    return confirmingNodeIds.contains(nodeId);
+  }
+
   /** Returns a state that includes a node's version, or fails with 55000 if none exists. */
   CompletableFuture<MetadataState> checkVersion(int nodeId, MetadataVersion version) {
     MetadataState localState = consensus.getLocalState();
     CompletableFuture<MetadataState> state =
         localState.getVersion().includesVersion(version)
             ? CompletableFuture.completedFuture(localState)
-            : consensus.readLatestState(CONSENSUS_TIMEOUT);
+            : latestState.requestRun();
     return state.thenCompose(latest -> compareVersion(nodeId, version, latest));
   }
 
@@ -71,11 +79,12 @@ final class RollbackDetector {
       return CompletableFuture.completedFuture(state);
     }
     contradictingVersion = version;
+    confirmingNodeIds.remove(nodeId);
     LoggerFactory.getLogger(RollbackDetector.class)
         .error("Node {} has seen {}, but the log ends at {}", nodeId, version, state.getVersion());
     return consensus
         .submitCommand(new Command.RecordRollback(nodeId, version), CONSENSUS_TIMEOUT)
-        .thenCompose(_ -> consensus.readLatestState(CONSENSUS_TIMEOUT));
+        .thenCompose(_ -> latestState.requestRun());
   }
 
   private void recordConfirmation(int nodeId, MetadataState state) {

@@ -11,8 +11,11 @@ import java.util.TreeMap;
 final class RecentManifests {
   private static final int MAX_VERSION_COUNT = 64;
 
-  /** About 110 MiB, at 56 bytes for the statistics of one column of one partition. */
-  private static final long MAX_COLUMN_COUNT = 2_000_000;
+  /** The heap that the statistics of one column of one partition take. */
+  private static final int COLUMN_BYTES = 56;
+
+  /** An eighth of the heap: 64 versions of 28 columns in 4,000 partitions take 400 MB. */
+  private static final long MAX_COLUMN_COUNT = Runtime.getRuntime().maxMemory() / 8 / COLUMN_BYTES;
 
   /** {@code columnCount} counts only the entries that the previous manifest does not share. */
   private record RetainedManifest(Manifest manifest, long columnCount) {}

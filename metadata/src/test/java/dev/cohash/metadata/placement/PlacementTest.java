@@ -49,6 +49,19 @@ class PlacementTest {
     assertThat(copiedCount).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"200,2", "201,3"})
+  void eachHostSharesItsPartitionsWithOneGroupOfDistantHosts(int hostCount, int replicationFactor) {
+    IntStream.range(0, hostCount * 10)
+        .forEach(id -> nodes.put(id, new NodeInfo(id, "host" + id / 10, id)));
+    placement = InitialPlacement.computePlacement(nodes.values(), 4_000, replicationFactor);
+    int stride = hostCount / replicationFactor;
+    for (PartitionPlacement partition : placement.partitions()) {
+      assertThat(partition.nodeIds().stream().map(id -> id / 10 % stride).distinct()).hasSize(1);
+    }
+    assertValidPlacement(1);
+  }
+
   @Test
   void hostWithMostNodesNeverHoldsBothReplicas() {
     addNodes(3, 1);

@@ -1,6 +1,7 @@
 package dev.cohash.node.replication;
 
 import com.google.common.collect.Maps;
+import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeAssignment;
@@ -34,7 +35,7 @@ final class Reconciler {
   private final EventLoop eventLoop;
   private final PartitionCopier copier;
   private final Runnable refreshRequester;
-  private final CoalescedTask pass;
+  private final CoalescedTask<Void> pass;
   private final Map<Integer, Long> unassignedSinceNanos = new HashMap<>();
   private NodeAssignment assignment;
   private MetadataVersion storedVersion;
@@ -53,7 +54,7 @@ final class Reconciler {
     eventLoop = context.getEventLoop();
     storedVersion = context.storage().readVersion();
     assignment = NodeAssignment.createEmpty(storedVersion);
-    pass = new CoalescedTask(this::runPass);
+    pass = new CoalescedTask<>(() -> runPass().exceptionally(Reconciler::logFailure));
     copier = new PartitionCopier(context, this::getAssignment, pass::requestRun);
   }
 
@@ -136,6 +137,11 @@ final class Reconciler {
               }
               return null;
             });
+  }
+
+  private static Void logFailure(Throwable failure) {
+    LOGGER.error("The reconciliation pass failed", failure);
+    return null;
   }
 
   /** Runs between passes, so a copy never starts while a pass writes to its partition. */

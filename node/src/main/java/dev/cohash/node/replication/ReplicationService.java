@@ -3,6 +3,7 @@ package dev.cohash.node.replication;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Address;
+import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
@@ -46,7 +47,7 @@ public final class ReplicationService implements AutoCloseable {
   private final List<Address> coordinatorAddresses;
   private final Reconciler reconciler;
   private final ReplicaSource source;
-  private final CoalescedTask refresh = new CoalescedTask(this::fetchAssignment);
+  private final CoalescedTask<Void> refresh = new CoalescedTask<>(this::fetchAssignment);
   private final Runnable diskCloser;
 
   private volatile long processedVersion = -1;

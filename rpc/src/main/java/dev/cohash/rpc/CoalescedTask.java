@@ -1,36 +1,35 @@
-package dev.cohash.node.replication;
+package dev.cohash.rpc;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * An asynchronous task that runs once at a time. Requests that arrive during a run share the next
  * run. Confined to the event loop.
  */
-final class CoalescedTask {
-  private final Supplier<CompletableFuture<Void>> task;
+public final class CoalescedTask<T> {
+  private final Supplier<CompletableFuture<T>> task;
   private boolean isRunning;
-  private @Nullable CompletableFuture<Void> nextRun;
+  private @Nullable CompletableFuture<T> nextRun;
 
-  CoalescedTask(Supplier<CompletableFuture<Void>> task) {
+  public CoalescedTask(Supplier<CompletableFuture<T>> task) {
     this.task = task;
   }
 
-  /** Completes normally when a run that started after this call has ended. */
-  CompletableFuture<Void> requestRun() {
+  /** Completes with the outcome of a run that started after this call. */
+  public CompletableFuture<T> requestRun() {
     if (nextRun == null) {
       nextRun = new CompletableFuture<>();
     }
-    CompletableFuture<Void> requestedRun = nextRun;
+    CompletableFuture<T> requestedRun = nextRun;
     startNextRun();
     return requestedRun;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void startNextRun() {
-    CompletableFuture<Void> run = nextRun;
+    CompletableFuture<T> run = nextRun;
     if (isRunning || run == null) {
       return;
     }
@@ -39,12 +38,13 @@ final class CoalescedTask {
     CompletableFuture.completedFuture(null)
         .thenCompose(_ -> task.get())
         .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                LoggerFactory.getLogger(CoalescedTask.class).error("The task failed", failure);
-              }
+            (result, failure) -> {
               isRunning = false;
-              run.complete(null);
+              if (failure == null) {
+                run.complete(result);
+              } else {
+                run.completeExceptionally(failure);
+              }
               startNextRun();
             });
   }
