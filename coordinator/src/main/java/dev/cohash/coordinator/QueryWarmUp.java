@@ -9,10 +9,8 @@ import com.google.common.io.Resources;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
@@ -20,6 +18,7 @@ import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.QueryEnvironment;
 import dev.cohash.estimation.QueryExecutor;
@@ -145,11 +144,11 @@ final class QueryWarmUp {
     BitSet missing = new BitSet();
     missing.set(includedCount, PARTITION_COUNT);
     return (fragment, _) -> {
-      byte[] encoded = Cbor.encodeValue(fragment);
+      byte[] encoded = Engine.optimizeFragment(fragment).toBytes();
       if (includedCount == PARTITION_COUNT) {
         fragments.add(encoded);
       }
-      Fragment received = Cbor.decodeValue(encoded, Fragment.class);
+      OptimizedFragment received = OptimizedFragment.fromBytes(encoded);
       Batch result =
           Engine.prepareFragment(received, replicated, CONTEXT)
               .execute(Collections.nCopies(includedCount, partition));

@@ -1,18 +1,14 @@
 package dev.cohash.engine;
 
-import static java.util.stream.Collectors.toMap;
 
-import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.rewrite.ColumnPruner;
-import dev.cohash.engine.rewrite.FragmentRewriter;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Executes plans. A failure of the query is a {@code SqlException}. */
 public final class Engine {
@@ -26,26 +22,20 @@ public final class Engine {
         .getRows(ColumnPruner.prunePlan(plan));
   }
 
-  /**
-   * Prepares {@code fragment} for any number of executions. Work that does not depend on the
-   * partition, such as building lookups of replicated tables, is done once, on first use.
-   */
-  public static PreparedFragment prepareFragment(
-      Fragment fragment, PartitionSnapshot replicated, ExecutionContext context) {
-    Map<Integer, Table> tablesById =
-        fragment.tables().stream().distinct().collect(toMap(Table::id, table -> table));
-    SharedState shared = new SharedState(tablesById, fragment.inputs(), replicated, context);
-    return new PreparedFragment(
-        FragmentRewriter.rewritePlan(fragment.plan(), shared::getTable), shared);
+  /** Applies the rewrites that do not depend on the data, once for all nodes. */
+  public static OptimizedFragment optimizeFragment(Fragment fragment) {
+    return OptimizedFragment.optimizeFragment(fragment);
   }
 
   /**
-   * Returns a fragment, if there is one, whose results {@link #mergeResults} accepts in place of
-   * those of {@code fragment}, and which is cheaper to run and to send for a few partitions.
+   * Prepares a fragment for any number of executions. Work that does not depend on the partition,
+   * such as building lookups of replicated tables, is done once, on first use.
    */
-  public static Optional<Fragment> deferAggregation(Fragment fragment) {
-    return PartialResults.findPartitionRows(fragment)
-        .map(rows -> new Fragment(rows, null, fragment.tables(), fragment.inputs()));
+  public static PreparedFragment prepareFragment(
+      OptimizedFragment fragment, PartitionSnapshot replicated, ExecutionContext context) {
+    return new PreparedFragment(
+        fragment.decodePlan(),
+        new SharedState(fragment.tablesById(), fragment.inputs(), replicated, context));
   }
 
   /** Combines partial results of disjoint sets of partitions into one with the plan's columns. */

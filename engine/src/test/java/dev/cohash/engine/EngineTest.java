@@ -173,7 +173,9 @@ class EngineTest {
       database.loadBatch(2, 3000);
       PreparedFragment prepared =
           Engine.prepareFragment(
-              fragment, database.getSnapshot(REPLICATED_PARTITION_INDEX), CONTEXT);
+              Engine.optimizeFragment(fragment),
+              database.getSnapshot(REPLICATED_PARTITION_INDEX),
+              CONTEXT);
       List<Batch> partialResults =
           List.of(
               prepared.execute(List.of(database.getSnapshot(0), database.getSnapshot(2))),
@@ -208,7 +210,8 @@ class EngineTest {
           new ExecutionContext(() -> false, 16 << 20, ForkJoinPool.commonPool(), 4, 1000);
       Batch result =
           Engine.prepareFragment(
-                  new Fragment(totals, null, TestDatabase.TABLES, List.of()),
+                  Engine.optimizeFragment(
+                      new Fragment(totals, null, TestDatabase.TABLES, List.of())),
                   database.getSnapshot(REPLICATED_PARTITION_INDEX),
                   context)
               .execute(List.of(database.getSnapshot(0), database.getSnapshot(0)));

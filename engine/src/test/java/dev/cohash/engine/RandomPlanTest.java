@@ -149,7 +149,9 @@ class RandomPlanTest {
     ExecutionContext context =
         new ExecutionContext(() -> false, 1L << 30, ForkJoinPool.commonPool(), 3, 1000);
     return Engine.prepareFragment(
-            fragment, database.getSnapshot(REPLICATED_PARTITION_INDEX), context)
+            Engine.optimizeFragment(fragment),
+            database.getSnapshot(REPLICATED_PARTITION_INDEX),
+            context)
         .execute(partitions.stream().map(database::getSnapshot).toList())
         .toRows();
   }

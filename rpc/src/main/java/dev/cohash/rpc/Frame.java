@@ -1,6 +1,6 @@
 package dev.cohash.rpc;
 
-import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import io.netty.buffer.ByteBuf;
@@ -12,10 +12,11 @@ import java.util.List;
  * One unit on a connection, big-endian.
  *
  * <pre>
- * frame = length:i32 kind:u8 typeId:i64 requestId:i64 payload:CBOR
+ * frame = length:i32 kind:u8 typeId:i64 requestId:i64 payload
  * </pre>
  *
- * The length counts the bytes after it. The client's first frame is a {@code HELLO}.
+ * The length counts the bytes after it. The payload is a {@link WireCodec} value. The client's
+ * first frame is a {@code HELLO}.
  */
 record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
   enum Kind {
@@ -31,13 +32,18 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
   /** The payload of a {@code HELLO}: the address at which the client accepts connections. */
   record Hello(int protocolVersion, Address address, boolean isBulk) {}
 
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
   static final int HEADER_BYTES = 17;
   static final Frame KEEPALIVE = new Frame(Kind.KEEPALIVE, 0, 0, new byte[0]);
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   static Frame encodeFrame(Kind kind, long requestId, Object value) {
-    byte[] payload = Cbor.encodeValue(value);
+    return encodeFrame(kind, requestId, value, value.getClass());
+  }
+
+  /** The receiver decodes {@code value} as {@code type}, which may be a sealed interface. */
+  static Frame encodeFrame(Kind kind, long requestId, Object value, Class<?> type) {
+    byte[] payload = WireCodec.encodeValue(value, type);
     if (payload.length > Transport.MAX_MESSAGE_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -45,7 +51,7 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
               .formatted(
                   value.getClass().getSimpleName(), payload.length, Transport.MAX_MESSAGE_BYTES));
     }
-    return new Frame(kind, HandlerRegistry.getTypeId(value.getClass()), requestId, payload);
+    return new Frame(kind, HandlerRegistry.getTypeId(type), requestId, payload);
   }
 
   /** Reads a frame whose length field has been removed. */

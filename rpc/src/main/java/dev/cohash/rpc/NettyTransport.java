@@ -3,7 +3,7 @@ package dev.cohash.rpc;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Connection.Route;
@@ -275,7 +275,7 @@ public final class NettyTransport implements Transport {
 
   private void acceptHello(Connection connection, Frame frame) {
     checkState(frame.kind() == Kind.HELLO, "the first frame is %s, not HELLO", frame.kind());
-    Hello hello = Cbor.decodeValue(frame.payload(), Hello.class);
+    Hello hello = WireCodec.decodeValue(frame.payload(), Hello.class);
     checkState(
         hello.protocolVersion() == Frame.PROTOCOL_VERSION,
         "the peer's protocol version is %s, not %s",
@@ -300,17 +300,19 @@ public final class NettyTransport implements Transport {
       }
       return;
     }
-    Object value = Cbor.decodeValue(frame.payload(), handler.type());
+    Object value = WireCodec.decodeValue(frame.payload(), handler.type());
     long requestId = frame.requestId();
     if (frame.kind() == Kind.MESSAGE) {
       runOnEventLoop(() -> handleMessage(handler, peer, value));
       return;
     }
+    Class<?> responseType = HandlerRegistry.getResponseType((Request<?>) value);
     runOnEventLoop(
         () ->
             handler
                 .invokeHandler(peer, value)
-                .thenApply(response -> Frame.encodeFrame(Kind.RESPONSE, requestId, response))
+                .thenApply(
+                    response -> Frame.encodeFrame(Kind.RESPONSE, requestId, response, responseType))
                 .exceptionally(
                     failure ->
                         Frame.encodeFrame(
@@ -327,10 +329,10 @@ public final class NettyTransport implements Transport {
 
   private <R> void receiveResponse(PendingRequest<R> pending, Frame frame) {
     if (frame.kind() == Kind.ERROR) {
-      RemoteError error = Cbor.decodeValue(frame.payload(), RemoteError.class);
+      RemoteError error = WireCodec.decodeValue(frame.payload(), RemoteError.class);
       runOnEventLoop(() -> pending.future().completeExceptionally(error.toException()));
     } else {
-      R response = Cbor.decodeValue(frame.payload(), pending.responseType());
+      R response = WireCodec.decodeValue(frame.payload(), pending.responseType());
       runOnEventLoop(() -> pending.future().complete(response));
     }
   }

@@ -7,8 +7,9 @@ import tools.jackson.databind.MapperFeature;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
- * Serializes records, by component name, for messages and metadata files. A sealed interface needs
- * {@code @JsonTypeInfo(use = SIMPLE_NAME)}; only its permitted subtypes are ever instantiated.
+ * Serializes records, by component name, for the Raft log and metadata files. A sealed interface
+ * needs {@code @JsonTypeInfo(use = SIMPLE_NAME)}; only its permitted subtypes are ever
+ * instantiated.
  */
 public final class Cbor {
   private static final CBORMapper MAPPER =

@@ -1,9 +1,11 @@
 package dev.cohash.common.expression;
 
+import dev.cohash.common.codec.Interned;
 import dev.cohash.common.type.DataType;
 import org.jspecify.annotations.Nullable;
 
 /** A column of a plan. Its {@code id} is unique in a query; {@code name} is only for display. */
+@Interned
 public record Variable(int id, String name, DataType type) implements Expression {
   @Override
   public boolean equals(@Nullable Object other) {

@@ -1,5 +1,7 @@
 package dev.cohash.common.type;
 
+import dev.cohash.common.codec.Interned;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     it varies by value, as after a division; 0 for other kinds
  * @param elementType the element type of an array, otherwise null
  */
+@Interned
 public record DataType(TypeKind kind, int precision, int scale, @Nullable DataType elementType) {
   public static final int UNSPECIFIED = -1;
 
@@ -54,6 +57,21 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
       case NUMERIC -> scale != UNSPECIFIED;
       case REAL, DOUBLE, TEXT, VARCHAR, CHAR, INTERVAL, ARRAY -> false;
     };
+  }
+
+  /** The generated method calls through method handles, which C1 does not inline. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof DataType type
+        && kind == type.kind
+        && precision == type.precision
+        && scale == type.scale
+        && Objects.equals(elementType, type.elementType);
+  }
+
+  @Override
+  public int hashCode() {
+    return (kind.getSqlName().hashCode() * 31 + precision) * 31 + scale;
   }
 
   /** Returns the name that PostgreSQL's {@code format_type} gives this type. */

@@ -4,6 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.cohash.common.codec.EncodedBy;
+import dev.cohash.common.codec.TypeCodec;
+import dev.cohash.common.codec.WireReader;
+import dev.cohash.common.codec.WireWriter;
 import dev.cohash.common.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable table of any row count, in which modules and processes exchange rows. */
+@EncodedBy(Batch.Codec.class)
 public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
   @JsonCreator(mode = JsonCreator.Mode.DISABLED)
   public Batch {
@@ -93,5 +98,17 @@ public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
 
   public List<List<@Nullable Object>> toRows() {
     return IntStream.range(0, rowCount).mapToObj(this::getRow).toList();
+  }
+
+  static final class Codec implements TypeCodec<Batch> {
+    @Override
+    public void writeValue(WireWriter writer, Batch batch) {
+      writer.writeBytes(batch.toBytes());
+    }
+
+    @Override
+    public Batch readValue(WireReader reader) {
+      return fromBytes(reader.readBytes());
+    }
   }
 }

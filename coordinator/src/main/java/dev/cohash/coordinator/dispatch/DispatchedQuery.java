@@ -1,6 +1,5 @@
 package dev.cohash.coordinator.dispatch;
 
-import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
@@ -11,6 +10,7 @@ import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
+import dev.cohash.engine.Engine;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.PartialResult;
@@ -48,7 +48,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
    */
   @Override
   public CompletableFuture<FragmentResult> runFragment(Fragment fragment, long deadlineNanos) {
-    byte[] encoded = Cbor.encodeValue(fragment);
+    byte[] encoded = Engine.optimizeFragment(fragment).toBytes();
     if (encoded.length > MAX_FRAGMENT_BYTES) {
       String message =
           "the plan and subquery results to broadcast have %d bytes; the limit is %d"

@@ -32,10 +32,11 @@ import java.util.stream.IntStream;
 final class SimulatedCluster {
   static final long FIRST_CONTENT_ID = 1_000_000;
   static final Duration TIMEOUT = Duration.ofMillis(2_800);
-  private static final PlanNode SCAN = new PlanNode.Scan(0, List.of(), List.of());
+  private static final PlanNode LEAF =
+      new PlanNode.Values(List.of(), Batch.fromRows(List.of(), List.of()));
   static final Fragment PARTITIONED_FRAGMENT =
-      new Fragment(new PlanNode.ForEachPartition(SCAN, List.of()), null, List.of(), List.of());
-  static final Fragment REPLICATED_FRAGMENT = new Fragment(SCAN, null, List.of(), List.of());
+      new Fragment(new PlanNode.ForEachPartition(LEAF, List.of()), null, List.of(), List.of());
+  static final Fragment REPLICATED_FRAGMENT = new Fragment(LEAF, null, List.of(), List.of());
 
   /** Costs 20 times as much as {@link #PARTITIONED_FRAGMENT} after {@link #setCapacity}. */
   static final Fragment HEAVY_FRAGMENT =

@@ -4,15 +4,14 @@ import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.TableStatistics;
-import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.engine.PreparedFragment;
 import dev.cohash.rpc.query.Task;
 import dev.cohash.storage.PartitionSnapshot;
@@ -49,12 +48,12 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   private final ExecutorService mergeWorkers =
       Executors.newFixedThreadPool(Math.min(workerCount, 2), createThreads("merge-"));
 
-  private final LoadingCache<Task, Fragment> fragments =
+  private final LoadingCache<Task, OptimizedFragment> fragments =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .weakKeys()
           .weakValues()
-          .build(CacheLoader.from(task -> Cbor.decodeValue(task.fragment(), Fragment.class)));
+          .build(CacheLoader.from(task -> OptimizedFragment.fromBytes(task.fragment())));
 
   public EngineBackend(ReplicaStore store, LongFunction<CompletableFuture<?>> versionWaiter) {
     this.store = store;
@@ -93,7 +92,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     return computeBatch(
         () ->
             Engine.mergeResults(
-                fragments.getUnchecked(task),
+                fragments.getUnchecked(task).decodeMergeFragment(),
                 results.stream().map(Batch::fromBytes).toList(),
                 ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)),
         mergeWorkers);
@@ -146,17 +145,17 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
     EngineExecution(Task task) {
       this.task = task;
-      Supplier<Fragment> fragment = Suppliers.memoize(() -> fragments.getUnchecked(task));
+      Supplier<OptimizedFragment> fragment = Suppliers.memoize(() -> fragments.getUnchecked(task));
       prepared = Suppliers.memoize(() -> prepareFragment(fragment.get()));
       deferred =
           Suppliers.memoize(
               () ->
-                  Engine.deferAggregation(fragment.get())
+                  fragment.get().deferAggregation()
                       .map(this::prepareFragment)
                       .orElseGet(prepared));
     }
 
-    private PreparedFragment prepareFragment(Fragment fragment) {
+    private PreparedFragment prepareFragment(OptimizedFragment fragment) {
       return Engine.prepareFragment(
           fragment,
           getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX, task.replicatedContentId()),

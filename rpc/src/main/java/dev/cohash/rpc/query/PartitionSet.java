@@ -2,14 +2,17 @@ package dev.cohash.rpc.query;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
+import dev.cohash.common.codec.EncodedBy;
+import dev.cohash.common.codec.TypeCodec;
+import dev.cohash.common.codec.WireReader;
+import dev.cohash.common.codec.WireWriter;
 import java.util.BitSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of partition indexes. */
+@EncodedBy(PartitionSet.Codec.class)
 public final class PartitionSet {
   public static final PartitionSet EMPTY = new PartitionSet(new BitSet());
 
@@ -20,12 +23,6 @@ public final class PartitionSet {
 
   private PartitionSet(BitSet bits) {
     this.bits = bits;
-  }
-
-  /** Jackson cannot call a method with variable arity. */
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static PartitionSet fromArray(int[] indexes) {
-    return fromIndexes(indexes);
   }
 
   public static PartitionSet fromIndexes(int... indexes) {
@@ -59,7 +56,6 @@ public final class PartitionSet {
   }
 
   /** Returns the indexes in ascending order. */
-  @JsonValue
   public int[] toIndexes() {
     int[] indexes = new int[bits.cardinality()];
     int index = -1;
@@ -142,5 +138,17 @@ public final class PartitionSet {
   @Override
   public String toString() {
     return bits.toString();
+  }
+
+  static final class Codec implements TypeCodec<PartitionSet> {
+    @Override
+    public void writeValue(WireWriter writer, PartitionSet set) {
+      writer.writeInts(set.toIndexes());
+    }
+
+    @Override
+    public PartitionSet readValue(WireReader reader) {
+      return fromIndexes(reader.readInts());
+    }
   }
 }

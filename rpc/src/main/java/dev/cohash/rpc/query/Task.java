@@ -4,7 +4,7 @@ package dev.cohash.rpc.query;
  * One fragment of one query, as every node receives it.
  *
  * @param id random; a node shares the results of a task among all attempts on it
- * @param fragment the CBOR of the fragment, which is encoded once and forwarded without decoding
+ * @param fragment encoded once, and forwarded without decoding
  * @param isReplicatedOnly whether the fragment reads only replicated tables. It is then requested
  *     as partition 0, of which every node is a replica.
  */

@@ -9,7 +9,7 @@ public record WarmUpRequest() implements Request<WarmUpRequest.Workload> {
    * Synthetic rows, and fragments that read them.
    *
    * @param partitionDelta the rows of any partition
-   * @param fragments the CBOR of each fragment
+   * @param fragments each fragment, encoded
    */
   public record Workload(byte[] partitionDelta, byte[] replicatedDelta, List<byte[]> fragments) {}
 }

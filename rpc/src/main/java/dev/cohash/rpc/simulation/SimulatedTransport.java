@@ -1,6 +1,6 @@
 package dev.cohash.rpc.simulation;
 
-import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Address;
@@ -113,7 +113,7 @@ public final class SimulatedTransport implements Transport, EventLoop {
         receiver ->
             receiver
                 .handleCall(address, request, true)
-                .thenApply(response -> Cbor.decodeValue(Cbor.encodeValue(response), responseType))
+                .thenApply(response -> copyValue(response, responseType))
                 .whenCompleteAsync(
                     (response, failure) ->
                         simulation.transmitMessage(
@@ -164,8 +164,7 @@ public final class SimulatedTransport implements Transport, EventLoop {
     if (handler != null) {
       // A sample suffices to find a class that does not survive encoding, and costs far less.
       boolean isEncoded = receivedCount++ % 16 == 0;
-      return handler.invokeHandler(
-          sender, isEncoded ? Cbor.decodeValue(Cbor.encodeValue(value), handler.type()) : value);
+      return handler.invokeHandler(sender, isEncoded ? copyValue(value, handler.type()) : value);
     }
     String message = "%s has no handler for %s".formatted(address, value.getClass().getName());
     return isRequest
@@ -194,5 +193,9 @@ public final class SimulatedTransport implements Transport, EventLoop {
     public void cancelTimer() {
       isCanceled = true;
     }
+  }
+
+  private static <T> T copyValue(Object value, Class<T> type) {
+    return WireCodec.decodeValue(WireCodec.encodeValue(value, type), type);
   }
 }

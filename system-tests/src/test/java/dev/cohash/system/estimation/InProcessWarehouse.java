@@ -1,4 +1,5 @@
 package dev.cohash.system.estimation;
+import dev.cohash.engine.OptimizedFragment;
 
 import static java.util.Objects.requireNonNull;
 
@@ -244,7 +245,8 @@ final class InProcessWarehouse implements AutoCloseable {
   }
 
   private FragmentResult runFragment(Fragment fragment, Map<MissingReason, BitSet> missing) {
-    PreparedFragment prepared = prepareFragment(fragment);
+    OptimizedFragment optimized = OptimizedFragment.fromBytes(Engine.optimizeFragment(fragment).toBytes());
+    PreparedFragment prepared = prepareFragment(optimized);
     if (!Plans.containsMatch(fragment.plan(), PlanNode.ForEachPartition.class::isInstance)) {
       return new FragmentResult(List.of(prepared.execute(List.of())), new BitSet(), Map.of(), 1, 0);
     }
@@ -258,12 +260,12 @@ final class InProcessWarehouse implements AutoCloseable {
             included.stream().mapToObj(this::getSnapshot).toList(),
             Math.ceilDiv(partitionCount, 2))) {
       results.add(prepared.execute(snapshots));
-      prepared = prepareFragment(Engine.deferAggregation(fragment).orElse(fragment));
+      prepared = prepareFragment(optimized.deferAggregation().orElse(optimized));
     }
     return new FragmentResult(results, included, missing, included.cardinality(), 0);
   }
 
-  private PreparedFragment prepareFragment(Fragment fragment) {
+  private PreparedFragment prepareFragment(OptimizedFragment fragment) {
     return Engine.prepareFragment(
         fragment, getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX), EXECUTION);
   }

@@ -1,0 +1,80 @@
+package dev.cohash.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.codec.WireCodec;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.rewrite.FragmentRewriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fragment as the data nodes receive it, after the rewrites that do not depend on the data. Its
+ * plans stay encoded, because most nodes use only one of the three.
+ *
+ * @param plan the rewritten plan
+ * @param partitionRowsPlan the rewritten plan of the partition rows ({@link PartialResults})
+ * @param mergeFragment the original fragment, without its tables and inputs
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public record OptimizedFragment(
+    byte[] plan,
+    byte @Nullable [] partitionRowsPlan,
+    byte[] mergeFragment,
+    Map<Integer, Table> tablesById,
+    List<Batch> inputs) {
+
+  static OptimizedFragment optimizeFragment(Fragment fragment) {
+    Map<Integer, Table> tablesById = new HashMap<>();
+    fragment.tables().forEach(table -> tablesById.put(table.id(), table));
+    return new OptimizedFragment(
+        rewritePlan(fragment.plan(), tablesById),
+        PartialResults.findPartitionRows(fragment)
+            .map(rows -> rewritePlan(rows, tablesById))
+            .orElse(null),
+        WireCodec.encodeValue(
+            new Fragment(fragment.plan(), fragment.mergePlan(), List.of(), List.of()),
+            Fragment.class),
+        tablesById,
+        fragment.inputs());
+  }
+
+  private static byte[] rewritePlan(PlanNode plan, Map<Integer, Table> tablesById) {
+    return WireCodec.encodeValue(
+        FragmentRewriter.rewritePlan(
+            plan, tableId -> requireNonNull(tablesById.get(tableId), "the fragment lacks a table")),
+        PlanNode.class);
+  }
+
+  public static OptimizedFragment fromBytes(byte[] bytes) {
+    return WireCodec.decodeValue(bytes, OptimizedFragment.class);
+  }
+
+  public byte[] toBytes() {
+    return WireCodec.encodeValue(this, OptimizedFragment.class);
+  }
+
+  /**
+   * Returns a fragment, if there is one, whose results {@link Engine#mergeResults} accepts in place
+   * of those of this one, and which is cheaper to run and to send for a few partitions.
+   */
+  public Optional<OptimizedFragment> deferAggregation() {
+    return Optional.ofNullable(partitionRowsPlan)
+        .map(rows -> new OptimizedFragment(rows, null, mergeFragment, tablesById, inputs));
+  }
+
+  /** Returns the first argument of {@link Engine#mergeResults}. */
+  public Fragment decodeMergeFragment() {
+    return WireCodec.decodeValue(mergeFragment, Fragment.class);
+  }
+
+  PlanNode decodePlan() {
+    return WireCodec.decodeValue(plan, PlanNode.class);
+  }
+}
