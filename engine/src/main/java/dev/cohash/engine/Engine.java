@@ -1,6 +1,5 @@
 package dev.cohash.engine;
 
-
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;

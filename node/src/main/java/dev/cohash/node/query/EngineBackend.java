@@ -150,9 +150,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
       deferred =
           Suppliers.memoize(
               () ->
-                  fragment.get().deferAggregation()
-                      .map(this::prepareFragment)
-                      .orElseGet(prepared));
+                  fragment.get().deferAggregation().map(this::prepareFragment).orElseGet(prepared));
     }
 
     private PreparedFragment prepareFragment(OptimizedFragment fragment) {

@@ -1,5 +1,4 @@
 package dev.cohash.system.estimation;
-import dev.cohash.engine.OptimizedFragment;
 
 import static java.util.Objects.requireNonNull;
 
@@ -34,6 +33,7 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.BatchBuilder;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.engine.PreparedFragment;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerLabel;
@@ -245,7 +245,8 @@ final class InProcessWarehouse implements AutoCloseable {
   }
 
   private FragmentResult runFragment(Fragment fragment, Map<MissingReason, BitSet> missing) {
-    OptimizedFragment optimized = OptimizedFragment.fromBytes(Engine.optimizeFragment(fragment).toBytes());
+    OptimizedFragment optimized =
+        OptimizedFragment.fromBytes(Engine.optimizeFragment(fragment).toBytes());
     PreparedFragment prepared = prepareFragment(optimized);
     if (!Plans.containsMatch(fragment.plan(), PlanNode.ForEachPartition.class::isInstance)) {
       return new FragmentResult(List.of(prepared.execute(List.of())), new BitSet(), Map.of(), 1, 0);
