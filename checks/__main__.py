@@ -1,0 +1,161 @@
+"""Checks Cohash's promises from outside. docs/guarantees.md describes the commands."""
+
+import argparse
+import contextlib
+import logging
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+from client import parse_endpoint
+from history import HistoryWriter, parse_history
+from judge import judge_promises
+from local_cluster import FaultInjector, LocalCluster
+from probes import run_probes
+from recorder import Recorder, Workload
+from timeline import Tolerances, parse_faults
+
+
+def record_history(arguments):
+    with open(arguments.history, "x", encoding="utf-8") as history_file:
+        recorder = Recorder(get_endpoints(arguments), get_workload(arguments), HistoryWriter(history_file))
+        recorder.load_initial_data()
+        logging.info("The initial data is loaded; faults may start.")
+        recorder.run_workload()
+    return True
+
+
+def judge_history(arguments):
+    with open(arguments.history, encoding="utf-8") as history_file:
+        history = parse_history(history_file)
+    faults = parse_faults(arguments.timeline.read_text().splitlines())
+    tolerances = Tolerances(arguments.clock_margin, arguments.recovery_time, arguments.latency_margin)
+    return print_verdicts(judge_promises(history, faults, tolerances))
+
+
+def probe_cluster(arguments):
+    return print_verdicts(run_probes(get_endpoints(arguments)))
+
+
+def check_local_cluster(arguments):
+    arguments.directory.mkdir(parents=True)
+    arguments.history, arguments.timeline = arguments.directory / "history.jsonl", arguments.directory / "timeline.txt"
+    cluster = LocalCluster(arguments.cohash, arguments.directory / "cluster")
+    with contextlib.ExitStack() as stack:
+        stack.callback(cluster.run_command, "stop")
+        cluster.run_command("start", "--nodes", arguments.nodes, "--partitions", arguments.partitions)
+        probe_verdicts = run_probes(cluster.get_endpoints())
+        history = HistoryWriter(stack.enter_context(open(arguments.history, "x", encoding="utf-8")))
+        recorder = Recorder(cluster.get_endpoints(), get_workload(arguments), history)
+        recorder.load_initial_data()
+        injector = FaultInjector(cluster, Random(arguments.seed), stack.enter_context(open(arguments.timeline, "x")))
+        with ThreadPoolExecutor() as executor:
+            injection = executor.submit(injector.inject_faults, arguments.duration)
+            recorder.run_workload()
+            injection.result()
+    return print_verdicts(probe_verdicts) & judge_history(arguments)
+
+
+def print_verdicts(verdicts):
+    """Returns whether no promise was violated."""
+    for verdict in verdicts:
+        print(verdict.format_report())
+    return not any(verdict.is_violated() for verdict in verdicts)
+
+
+def get_endpoints(arguments):
+    password = arguments.password_file.read_text().strip() if arguments.password_file else None
+    http_ports = arguments.http_port or [8433] * len(arguments.url)
+    return [
+        parse_endpoint(url, port, password, arguments.certificate)
+        for url, port in zip(arguments.url, http_ports, strict=True)
+    ]
+
+
+def get_workload(arguments):
+    return Workload(
+        arguments.seed,
+        arguments.duration,
+        arguments.query_rate,
+        arguments.batch_rate,
+        arguments.shipments,
+        arguments.recovery_timeout,
+    )
+
+
+def add_connection_options(parser):
+    parser.add_argument(
+        "--url",
+        action="append",
+        required=True,
+        help="postgresql://admin@HOST:PORT/cohash of each coordinator, in id order",
+    )
+    parser.add_argument("--http-port", action="append", type=int, help="one for each --url; 8433 if omitted")
+    parser.add_argument("--password-file", type=Path, help="for URLs without a password")
+    parser.add_argument("--certificate", help="the trusted server certificate; enables TLS")
+
+
+def add_workload_options(parser):
+    parser.add_argument("--seed", type=int, default=1, help="of the data, the requests and the local faults")
+    parser.add_argument("--duration", type=float, default=600, help="seconds of workload")
+    parser.add_argument("--query-rate", type=float, default=8, help="queries per second")
+    parser.add_argument("--batch-rate", type=float, default=1, help="batches per second")
+    parser.add_argument("--shipments", type=int, default=15000, help="initial rows; keys are split only above 10,000")
+    parser.add_argument(
+        "--recovery-timeout",
+        type=float,
+        default=300,
+        help="seconds after the workload until all replicas must be current",
+    )
+
+
+def add_tolerance_options(parser, clock_margin, recovery_time):
+    parser.add_argument(
+        "--clock-margin", type=float, default=clock_margin, help="largest error of the timeline, in seconds"
+    )
+    parser.add_argument(
+        "--recovery-time", type=float, default=recovery_time, help="seconds after a fault until its processes must work"
+    )
+    parser.add_argument(
+        "--latency-margin", type=float, default=0.25, help="seconds allowed for the network and the client"
+    )
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="python3 checks", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    def add_command(name, run_command, description):
+        command = commands.add_parser(name, help=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        command.set_defaults(run_command=run_command)
+        return command
+
+    record = add_command("record", record_history, "run the workload on a cluster, and write its history")
+    record.add_argument("--history", type=Path, required=True)
+    add_connection_options(record)
+    add_workload_options(record)
+
+    judge = add_command("judge", judge_history, "check a history against each promise")
+    judge.add_argument("--history", type=Path, required=True)
+    judge.add_argument("--timeline", type=Path, required=True)
+    add_tolerance_options(judge, clock_margin=2, recovery_time=20)
+
+    add_connection_options(add_command("probe", probe_cluster, "check the promises that need no faults"))
+
+    local = add_command("local", check_local_cluster, "start a cluster, then probe, record under faults and judge")
+    local.add_argument("--directory", type=Path, required=True, help="a new directory for the cluster and the history")
+    local.add_argument(
+        "--cohash", type=Path, default=Path(__file__).resolve().parent.parent / "bin/cohash", help="the executable"
+    )
+    local.add_argument("--nodes", type=int, default=6, help="data nodes")
+    local.add_argument("--partitions", type=int, default=400, help="partitions")
+    add_workload_options(local)
+    add_tolerance_options(local, clock_margin=0.2, recovery_time=5)
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    parsed_arguments = parse_arguments()
+    sys.exit(0 if parsed_arguments.run_command(parsed_arguments) else 1)

@@ -1,0 +1,177 @@
+"""P1, P2 and P5: labels, values, intervals and missing groups."""
+
+import itertools
+import math
+from collections import defaultdict
+from statistics import fmean
+
+from answer import are_equal
+from verdict import Verdict
+
+REQUIRED_COVERAGE = 0.93
+REQUIRED_PRESENT_RATE = 0.95
+# The probability that one rate test fails although the true rate meets the promise.
+SIGNIFICANCE = 0.001
+MAXIMUM_MISSING_GROUPS = 20
+REASONS = ("down", "late", "sampled", "no quorum")
+
+
+def find_label_failure(answer):
+    label, settings = answer.label, answer.query["settings"]
+    if label.is_exact() and label.included_count != label.total_count:
+        return f"exact with {label.included_count} of {label.total_count} partitions"
+    if not label.is_exact() and settings.get("cohash.answer_mode") == "exact":
+        return "approximate in exact mode"
+    if not label.is_exact() and not (answer.rows and any(reason in label.reasons for reason in REASONS)):
+        return f"approximate with {len(answer.rows)} rows and the reasons {label.reasons!r}"
+    if label.included_count > math.ceil(label.total_count * int(settings.get("cohash.sample_percent", 100)) / 100):
+        return f"the sample has {label.included_count} of {label.total_count} partitions"
+    expected = (label.answer, label.included_count, label.total_count, label.version)
+    for row in answer.named_rows:
+        if (
+            "_answer" in row
+            and (row["_answer"], row["_partitions_included"], row["_partitions_total"], row["_load_version"])
+            != expected
+        ):
+            return f"the row {row} contradicts the notice {label}"
+    if len({row.get("_groups_possibly_missing") for row in answer.named_rows}) > 1:
+        return "_groups_possibly_missing differs between rows"
+    return None
+
+
+def judge_exact_answers(answers):
+    verdict = Verdict("P1 exact", "an exact answer equals the model at its version")
+    for answer in answers:
+        verdict.add_check(find_exact_failure(answer), answer.query)
+    return verdict
+
+
+def find_exact_failure(answer):
+    for row, expected in itertools.zip_longest(answer.rows, answer.true_rows):
+        actual = row and row.get_values()
+        if (
+            actual is None
+            or expected is None
+            or len(actual) != len(expected)
+            or not all(map(are_equal, actual, expected))
+        ):
+            return f"at version {answer.label.version}, expected the row {expected} but got {actual}"
+        if row.status != "present" or any(not cell.value == cell.low == cell.high for cell in row.cells):
+            return f"an exact answer has the row {row}"
+    if any(row.get("_groups_possibly_missing") == "t" for row in answer.named_rows):
+        return "an exact answer has _groups_possibly_missing"
+    return None
+
+
+def judge_proven_values(answers):
+    """A partition that is counted twice in an approximate answer shows in its per-shipper rows."""
+    verdict = Verdict("P1 proven", "in an approximate answer, zero width is the true value and a seen group exists")
+    for answer in answers:
+        comparisons = answer.get_comparisons(answer.ordinary_rows)
+        proven = [(row, cell, expected) for row, cell, expected in comparisons if cell.has_zero_width()]
+        verdict.counts["zero-width intervals"] += len(proven)
+        failures = [f"{row} is not {expected}" for row, cell, expected in proven if not cell.contains(expected)]
+        failures += [
+            f"{row} is outside its interval"
+            for row, cell, _ in comparisons
+            if cell.value is not None and not cell.contains(cell.value)
+        ]
+        if answer.template.has_proven_groups:
+            failures += [
+                f"{row} is not a true group" for row in answer.ordinary_rows if row.key not in answer.true_groups
+            ]
+        if len({row.key for row in answer.ordinary_rows}) < len(answer.ordinary_rows):
+            failures.append("a group is listed twice")
+        verdict.add_check("; ".join(failures[:3]), answer.query)
+    return verdict
+
+
+def judge_coverage(answers):
+    verdict = Verdict("P2 coverage", "95% intervals contain the true value at least 93% of the time")
+    outcomes = [(answer, _get_interval_outcomes(answer)) for answer in answers]
+    for cause, draws_by_template in _group_draws(outcomes).items():
+        all_draws = [draw for draws in draws_by_template.values() for draw in draws]
+        for name, draws in [("all queries", all_draws), *draws_by_template.items()]:
+            verdict.add_check(find_rate_failure(f"coverage of {name} ({cause})", draws, REQUIRED_COVERAGE))
+        worst = min(draws_by_template, key=lambda name: fmean(draws_by_template[name]))
+        verdict.figures.append(
+            f"{cause} {fmean(all_draws):.1%} of {len(all_draws)} draws"
+            f" (lowest: {worst}, {fmean(draws_by_template[worst]):.1%} of {len(draws_by_template[worst])})"
+        )
+    cells = [cell for answer in answers for row in answer.ordinary_rows for cell in row.cells]
+    verdict.counts["intervals"] = len(cells)
+    verdict.counts["with an open end"] = sum(None in (cell.low, cell.high) for cell in cells)
+    return verdict
+
+
+def _get_interval_outcomes(answer):
+    """Zero-width intervals are judged separately; counting them here would inflate the coverage."""
+    rows = answer.rows if answer.template.key_count == 0 else answer.ordinary_rows
+    return [cell.contains(expected) for _, cell, expected in answer.get_comparisons(rows) if not cell.has_zero_width()]
+
+
+def judge_present_rows(answers):
+    verdict = Verdict("P2 present", "under HAVING or LIMIT, a present row is in the true result at 95% confidence")
+    outcomes = [
+        (answer, [row.key in answer.true_keys for row in answer.rows if row.status == "present"])
+        for answer in answers
+        if answer.template.selects_on_estimates()
+    ]
+    for cause, draws_by_template in _group_draws(outcomes).items():
+        for name, draws in draws_by_template.items():
+            verdict.add_check(find_rate_failure(f"true present rows of {name} ({cause})", draws, REQUIRED_PRESENT_RATE))
+    verdict.counts["present rows"] = sum(len(results) for _, results in outcomes)
+    verdict.counts["not in the true result"] = sum(results.count(False) for _, results in outcomes)
+    return verdict
+
+
+def _group_draws(outcomes):
+    """Returns the success rate of each independent draw, by cause and template.
+
+    A sampled answer is one draw. Answers of one template that lack equally many partitions because of a fault
+    probably lack the same ones, so together they are one draw.
+    """
+    results_by_draw = defaultdict(list)
+    for answer, results in outcomes:
+        is_sampled = "sampled" in answer.label.reasons
+        draw_id = answer.query["line"] if is_sampled else answer.label.included_count
+        results_by_draw["sampled" if is_sampled else "faults", answer.query["template"], draw_id] += results
+    draws = defaultdict(lambda: defaultdict(list))
+    for (cause, template, _), results in sorted(results_by_draw.items()):
+        if results:
+            draws[cause][template].append(fmean(results))
+    return draws
+
+
+def find_rate_failure(name, draws, required_rate):
+    """Applies the Chernoff-Hoeffding bound, which holds for any independent draws between 0 and 1."""
+    rate = fmean(draws)
+    divergence = sum(p * math.log(p / q) for p, q in [(rate, required_rate), (1 - rate, 1 - required_rate)] if p > 0)
+    if rate < required_rate and math.exp(-len(draws) * divergence) < SIGNIFICANCE:
+        return f"{name} is {rate:.1%} in {len(draws)} draws; expected at least {required_rate:.0%}"
+    return None
+
+
+def judge_missing_groups(answers):
+    verdict = Verdict("P5 missing", "a missing group is flagged, and is never zero")
+    for answer in answers:
+        absent_keys = answer.true_keys - {row.key for row in answer.ordinary_rows}
+        verdict.counts["answers that lack a true group"] += bool(absent_keys)
+        verdict.add_check(find_missing_group_failure(answer, absent_keys), answer.query)
+    return verdict
+
+
+def find_missing_group_failure(answer, absent_keys):
+    if absent_keys and not any(row.get("_groups_possibly_missing") == "t" for row in answer.named_rows):
+        return f"the true groups {sorted(absent_keys, key=repr)[:3]} are absent without the flag"
+    for row, cell, expected in answer.get_comparisons(answer.rows):
+        if cell.value == 0 and expected != 0:
+            return f"{row} reports zero for {expected}"
+    missing_rows = answer.rows[len(answer.ordinary_rows) :]
+    if any(row.status != "possibly_missing" for row in missing_rows):
+        return "an ordinary row follows a possibly missing one"
+    if any(cell.value is not None for row in missing_rows for cell in row.cells):
+        return "a possibly missing row has an estimate"
+    if len(missing_rows) > MAXIMUM_MISSING_GROUPS or len(answer.ordinary_rows) > (answer.template.limit or math.inf):
+        return f"{len(answer.ordinary_rows)} ordinary and {len(missing_rows)} possibly missing rows exceed a limit"
+    return None

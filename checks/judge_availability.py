@@ -1,0 +1,115 @@
+"""P3, and the availability that docs/operations.md states. Judged from the timeline and the placement."""
+
+import math
+
+from client import CONNECTION_FAILURE
+from history import get_deadline_seconds, get_sqlstate, parse_label
+from verdict import Verdict
+
+# Under a shorter deadline even a healthy partition may not respond, so only lateness is judged.
+MINIMUM_ANSWER_DEADLINE_SECONDS = 1
+REQUIRED_EXACT_RATE = 0.99
+# How many versions before the latest one `cohash.load_version` can name.
+RETAINED_VERSION_COUNT = 64
+
+
+def get_minimum_count(timeline):
+    return math.ceil(timeline.partition_count / 100)
+
+
+def get_query_availability(query, timeline, commit_log):
+    """A restart discards old versions, so a pinned query depends on every fault since its version committed."""
+    start = query["sent_at"]
+    if pinned_version := query["settings"].get("cohash.load_version"):
+        start = min(start, commit_log.get_earliest_time(int(pinned_version)))
+    if get_sqlstate(query) == CONNECTION_FAILURE:  # The connection may have been idle during a fault.
+        start = min(start, query["connected_at"])
+    return timeline.get_availability(query["coordinator"], start, query["ended_at"])
+
+
+def judge_deadlines(queries, timeline):
+    verdict = Verdict("P3 deadline", "a healthy coordinator responds by the deadline")
+    largest_excess = -math.inf
+    for query in queries:
+        start = query["connected_at"] if get_sqlstate(query) == CONNECTION_FAILURE else query["sent_at"]
+        if not timeline.get_availability(query["coordinator"], start, query["ended_at"]).is_coordinator_healthy:
+            verdict.counts["excused by a fault of their coordinator"] += 1
+            continue
+        elapsed = query["ended_at"] - query["sent_at"] - timeline.get_stall_seconds(query["sent_at"], query["ended_at"])
+        excess = elapsed - get_deadline_seconds(query)
+        largest_excess = max(largest_excess, excess)
+        is_late = excess > timeline.tolerances.latency_margin_seconds
+        verdict.add_check(is_late and f"took {elapsed:.2f} s: {query['error'] or query['notices']}", query)
+    verdict.figures.append(f"latest response {largest_excess:+.2f} s from its deadline")
+    return verdict
+
+
+def judge_refusals(queries, timeline, commit_log):
+    verdict = Verdict("P3 answered", "a query is answered if the faults left 1% of the partitions")
+    for query in queries:
+        availability = get_query_availability(query, timeline, commit_log)
+        if (
+            not availability.is_coordinator_healthy
+            or availability.minimum_partition_count < get_minimum_count(timeline)
+            or get_deadline_seconds(query) < MINIMUM_ANSWER_DEADLINE_SECONDS
+            or query["settings"].get("cohash.answer_mode") == "exact"
+            or _is_pinned_version_expired(query, commit_log)
+        ):
+            verdict.counts["excused errors"] += bool(query["error"])
+            continue
+        verdict.counts["with partitions down"] += availability.maximum_partition_count < timeline.partition_count
+        count = availability.minimum_partition_count
+        verdict.add_check(query["error"] and f"{count} partitions were healthy, but: {query['error']}", query)
+    return verdict
+
+
+def _is_pinned_version_expired(query, commit_log):
+    pinned_version = query["settings"].get("cohash.load_version")
+    return (
+        pinned_version
+        and commit_log.get_known_version(query["ended_at"]) - int(pinned_version) >= RETAINED_VERSION_COUNT
+    )
+
+
+def judge_included_counts(queries, timeline):
+    verdict = Verdict(
+        "P3 explicit", "an answer has at least 1% of the partitions, and none that were down; errors are documented"
+    )
+    for query in queries:
+        if query["error"]:
+            verdict.counts[f"errors {get_sqlstate(query)}"] += 1
+            documented = {"53000", "57P03", CONNECTION_FAILURE} | (
+                {"22023"} if "cohash.load_version" in query["settings"] else set()
+            )
+            verdict.add_check(get_sqlstate(query) not in documented and f"undocumented error {query['error']}", query)
+        elif (label := parse_label(query["notices"])) and query["template"] != "audit_lanes":
+            maximum_count = timeline.get_availability(
+                query["coordinator"], query["sent_at"], query["ended_at"]
+            ).maximum_partition_count
+            is_possible = (
+                get_minimum_count(timeline) <= label.included_count <= maximum_count
+                and label.total_count == timeline.partition_count
+            )
+            verdict.add_check(not is_possible and f"{label}, while at most {maximum_count} partitions were up", query)
+    return verdict
+
+
+def judge_exact_rate(queries, timeline, commit_log):
+    """A target, not a promise: overload may turn an exact answer into a sample."""
+    verdict = Verdict("exact failover", "99% exact while every partition has a healthy replica", REQUIRED_EXACT_RATE)
+    latencies = []
+    for query in queries:
+        availability = get_query_availability(query, timeline, commit_log)
+        if (
+            availability.are_all_coordinators_healthy
+            and availability.minimum_partition_count == timeline.partition_count
+            and get_deadline_seconds(query) == 3
+            and not query["settings"].keys() & {"cohash.sample_percent", "cohash.max_error"}
+        ):
+            label = parse_label(query.get("notices", []))
+            verdict.add_check(not (label and label.is_exact()) and str(query["error"] or label), query)
+            latencies.append(query["ended_at"] - query["sent_at"])
+    if latencies:
+        exact_rate = 1 - len(verdict.failures) / len(latencies)
+        verdict.figures.append(f"{exact_rate:.1%} exact, p99 {sorted(latencies)[int(0.99 * len(latencies))]:.2f} s")
+    return verdict

@@ -1,0 +1,171 @@
+"""Query templates. Cohash and SQLite run the same text."""
+
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from batches import DAY_COUNT, get_date, get_shipper_code
+from schema import TABLES, format_literal
+
+
+@dataclass(frozen=True)
+class Template:
+    """A query whose first `key_count` columns identify a row. Its other columns are aggregates, and never negative.
+
+    `selection` is the HAVING clause; without it and `limit`, the query returns the true value of every group.
+    `has_proven_groups` is false if a row's existence depends on an estimate even without them.
+    """
+
+    sql: str
+    key_count: int
+    create_parameters: Callable
+    selection: str = ""
+    order: str = ""
+    limit: int | None = None
+    has_proven_groups: bool = True
+
+    def get_sql(self, prefix, select_rows=True):
+        sort_keys = [self.order] if self.order else []
+        sort_keys += [f"{position} NULLS FIRST" for position in range(1, self.key_count + 1)]
+        clauses = [
+            self.sql.format(prefix=prefix),
+            self.selection if select_rows else "",
+            f"ORDER BY {', '.join(sort_keys)}" if sort_keys else "",
+            f"LIMIT {self.limit}" if self.limit and select_rows else "",
+        ]
+        return " ".join(" ".join(clauses).split())
+
+    def selects_on_estimates(self):
+        return bool(self.selection or self.limit or not self.has_proven_groups)
+
+
+def bind_parameters(sql, parameters):
+    return re.sub(r"\$(\d)", lambda match: format_literal(parameters[int(match[1]) - 1]), sql)
+
+
+def _create_dates(random, maximum_day_count=180):
+    day_count = random.randint(maximum_day_count // 6, maximum_day_count)
+    first_day = random.randrange(DAY_COUNT - day_count)
+    return [get_date(first_day), get_date(first_day + day_count)]
+
+
+def _create_weight(random):
+    return [random.randint(1, 3000)]
+
+
+def _create_shipper_range(random):
+    first_index = random.choice([0, random.randrange(300)])
+    return [get_shipper_code(first_index), get_shipper_code(first_index + 30)]
+
+
+_PARCELS = "{prefix}shipments s JOIN {prefix}parcels p ON p.shipment_id = s.shipment_id"
+_IN_PERIOD = "s.ship_date BETWEEN $1 AND $2"
+
+TEMPLATES = {
+    "parcel_totals": Template(
+        "SELECT count(*) AS parcel_count, sum(charge) AS revenue FROM {prefix}parcels WHERE weight_grams >= $1",
+        0,
+        _create_weight,
+    ),
+    "region_revenue": Template(
+        f"""SELECT region, sum(charge) AS revenue, count(DISTINCT s.shipment_id) AS shipment_count,
+              max(dispatch_count) AS most_dispatches
+            FROM {_PARCELS} JOIN {{prefix}}lanes l ON l.lane_id = s.lane_id WHERE {_IN_PERIOD} GROUP BY region""",
+        1,
+        _create_dates,
+    ),
+    "industry_weight": Template(
+        f"""SELECT industry, avg(weight_grams) AS mean_weight, count(*) AS parcel_count
+            FROM {_PARCELS} LEFT JOIN {{prefix}}shippers c ON c.shipper_code = s.shipper_code
+            WHERE {_IN_PERIOD} GROUP BY industry""",
+        1,
+        _create_dates,
+    ),
+    "industry_credit": Template(
+        """SELECT industry, count(*) AS shipper_count, sum(credit) AS total_credit
+           FROM {prefix}shippers WHERE credit >= $1 GROUP BY industry""",
+        1,
+        lambda random: [random.randint(1, 300)],
+    ),
+    "heavy_tailed_value": Template(
+        f"""SELECT sum(declared_value) AS total_value, max(declared_value) AS largest_value, max(ship_date) AS last_date
+            FROM {{prefix}}shipments s WHERE {_IN_PERIOD}""",
+        0,
+        _create_dates,
+    ),
+    "expensive_lanes": Template(
+        f"SELECT lane_id, avg(charge) AS mean_charge FROM {_PARCELS} WHERE {_IN_PERIOD} GROUP BY lane_id",
+        1,
+        lambda random: [*_create_dates(random), round(random.uniform(9.2, 10), 7)],
+        selection="HAVING avg(charge) > $3",
+    ),
+    "top_lanes": Template(
+        f"SELECT lane_id, sum(weight_grams) AS weight FROM {_PARCELS} WHERE {_IN_PERIOD} GROUP BY lane_id",
+        1,
+        _create_dates,
+        order="weight DESC",
+        limit=8,
+    ),
+    "top_shippers": Template(
+        f"SELECT shipper_code, sum(weight_grams) AS weight FROM {_PARCELS} WHERE {_IN_PERIOD} GROUP BY shipper_code",
+        1,
+        lambda random: _create_dates(random, 60),
+        order="weight DESC",
+        limit=10,
+    ),
+    "shipper_totals": Template(
+        f"""SELECT shipper_code, count(*) AS parcel_count, sum(weight_grams) AS weight
+            FROM {_PARCELS} WHERE shipper_code BETWEEN $1 AND $2 GROUP BY shipper_code""",
+        1,
+        _create_shipper_range,
+    ),
+    "rare_count": Template(
+        """SELECT count(*) AS parcel_count, coalesce(sum(weight_grams), 0) AS weight
+           FROM {prefix}parcels WHERE handling = 'radioactive' AND weight_grams >= $1""",
+        0,
+        _create_weight,
+    ),
+    "lane_outer_join": Template(
+        f"""SELECT l.lane_id, count(shipment_id) AS shipment_count
+            FROM {{prefix}}lanes l LEFT JOIN {{prefix}}shipments s ON s.lane_id = l.lane_id AND {_IN_PERIOD}
+            WHERE l.lane_id >= 45 GROUP BY l.lane_id""",
+        1,
+        lambda random: _create_dates(random, 12),
+    ),
+    "active_shippers": Template(
+        f"""SELECT industry, count(*) AS shipper_count FROM {{prefix}}shippers c
+            WHERE EXISTS (SELECT 1 FROM {{prefix}}shipments s WHERE s.shipper_code = c.shipper_code AND {_IN_PERIOD})
+            GROUP BY industry""",
+        1,
+        _create_dates,
+    ),
+    "above_average_parcels": Template(
+        """SELECT handling, count(*) AS parcel_count FROM {prefix}parcels
+           WHERE weight_grams > (SELECT avg(weight_grams) FROM {prefix}parcels WHERE weight_grams >= $1)
+           GROUP BY handling""",
+        1,
+        _create_weight,
+        has_proven_groups=False,
+    ),
+    "frequent_shippers": Template(
+        f"""SELECT count(*) AS shipper_count, sum(shipment_count) AS total_shipments
+            FROM (SELECT shipper_code, count(*) AS shipment_count FROM {{prefix}}shipments s
+                  WHERE {_IN_PERIOD} GROUP BY shipper_code) totals WHERE shipment_count >= 2""",
+        0,
+        _create_dates,
+    ),
+    "same_day_pairs": Template(
+        f"""SELECT count(*) AS pair_count FROM {{prefix}}shipments s JOIN {{prefix}}shipments t
+              ON t.shipper_code = s.shipper_code AND t.ship_date = s.ship_date AND t.shipment_id > s.shipment_id
+            WHERE {_IN_PERIOD}""",
+        0,
+        lambda random: _create_dates(random, 60),
+    ),
+}
+
+# Each reads a whole table, after the faults.
+AUDIT_TEMPLATES = {
+    f"audit_{name}": Template(f"SELECT * FROM {{prefix}}{name}", len(table.columns), lambda _: [])
+    for name, table in TABLES.items()
+}
+ALL_TEMPLATES = TEMPLATES | AUDIT_TEMPLATES

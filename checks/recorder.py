@@ -1,0 +1,214 @@
+"""Runs the open-loop workload against a cluster and writes its history. It judges nothing."""
+
+import itertools
+import logging
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from dataclasses import dataclass
+from random import Random
+
+from batches import BatchGenerator, create_write
+from client import Connection, SqlError
+from load_client import LoadClient
+from queries import AUDIT_TEMPLATES, TEMPLATES
+from query_client import QueryClient
+from schema import TABLES, get_create_statement
+
+# Batches that arrive while this many are unresolved are skipped, which bounds the backlog of an outage.
+MAXIMUM_PENDING_BATCHES = 24
+MAXIMUM_THREAD_COUNT = 1000
+PLACEMENT_INTERVAL_SECONDS = 10
+MINIMUM_STALL_SECONDS = 0.1
+
+
+@dataclass(frozen=True)
+class Workload:
+    seed: int
+    duration_seconds: float
+    queries_per_second: float
+    batches_per_second: float
+    shipment_count: int
+    recovery_timeout_seconds: float
+
+
+class Recorder:
+    def __init__(self, endpoints, workload, history):
+        self._endpoints, self._workload, self._history = endpoints, workload, history
+        self._prefix = f"check{int(time.time())}_"
+        self._stop_event = threading.Event()
+        self._generator = BatchGenerator(Random(f"{workload.seed} data"), workload.shipment_count)
+        self._loads = LoadClient(endpoints, self._prefix, history, self._stop_event)
+        self._queries = QueryClient(endpoints, self._prefix, history)
+        self._executor = ThreadPoolExecutor(MAXIMUM_THREAD_COUNT)
+        self._batch_indexes = itertools.count()
+        self._batch_futures = []
+        self._query_futures = []
+
+    def load_initial_data(self):
+        """Requires a healthy cluster."""
+        self._history.write_event(
+            "header", prefix=self._prefix, coordinator_count=len(self._endpoints), **vars(self._workload)
+        )
+        with Connection(self._endpoints[0], 60) as connection:
+            for name in TABLES:
+                connection.execute_simple(get_create_statement(name, self._prefix))
+        operations = self._generator.create_initial_batch()
+        if not self._loads.load_batch(self._register_batch(operations), operations, Random(0)):
+            raise RuntimeError("the initial batch failed; its error is the last event of the history")
+        self._generator.acknowledge_batch(operations)
+        self._record_placement(self._endpoints[0])
+        # A JVM's first execution of each query loads its classes.
+        for coordinator_index, name in itertools.product(range(len(self._endpoints)), TEMPLATES):
+            parameters = TEMPLATES[name].create_parameters(Random(0))
+            self._queries.run_query(coordinator_index, "simple", name, parameters, {"cohash.deadline": "60000ms"})
+
+    def run_workload(self):
+        monitors = [self._executor.submit(task) for task in (self._monitor_stalls, self._monitor_placement)]
+        try:
+            schedulers = [
+                self._executor.submit(self._schedule_arrivals, self._submit_query, self._workload.queries_per_second),
+                self._executor.submit(self._schedule_arrivals, self._submit_batches, self._workload.batches_per_second),
+            ]
+            _join_futures(schedulers)
+            _join_futures(self._query_futures)
+            logging.info("The workload has ended; waiting for recovery.")
+            recovery_deadline = time.time() + self._workload.recovery_timeout_seconds
+            unresolved_count = len(wait(self._batch_futures, self._workload.recovery_timeout_seconds).not_done)
+            recovered = self._wait_until_replicated(recovery_deadline)
+        finally:
+            self._stop_event.set()
+        _join_futures(self._batch_futures + monitors)
+        self._history.write_event("recovery", recovered=recovered, unresolved_batch_count=unresolved_count)
+        for coordinator_index in range(len(self._endpoints)):
+            self._audit_coordinator(coordinator_index)
+
+    def _schedule_arrivals(self, submit_request, rate_per_second):
+        random = Random(f"{self._workload.seed} {submit_request.__name__}")
+        arrival_time = time.time()
+        end_time = arrival_time + self._workload.duration_seconds
+        while (arrival_time := arrival_time + random.expovariate(rate_per_second)) < end_time:
+            if self._stop_event.wait(arrival_time - time.time()):
+                return
+            submit_request(Random(random.random()))
+
+    def _submit_query(self, random):
+        name = random.choice(list(TEMPLATES))
+        settings = {"cohash.deadline": random.choice(["3000ms"] * 8 + ["1000ms", "200ms"])}
+        mode_draw = random.random()
+        if mode_draw < 0.35:
+            settings["cohash.sample_percent"] = random.choice(["1", "5", "20", "50", "90", "99"])
+        elif mode_draw < 0.47:
+            settings["cohash.answer_mode"] = "exact"
+        elif mode_draw < 0.5:
+            settings["cohash.max_error"] = "20%"
+        if random.random() < 0.1 and self._queries.latest_version > 8:
+            settings["cohash.load_version"] = str(self._queries.latest_version - random.randrange(6))
+        arguments = (
+            random.choice(["simple", "extended", "http"]),
+            name,
+            TEMPLATES[name].create_parameters(random),
+            settings,
+        )
+        coordinator_index = random.randrange(len(self._endpoints))
+        self._query_futures.append(self._executor.submit(self._queries.run_query, coordinator_index, *arguments))
+
+    def _submit_batches(self, random):
+        if sum(not future.done() for future in self._batch_futures) < MAXIMUM_PENDING_BATCHES:
+            for operations in self._generator.create_batches():
+                arguments = (self._register_batch(operations), operations, Random(random.random()))
+                self._batch_futures.append(self._executor.submit(self._run_batch, *arguments))
+
+    def _register_batch(self, operations):
+        batch_id = f"{self._prefix}{next(self._batch_indexes)}"
+        self._history.write_event("batch", batch_id=batch_id, operations=operations)
+        return batch_id
+
+    def _run_batch(self, batch_id, operations, random):
+        draw = random.random()
+        if draw < 0.06:
+            self._loads.send_attempt(batch_id, operations, random.choice(["rollback", "disconnect"]), random)
+            return
+        if draw < 0.2:  # The retry races with this attempt, usually on another coordinator.
+            self._loads.send_attempt(batch_id, operations, "unconfirmed_commit", random)
+        if not self._loads.load_batch(batch_id, operations, random, retry_failures=draw < 0.8):
+            return
+        self._generator.acknowledge_batch(operations)
+        # A query directly after the acknowledgement is the most likely to read a stale version.
+        if random.random() < 0.3:
+            parameters = TEMPLATES["parcel_totals"].create_parameters(random)
+            coordinator_index = random.randrange(len(self._endpoints))
+            self._queries.run_query(
+                coordinator_index, "simple", "parcel_totals", parameters, {"cohash.deadline": "3000ms"}
+            )
+        if random.random() < 0.15:
+            self._loads.send_attempt(batch_id, operations, "commit", random)
+        elif random.random() < 0.1:
+            extra_lane = create_write("insert", "lanes", [[1000 + random.randrange(10**9), "altered", 1]])
+            self._loads.send_attempt(batch_id, [*operations, extra_lane], "altered_commit", random)
+
+    def _monitor_stalls(self):
+        previous_time = time.time()
+        while not self._stop_event.wait(0.02):
+            current_time = time.time()
+            if current_time - previous_time > MINIMUM_STALL_SECONDS:
+                self._history.write_event("stall", started_at=previous_time, ended_at=current_time)
+            previous_time = current_time
+
+    def _monitor_placement(self):
+        for endpoint in itertools.cycle(self._endpoints):
+            if self._stop_event.wait(PLACEMENT_INTERVAL_SECONDS):
+                return
+            try:
+                self._record_placement(endpoint)
+            except (OSError, SqlError) as error:
+                logging.info("No placement from %s:%d: %r", endpoint.host, endpoint.sql_port, error)
+
+    def _record_placement(self, endpoint):
+        with Connection(endpoint, 10) as connection:
+            partitions = connection.execute_simple("SELECT node_ids, count(*) FROM cohash.partitions GROUP BY 1").rows
+            split_keys = connection.execute_simple(
+                f"SELECT key FROM cohash.split_keys WHERE table_name = '{self._prefix}shippers'"
+            ).rows
+        groups = [
+            [[f"node-{node_id}" for node_id in ids.strip("{}").split(",")], int(count)] for ids, count in partitions
+        ]
+        self._history.write_event(
+            "placement", time=time.time(), replica_groups=groups, split_keys=[row[0] for row in split_keys]
+        )
+
+    def _wait_until_replicated(self, deadline):
+        sql = "SELECT quorum_available AND healthy_partition_count = partition_count FROM cohash.cluster"
+        pending_endpoints = list(self._endpoints)
+        while pending_endpoints and time.time() < deadline:
+            try:
+                with Connection(pending_endpoints[-1], 10) as connection:
+                    if connection.execute_simple(sql).rows == [["t"]]:
+                        pending_endpoints.pop()
+                        continue
+            except (OSError, SqlError) as error:
+                logging.info("Waiting for %s: %r", pending_endpoints[-1].host, error)
+            time.sleep(2)
+        return not pending_endpoints
+
+    def _audit_coordinator(self, coordinator_index):
+        sql = f"SELECT batch_id, load_version FROM cohash.batches WHERE starts_with(batch_id, '{self._prefix}')"
+        try:
+            with Connection(self._endpoints[coordinator_index], 60) as connection:
+                rows = connection.execute_simple(sql + " AND state = 'committed'").rows
+            versions = [[batch_id, int(version)] for batch_id, version in rows]
+            self._history.write_event("versions", coordinator=f"coordinator-{coordinator_index}", versions=versions)
+        except (OSError, SqlError) as error:
+            logging.warning("No batch versions from coordinator-%d: %r", coordinator_index, error)
+        # New connections, because idle ones may predate a fault.
+        queries = QueryClient(self._endpoints, self._prefix, self._history)
+        for name in AUDIT_TEMPLATES:
+            queries.run_query(
+                coordinator_index, "simple", name, [], {"cohash.deadline": "60000ms", "cohash.answer_mode": "exact"}
+            )
+
+
+def _join_futures(futures):
+    """Waits for the futures, and raises the first exception among them."""
+    for future in futures:
+        future.result()
