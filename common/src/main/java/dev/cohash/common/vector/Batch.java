@@ -47,7 +47,7 @@ public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
 
   @JsonValue
   public byte[] toBytes() {
-    return BatchCodec.encodeBatch(this, false);
+    return BatchCodec.encodeBatch(this);
   }
 
   /** Like {@link #toBytes}, but smaller and slower, for the network. */

@@ -29,10 +29,11 @@ import org.jspecify.annotations.Nullable;
  *           months:i32 days:i32 micros:i64 (interval), or length:i32 vector (array)
  * </pre>
  *
- * A LONG or DOUBLE vector may instead be packed, with its arrays as {@link PackedLongs}:
+ * A packed batch is smaller, and slower to write:
  *
  * <pre>
- * vector  = 2:u8 encoding:u8 [min:i64 max:i64] hasNulls:u8 [nullFlags] nonNullValues
+ * packed  = -1:i32 decodedByteCount:i64 batch, padded to at least a bit per row
+ * vector  = 2:u8 and the format of {@link PackedVectors}, or as above
  * </pre>
  */
 final class BatchCodec {
@@ -40,10 +41,11 @@ final class BatchCodec {
   private static final byte DOUBLE = 1;
   private static final byte TEXT = 2;
   private static final byte OBJECT = 3;
+  private static final int PACKED_BATCH = -1;
   private static final byte PACKED_VECTOR = 2;
 
   /** Packing a smaller batch saves too little. */
-  private static final int MIN_PACKED_ROW_COUNT = 64;
+  private static final int MIN_PACKED_ROW_COUNT = 256;
 
   private static final List<TypeKind> KINDS = List.of(TypeKind.values());
 
@@ -53,19 +55,7 @@ final class BatchCodec {
     this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  static byte[] encodePackedBatch(Batch batch) {
-    byte[] bytes = encodeBatch(batch, batch.rowCount() >= MIN_PACKED_ROW_COUNT);
-    // The padding to a bit per row lets the decoder reject a row count before it allocates.
-    int minLength = Math.ceilDiv(batch.rowCount(), Byte.SIZE);
-    return bytes.length < minLength ? Arrays.copyOf(bytes, minLength) : bytes;
-  }
-
-  static long getDecodedByteCount(byte[] bytes) {
-    ByteBuffer header = new BatchCodec(ByteBuffer.wrap(bytes)).buffer;
-    return Math.max(bytes.length, (long) header.getInt() * header.getInt() * Long.BYTES);
-  }
-
-  static byte[] encodeBatch(Batch batch, boolean packsNumbers) {
+  static byte[] encodeBatch(Batch batch) {
     int columnCount = batch.columns().size();
     BatchCodec codec =
         new BatchCodec(ByteBuffer.allocate(8 + columnCount * (32 + batch.rowCount() * 8)));
@@ -73,21 +63,63 @@ final class BatchCodec {
     for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
       DataType type = batch.types().get(columnIndex);
       codec.writeType(type);
+      codec.writeVector(type, batch.columns().get(columnIndex), batch.rowCount());
+    }
+    return Arrays.copyOf(codec.buffer.array(), codec.buffer.position());
+  }
+
+  static byte[] encodePackedBatch(Batch batch) {
+    int rowCount = batch.rowCount();
+    if (rowCount < MIN_PACKED_ROW_COUNT) {
+      return encodeBatch(batch);
+    }
+    BatchCodec codec = new BatchCodec(ByteBuffer.allocate(20));
+    codec.buffer.putInt(PACKED_BATCH).putLong(0).putInt(rowCount).putInt(batch.columns().size());
+    long decodedByteCount = 0;
+    for (int columnIndex = 0; columnIndex < batch.columns().size(); columnIndex++) {
+      DataType type = batch.types().get(columnIndex);
       Vector vector = batch.columns().get(columnIndex);
-      if (packsNumbers && (vector instanceof LongVector || vector instanceof DoubleVector)) {
-        codec.writePackedVector(vector, batch.rowCount());
+      codec.writeType(type);
+      int start = codec.buffer.position();
+      codec.reserveBytes(PackedVectors.getMaxByteCount(rowCount)).put(PACKED_VECTOR);
+      if (PackedVectors.writeVector(vector, rowCount, codec.buffer)) {
+        decodedByteCount += countDecodedBytes(vector, rowCount);
       } else {
-        codec.writeVector(type, vector, batch.rowCount());
+        codec.buffer.position(start);
+        codec.writeVector(type, vector, rowCount);
+        decodedByteCount += codec.buffer.position() - start;
       }
     }
-    byte[] bytes = new byte[codec.buffer.position()];
-    codec.buffer.get(0, bytes);
-    return bytes;
+    codec.buffer.putLong(Integer.BYTES, decodedByteCount);
+    // The padding lets the decoder reject a row count before it allocates.
+    return Arrays.copyOf(
+        codec.buffer.array(), Math.max(codec.buffer.position(), rowCount / Byte.SIZE));
+  }
+
+  static long getDecodedByteCount(byte[] bytes) {
+    ByteBuffer header = new BatchCodec(ByteBuffer.wrap(bytes)).buffer;
+    return header.getInt() == PACKED_BATCH ? header.getLong() : bytes.length;
+  }
+
+  /** Counts text once per row, as a copy of the rows needs it. */
+  private static long countDecodedBytes(Vector vector, int rowCount) {
+    long byteCount = (long) rowCount * Long.BYTES;
+    for (int rowIndex = 0; vector instanceof TextVector text && rowIndex < rowCount; rowIndex++) {
+      if (!text.isNull(rowIndex)) {
+        int code = text.codes()[rowIndex];
+        byteCount += text.dictionary().getEnd(code) - text.dictionary().getStart(code);
+      }
+    }
+    return byteCount;
   }
 
   static Batch decodeBatch(byte[] bytes) {
     BatchCodec codec = new BatchCodec(ByteBuffer.wrap(bytes));
     int rowCount = codec.buffer.getInt();
+    if (rowCount == PACKED_BATCH) {
+      codec.skipBytes(Long.BYTES);
+      rowCount = codec.buffer.getInt();
+    }
     int columnCount = codec.buffer.getInt();
     List<DataType> types = new ArrayList<>();
     List<Vector> columns = new ArrayList<>();
@@ -140,73 +172,15 @@ final class BatchCodec {
     }
   }
 
-  private void writePackedVector(Vector vector, int rowCount) {
-    reserveBytes(18 + 2 * PackedLongs.getMaxByteCount(rowCount)).put(PACKED_VECTOR);
-    long[] values = new long[rowCount];
-    if (vector instanceof LongVector longs) {
-      buffer.put(LONG).putLong(longs.min()).putLong(longs.max());
-      System.arraycopy(longs.values(), 0, values, 0, rowCount);
-    } else {
-      buffer.put(DOUBLE);
-      double[] doubles = ((DoubleVector) vector).values();
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        values[rowIndex] = Double.doubleToRawLongBits(doubles[rowIndex]);
-      }
-    }
-    boolean[] nulls = vector.nulls();
-    int valueCount = rowCount;
-    if (nulls != null) {
-      long[] nullFlags = new long[rowCount];
-      valueCount = 0;
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        nullFlags[rowIndex] = nulls[rowIndex] ? 1 : 0;
-        values[valueCount] = values[rowIndex];
-        valueCount += nulls[rowIndex] ? 0 : 1;
-      }
-      PackedLongs.writeValues(nullFlags, rowCount, buffer.put((byte) 1));
-    } else {
-      buffer.put((byte) 0);
-    }
-    PackedLongs.writeValues(values, valueCount, buffer);
-  }
-
-  private Vector readPackedVector(int rowCount) {
-    checkArgument(
-        rowCount >= 0 && rowCount / Byte.SIZE <= buffer.capacity(),
-        "%s rows exceed what %s bytes can hold",
-        rowCount,
-        buffer.capacity());
-    boolean isLong = buffer.get() == LONG;
-    long min = isLong ? buffer.getLong() : 0;
-    long max = isLong ? buffer.getLong() : 0;
-    long[] values = new long[rowCount];
-    boolean[] nulls = buffer.get() == 0 ? null : new boolean[rowCount];
-    int valueCount = rowCount;
-    if (nulls != null) {
-      PackedLongs.readValues(buffer, values, rowCount);
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        nulls[rowIndex] = values[rowIndex] != 0;
-        valueCount -= nulls[rowIndex] ? 1 : 0;
-      }
-    }
-    PackedLongs.readValues(buffer, values, valueCount);
-    for (int rowIndex = rowCount - 1; nulls != null && rowIndex >= 0; rowIndex--) {
-      values[rowIndex] = nulls[rowIndex] ? 0 : values[--valueCount];
-    }
-    if (isLong) {
-      return new LongVector(values, nulls, min, max);
-    }
-    double[] doubles = new double[rowCount];
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      doubles[rowIndex] = Double.longBitsToDouble(values[rowIndex]);
-    }
-    return new DoubleVector(doubles, nulls);
-  }
-
   private Vector readVector(DataType type, int rowCount) {
     byte header = buffer.get();
     if (header == PACKED_VECTOR) {
-      return readPackedVector(rowCount);
+      checkArgument(
+          rowCount >= 0 && rowCount / Byte.SIZE <= buffer.capacity(),
+          "%s rows exceed what %s bytes can hold",
+          rowCount,
+          buffer.capacity());
+      return PackedVectors.readVector(buffer, rowCount);
     }
     checkRemaining(rowCount);
     boolean[] nulls = header == 0 ? null : new boolean[rowCount];
