@@ -40,19 +40,13 @@ final class BatchCommitter {
       Set<Integer> removingPartitions) {}
 
   private final LoadContext context;
-  private final SpoolFile rowSpool;
   private final BatchContents contents;
   private final @Nullable BatchIdentity identity;
   private @Nullable Long openStagingId;
   private boolean countsStoredRows = true;
 
-  BatchCommitter(
-      LoadContext context,
-      SpoolFile rowSpool,
-      BatchContents contents,
-      @Nullable BatchIdentity identity) {
+  BatchCommitter(LoadContext context, BatchContents contents, @Nullable BatchIdentity identity) {
     this.context = context;
-    this.rowSpool = rowSpool;
     this.contents = contents;
     this.identity = identity;
   }
@@ -149,7 +143,7 @@ final class BatchCommitter {
     }
     Stream.concat(
             contents.deletions().stream().map(DeletedKeys.Chunk::table),
-            contents.chunks().stream().map(RowChunk.Spooled::table))
+            contents.chunks().stream().map(SpooledChunk::getTable))
         .distinct()
         .forEach(table -> checkTableUnchanged(table, read.state()));
     return read.state();
@@ -169,7 +163,8 @@ final class BatchCommitter {
       BatchRouter.Routing routing;
       SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
       long routedNanos;
-      try (DeltaBuilder builder = new DeltaBuilder(context, state.catalog(), rowSpool.getSize())) {
+      try (DeltaBuilder builder =
+          new DeltaBuilder(context, state.catalog(), contents.estimateByteCount())) {
         routing = routeRows(state, builder);
         routedNanos = System.nanoTime();
         deltas = builder.encodeDeltas(deltaSpool);
@@ -183,7 +178,7 @@ final class BatchCommitter {
               .stageDeltas();
       LOG.info(
           "Staged {} rows as {} bytes for {} partitions: routing {} ms, encoding {} ms, staging {} ms",
-          contents.chunks().stream().mapToLong(RowChunk.Spooled::rowCount).sum(),
+          contents.getRowCount(),
           deltaSpool.getSize(),
           staged.size(),
           (routedNanos - startNanos) / 1_000_000,
@@ -200,8 +195,8 @@ final class BatchCommitter {
   }
 
   private BatchRouter.Routing routeRows(ClusterState state, BatchRouter.RowSink sink) {
-    try (BatchRouter router = new BatchRouter(context, state, rowSpool, countsStoredRows)) {
-      return router.routeChunks(contents, sink);
+    try (BatchRouter router = new BatchRouter(context, state, contents, sink)) {
+      return router.routeBatch(countsStoredRows);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.cohash.load;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The spooled statements of a batch.
@@ -9,6 +10,18 @@ import java.util.Map;
  * @param readVersions by table id, the earliest version from whose rows its writes were derived
  */
 record BatchContents(
-    List<DeletedKeys.Chunk> deletions,
-    List<RowChunk.Spooled> chunks,
-    Map<Integer, Long> readVersions) {}
+    List<DeletedKeys.Chunk> deletions, List<SpooledChunk> chunks, Map<Integer, Long> readVersions) {
+  /** Returns about the size of the rows in the heap. */
+  long estimateByteCount() {
+    return chunks.stream()
+        .mapToLong(
+            chunk ->
+                chunk.estimateByteCount(
+                    IntStream.range(0, chunk.getTable().columns().size()).boxed().toList()))
+        .sum();
+  }
+
+  long getRowCount() {
+    return chunks.stream().mapToLong(SpooledChunk::getRowCount).sum();
+  }
+}

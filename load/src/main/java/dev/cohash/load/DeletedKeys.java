@@ -18,8 +18,12 @@ import java.util.Map;
  * ancestor is among them, so the descendants never have to be listed.
  */
 final class DeletedKeys {
-  /** Primary keys of {@code table} in a {@link SpoolFile}. */
-  record Chunk(Table table, int keyCount, SpoolFile.Extent keys) {}
+  /** Primary keys of {@code table} in {@code spool}. */
+  record Chunk(Table table, int keyCount, SpoolFile spool, SpoolFile.Extent keys) {
+    Batch readKeys() {
+      return Batch.fromBytes(spool.readBytes(keys));
+    }
+  }
 
   private final Catalog catalog;
   private final Map<Integer, KeyIndex> indexes = new HashMap<>();
@@ -58,11 +62,10 @@ final class DeletedKeys {
       KeyIndex index = indexes.get(lineage.get(level).id());
       if (index != null) {
         Batch keys = keyOutputs.get(level);
-        KeyFingerprints fingerprints = KeyFingerprints.hashKeys(keys);
+        int[] values = index.getValues(KeyFingerprints.hashKeys(keys));
         for (int rowIndex = 0; rowIndex < isDeleted.length; rowIndex++) {
           isDeleted[rowIndex] |=
-              !keys.columns().getFirst().isNull(rowIndex)
-                  && index.getValue(fingerprints, rowIndex) != ABSENT;
+              !keys.columns().getFirst().isNull(rowIndex) && values[rowIndex] != ABSENT;
         }
       }
     }

@@ -10,6 +10,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.Delta;
 import dev.cohash.storage.DeltaEncoder;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -46,7 +47,12 @@ final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
   /**
    * Rows of one table and bucket. Their last column is the offset of their partition in the bucket.
    */
-  private record Slice(Target target, SpoolFile.Extent extent) {}
+  private record Slice(Target target, List<DataType> types, int rowCount, SpoolFile.Extent extent) {
+    /** Returns about the size of the rows in the heap. */
+    long estimateByteCount() {
+      return Math.max(extent.length(), (long) Long.BYTES * types.size() * rowCount);
+    }
+  }
 
   private record Target(int tableId, RowRole role) {}
 
@@ -82,17 +88,35 @@ final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
     List<DataType> types = new ArrayList<>(source.types());
     List<Vector> columns = new ArrayList<>(source.columns());
     types.add(DataType.INTEGER);
-    columns.add(new LongVector(offsets, null));
-    Batch rows = new Batch(types, columns, partitions.length);
+    columns.add(new LongVector(offsets, null, 0, partitionsPerBucket));
     RowGroups groups = RowGroups.groupRows(bucketIndexes, buckets.size());
+    int[] starts = groups.starts();
+    ColumnPacker packer = new ColumnPacker(partitions.length * columns.size() * Integer.BYTES);
+    int[] byteOffsets = new int[starts.length];
     for (int bucketIndex = 0; bucketIndex < buckets.size(); bucketIndex++) {
-      if (!groups.isGroupEmpty(bucketIndex)) {
-        Slice slice =
-            new Slice(
-                new Target(tableId, role),
-                sliceSpool.appendBytes(rows.selectRows(groups.getGroup(bucketIndex)).toBytes()));
-        synchronized (buckets) {
-          buckets.get(bucketIndex).add(slice);
+      for (int index = 0; !groups.isGroupEmpty(bucketIndex) && index < columns.size(); index++) {
+        packer.packColumn(
+            types.get(index),
+            columns.get(index),
+            groups.rowIndexes(),
+            starts[bucketIndex],
+            starts[bucketIndex + 1]);
+      }
+      byteOffsets[bucketIndex + 1] = packer.getByteCount();
+    }
+    SpoolFile.Extent extent = packer.writeColumns(sliceSpool);
+    Target target = new Target(tableId, role);
+    synchronized (buckets) {
+      for (int bucketIndex = 0; bucketIndex < buckets.size(); bucketIndex++) {
+        if (!groups.isGroupEmpty(bucketIndex)) {
+          buckets
+              .get(bucketIndex)
+              .add(
+                  new Slice(
+                      target,
+                      types,
+                      starts[bucketIndex + 1] - starts[bucketIndex],
+                      extent.selectRange(byteOffsets[bucketIndex], byteOffsets[bucketIndex + 1])));
         }
       }
     }
@@ -104,7 +128,7 @@ final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
     try (TaskWindow<Map<Integer, PartitionDeltas>> tasks =
         new TaskWindow<>(
             context.cpuExecutor(),
-            context.parallelism(),
+            context.getWindowSize(),
             encoded ->
                 encoded.forEach(
                     (partitionIndex, added) ->
@@ -130,12 +154,12 @@ final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
     List<List<Slice>> runs = new ArrayList<>();
     long runBytes = MAX_PENDING_BYTES;
     for (Slice slice : slices) {
-      if (runBytes + slice.extent().length() > MAX_PENDING_BYTES) {
+      if (runBytes + slice.estimateByteCount() > MAX_PENDING_BYTES) {
         runs.add(new ArrayList<>());
         runBytes = 0;
       }
       runs.getLast().add(slice);
-      runBytes += slice.extent().length();
+      runBytes += slice.estimateByteCount();
     }
     return runs;
   }
@@ -147,7 +171,9 @@ final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
         slice ->
             batchesByTable
                 .computeIfAbsent(slice.target(), _ -> new ArrayList<>())
-                .add(Batch.fromBytes(sliceSpool.readBytes(slice.extent()))));
+                .add(
+                    ColumnPacker.unpackColumns(
+                        slice.types(), slice.rowCount(), sliceSpool.readBytes(slice.extent()))));
     Map<Integer, Map<Target, Batch>> tablesByPartition = new HashMap<>();
     batchesByTable.forEach(
         (target, batches) -> {
@@ -189,7 +215,7 @@ final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
         });
     Delta delta = encoder.encodeDelta(rows, upsertedTableIds, deletedKeys);
     return new PartitionDeltas(
-        List.of(deltaSpool.appendBytes(delta.bytes())),
+        List.of(deltaSpool.appendBytes(ByteBuffer.wrap(delta.bytes()))),
         delta.statistics(),
         !upsertedTableIds.isEmpty() || !deletedKeys.isEmpty());
   }

@@ -33,10 +33,9 @@ final class HeavyKeyDetector {
 
   private final LoadContext context;
   private final ClusterState state;
-  private final SpoolFile rowSpool;
   private final Table child;
   private final List<Integer> keyColumns;
-  private final List<RowChunk.Spooled> chunks;
+  private final List<SpooledChunk> chunks;
   private final long threshold;
 
   /** A key with fewer rows in the batch cannot reach the threshold, or is not growing toward it. */
@@ -48,17 +47,15 @@ final class HeavyKeyDetector {
   HeavyKeyDetector(
       LoadContext context,
       ClusterState state,
-      SpoolFile rowSpool,
       Table root,
       List<Integer> keyColumns,
-      List<RowChunk.Spooled> chunks) {
+      List<SpooledChunk> chunks) {
     this.context = context;
     this.state = state;
-    this.rowSpool = rowSpool;
-    this.child = chunks.getFirst().table();
+    this.child = chunks.getFirst().getTable();
     this.keyColumns = keyColumns;
     this.chunks = chunks;
-    batchRowCount = chunks.stream().mapToLong(RowChunk.Spooled::rowCount).sum();
+    batchRowCount = chunks.stream().mapToLong(SpooledChunk::getRowCount).sum();
     double rowCount =
         (double)
             (ManifestTotals.getTotals(state.manifest()).getRowCount(child.id()) + batchRowCount);
@@ -204,7 +201,6 @@ final class HeavyKeyDetector {
   }
 
   private Batch readKeys(int chunkIndex) {
-    return Batch.fromBytes(rowSpool.readBytes(chunks.get(chunkIndex).rows()))
-        .selectColumns(keyColumns);
+    return chunks.get(chunkIndex).readColumns(keyColumns);
   }
 }

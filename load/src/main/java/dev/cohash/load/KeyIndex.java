@@ -30,9 +30,17 @@ final class KeyIndex {
     slots = allocator.apply(slotCount * SLOT_BYTES);
   }
 
-  /** Returns the value of a key, which is at least -1, or {@link #ABSENT}. */
-  int getValue(KeyFingerprints keys, int rowIndex) {
-    return decodeValue(slots.get(JAVA_LONG_UNALIGNED, findSlot(keys, rowIndex) + Long.BYTES));
+  /** Returns the value of each key, which is at least -1, or {@link #ABSENT}. */
+  int[] getValues(KeyFingerprints keys) {
+    int[] values = new int[keys.first().length];
+    for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
+      if (rowIndex % PREFETCH_COUNT == 0) {
+        prefetchSlots(keys, rowIndex);
+      }
+      values[rowIndex] =
+          decodeValue(slots.get(JAVA_LONG_UNALIGNED, findSlot(keys, rowIndex) + Long.BYTES));
+    }
+    return values;
   }
 
   /** Returns the previous value of a key; if that is {@link #ABSENT}, stores {@code value}. */

@@ -95,8 +95,29 @@ final class KeyLocator {
     return locations;
   }
 
+  /** Returns the indexes of those of {@code keys} that any batch may have written. */
+  int[] selectWrittenKeys(Table table, Batch keys) {
+    KeyRanges writtenKeys = context.metadata().getWrittenKeys(table.id());
+    long[] values = getRangeValues(keys);
+    int[] keyIndexes = new int[values.length];
+    int selectedCount = 0;
+    for (int keyIndex = 0; keyIndex < values.length; keyIndex++) {
+      if (writtenKeys.containsValue(values[keyIndex])) {
+        keyIndexes[selectedCount++] = keyIndex;
+      }
+    }
+    return Arrays.copyOf(keyIndexes, selectedCount);
+  }
+
+  /**
+   * Returns the ranges by which later and concurrent batches know that {@code keys} are written.
+   */
+  static KeyRanges coverKeys(Batch keys) {
+    return KeyRanges.coverValues(getRangeValues(keys));
+  }
+
   /** Returns the value that represents each of {@code keys} in {@link KeyRanges}. */
-  static long[] getRangeValues(Batch keys) {
+  private static long[] getRangeValues(Batch keys) {
     return keys.columns().getFirst() instanceof LongVector column
             && keys.types().getFirst().kind().isInteger()
         ? Arrays.copyOf(column.values(), keys.rowCount())
@@ -117,13 +138,8 @@ final class KeyLocator {
   private void addPartitions(
       KeySearch search, Table table, Batch keys, int @Nullable [] candidates) {
     int partitionCount = state.catalog().partitionCount();
-    KeyRanges writtenKeys = context.metadata().getWrittenKeys(table.id());
-    long[] rangeValues = getRangeValues(keys);
     if (candidates == null) {
-      int[] keyIndexes =
-          IntStream.range(0, keys.rowCount())
-              .filter(keyIndex -> writtenKeys.containsValue(rangeValues[keyIndex]))
-              .toArray();
+      int[] keyIndexes = selectWrittenKeys(table, keys);
       double[] sortedValues = getSortedValues(keys, keyIndexes);
       IntStream.range(REPLICATED_PARTITION_INDEX, table.isReplicated() ? 0 : partitionCount)
           .filter(
@@ -132,17 +148,7 @@ final class KeyLocator {
           .forEach(partitionIndex -> search.addPartition(partitionIndex, keyIndexes));
       return;
     }
-    RowGroups groups =
-        RowGroups.groupRows(
-            IntStream.range(0, candidates.length)
-                .map(
-                    keyIndex ->
-                        candidates[keyIndex] >= 0
-                                && writtenKeys.containsValue(rangeValues[keyIndex])
-                            ? candidates[keyIndex]
-                            : KeyIndex.ABSENT)
-                .toArray(),
-            partitionCount);
+    RowGroups groups = RowGroups.groupRows(candidates, partitionCount);
     for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
       if (!groups.isGroupEmpty(partitionIndex)) {
         int[] keyIndexes = groups.getGroup(partitionIndex);
@@ -156,13 +162,14 @@ final class KeyLocator {
   /** Returns the first key column in the manifest's units; empty if it has no comparable range. */
   private static double[] getSortedValues(Batch keys, int[] keyIndexes) {
     TypeKind kind = keys.types().getFirst().kind();
-    return (kind.isInteger() || kind.isTemporal())
-            && keys.columns().getFirst() instanceof LongVector column
-        ? Arrays.stream(keyIndexes)
-            .mapToDouble(keyIndex -> (double) column.values()[keyIndex])
-            .sorted()
-            .toArray()
-        : new double[0];
+    if (!(kind.isInteger() || kind.isTemporal())
+        || !(keys.columns().getFirst() instanceof LongVector column)) {
+      return new double[0];
+    }
+    double[] values = new double[keyIndexes.length];
+    Arrays.setAll(values, position -> (double) column.values()[keyIndexes[position]]);
+    Arrays.sort(values);
+    return values;
   }
 
   private boolean mayContainKeys(Table table, int partitionIndex, double[] sortedValues) {

@@ -72,7 +72,7 @@ final class KeySplitter {
   /**
    * Finds the keys that the child rows among {@code chunks} make heavy, alone or with stored rows.
    */
-  void detectKeys(List<RowChunk.Spooled> chunks, SpoolFile rowSpool, boolean countsStoredRows) {
+  void detectKeys(List<SpooledChunk> chunks, boolean countsStoredRows) {
     if (Objects.equals(root.splitThreshold(), Table.SPLITTING_DISABLED)
         || state.catalog().partitionCount() == 1) {
       return;
@@ -80,14 +80,11 @@ final class KeySplitter {
     for (Table child : state.catalog().tables()) {
       if (child.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
           && parentKey.referencedTableId() == root.id()) {
-        List<RowChunk.Spooled> childChunks =
-            chunks.stream()
-                .filter(chunk -> chunk.table().id() == child.id() && chunk.rowCount() > 0)
-                .toList();
+        List<SpooledChunk> childChunks =
+            chunks.stream().filter(chunk -> chunk.getTable().id() == child.id()).toList();
         if (!childChunks.isEmpty()) {
           newKeys.addAll(
-              new HeavyKeyDetector(
-                      context, state, rowSpool, root, parentKey.columnIndexes(), childChunks)
+              new HeavyKeyDetector(context, state, root, parentKey.columnIndexes(), childChunks)
                   .findHeavyKeys(
                       rowsByKey.keySet(),
                       MAX_SPLIT_KEY_COUNT - rowsByKey.size() - newKeys.size(),
@@ -147,9 +144,9 @@ final class KeySplitter {
     return changedKeys;
   }
 
-  /** Returns {@code digest} extended by the new split rows and by which of them were copied. */
-  long digestChanges(long digest) {
-    Hasher hasher = Hashing.murmur3_128().newHasher().putLong(digest);
+  /** Returns a hash of the new split rows and of which of them were copied. */
+  long hashChanges() {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
     Arrays.stream(changedKeys.bounds()).forEach(hasher::putLong);
     return hasher.putBytes(getSplitRows().toBytes()).hash().asLong();
   }
@@ -165,8 +162,7 @@ final class KeySplitter {
     int[] partitions =
         IntStream.range(0, partitionCount).filter(index -> index != homePartition).toArray();
     sink.addRows(root.id(), role, row.selectRows(new int[partitions.length]), partitions);
-    changedKeys =
-        changedKeys.computeUnion(SPLIT_ROWS_LOCK).computeUnion(BatchRouter.coverKeys(key));
+    changedKeys = changedKeys.computeUnion(SPLIT_ROWS_LOCK).computeUnion(KeyLocator.coverKeys(key));
   }
 
   private Map<Object, List<@Nullable Object>> readStoredRows(List<Object> keys) {

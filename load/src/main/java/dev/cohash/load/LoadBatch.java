@@ -13,6 +13,7 @@ import dev.cohash.load.copy.CopyParser;
 import dev.cohash.metadata.BatchIdentity;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ public final class LoadBatch implements AutoCloseable {
   private final ContentDigest digest = new ContentDigest();
   private final List<DeletedKeys.Chunk> deletions = new ArrayList<>();
   private final Map<Integer, Long> readVersions = new HashMap<>();
-  private final List<RowChunk.Spooled> chunks = new ArrayList<>();
+  private final List<SpooledChunk> chunks = new ArrayList<>();
 
   /** Rows of consecutive INSERT statements, which would otherwise each be a chunk. */
   private @Nullable PendingInserts pendingInserts;
@@ -59,7 +60,7 @@ public final class LoadBatch implements AutoCloseable {
       DateOrder dateOrder)
       throws IOException {
     flushInserts();
-    try (TaskWindow<RowChunk.Spooled> tasks =
+    try (TaskWindow<SpooledChunk> tasks =
         new TaskWindow<>(context.cpuExecutor(), context.parallelism(), chunks::add)) {
       long rowCount =
           CopyParser.parseInput(
@@ -156,7 +157,8 @@ public final class LoadBatch implements AutoCloseable {
               IntStream.range(start, Math.min(keys.rowCount(), start + INSERT_CHUNK_ROWS))
                   .toArray());
       deletions.add(
-          new DeletedKeys.Chunk(table, chunk.rowCount(), spool.appendBytes(chunk.toBytes())));
+          new DeletedKeys.Chunk(
+              table, chunk.rowCount(), spool, spool.appendBytes(ByteBuffer.wrap(chunk.toBytes()))));
     }
   }
 
@@ -165,21 +167,18 @@ public final class LoadBatch implements AutoCloseable {
     flushInserts();
     BatchIdentity identity =
         batchId == null ? null : new BatchIdentity(batchId, digest.formatDigest());
-    return new BatchCommitter(
-            context, spool, new BatchContents(deletions, chunks, readVersions), identity)
-        .commitBatch();
+    return new BatchCommitter(context, getContents(), identity).commitBatch();
   }
 
   /** Fails as {@link #commitBatch} would on a key violation, and stores nothing. */
   public void checkKeys() {
     flushInserts();
-    new BatchCommitter(context, spool, new BatchContents(deletions, chunks, readVersions), null)
-        .checkKeys();
+    new BatchCommitter(context, getContents(), null).checkKeys();
   }
 
   /** Returns the number of rows added so far. */
   public long getRowCount() {
-    return chunks.stream().mapToLong(RowChunk.Spooled::rowCount).sum()
+    return getContents().getRowCount()
         + (pendingInserts == null ? 0 : pendingInserts.rows().getRowCount());
   }
 
@@ -192,23 +191,27 @@ public final class LoadBatch implements AutoCloseable {
     spool.close();
   }
 
+  private BatchContents getContents() {
+    return new BatchContents(deletions, chunks, readVersions);
+  }
+
   private void flushInserts() {
     if (pendingInserts != null) {
       chunks.add(
-          new RowChunk(
+          new SpooledChunk(
+              new RowChunk(
                   pendingInserts.table(),
                   pendingInserts.onConflict(),
                   pendingInserts.rows().build(),
-                  pendingInserts.lineNumbers().build().toArray())
-              .writeChunk(spool));
+                  pendingInserts.lineNumbers().build().toArray()),
+              spool));
       pendingInserts = null;
     }
   }
 
-  private RowChunk.Spooled spoolChunk(RowChunk chunk) {
-
+  private SpooledChunk spoolChunk(RowChunk chunk) {
     chunk.checkNotNullConstraints();
     digest.addRows(chunk);
-    return chunk.writeChunk(spool);
+    return new SpooledChunk(chunk, spool);
   }
 }

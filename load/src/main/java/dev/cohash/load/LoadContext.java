@@ -43,6 +43,11 @@ record LoadContext(
     return transport.sendRequest(new Address(node.host(), node.port()), request, REQUEST_TIMEOUT);
   }
 
+  /** Returns how many tasks a batch submits ahead, so that no thread waits for its consumer. */
+  int getWindowSize() {
+    return 2 * parallelism;
+  }
+
   void checkCancellation() {
     if (isCancelled.getAsBoolean()) {
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");

@@ -10,40 +10,36 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Rejects an upsert that changes a row's parent key or distribution key, and so would move it. */
-final class PlacementCheck implements KeyLocator.RowInspector {
-  private final RowChunk chunk;
-  private final List<Integer> columnIndexes;
-
-  PlacementCheck(RowChunk chunk) {
+/**
+ * Rejects an upsert that changes a row's parent key or distribution key, and so would move it.
+ *
+ * @param newValues the {@link #listColumns} of the rows with {@code rowNumbers}
+ */
+record PlacementCheck(TableRows rows, Batch newValues, long[] rowNumbers)
+    implements KeyLocator.RowInspector {
+  /** Returns the columns whose stored values the check needs. */
+  static List<Integer> listColumns(TableRows rows) {
     List<Integer> placementColumns =
-        switch (chunk.table().distribution()) {
+        switch (rows.getTable().distribution()) {
           case Distribution.Replicated _ -> List.of();
           case Distribution.Hashed(List<Integer> hashColumns) -> hashColumns;
           case Distribution.Colocated(ForeignKey parentKey) -> parentKey.columnIndexes();
         };
-    boolean canChange =
-        chunk.onConflict() == ConflictAction.REPLACE
-            && !chunk.table().primaryKey().containsAll(placementColumns);
-    this.chunk = chunk;
-    this.columnIndexes = canChange ? placementColumns : List.of();
-  }
-
-  /** Returns the columns whose stored values the check needs. */
-  List<Integer> getColumnIndexes() {
-    return columnIndexes;
+    return rows.hasUpserts() && !rows.getTable().primaryKey().containsAll(placementColumns)
+        ? placementColumns
+        : List.of();
   }
 
   @Override
   public void inspectRow(int keyIndex, Batch storedValues, int rowIndex) {
-    for (int position = 0; position < columnIndexes.size(); position++) {
+    for (int position = 0; position < newValues.columns().size(); position++) {
       if (!areEqual(
-          chunk.rows().getValue(keyIndex, columnIndexes.get(position)),
-          storedValues.getValue(rowIndex, position))) {
-        throw chunk.createViolation(
+              newValues.getValue(keyIndex, position), storedValues.getValue(rowIndex, position))
+          && rows.getOnConflict(rowNumbers[keyIndex]) == ConflictAction.REPLACE) {
+        throw rows.createViolation(
             SqlState.FEATURE_NOT_SUPPORTED,
-            keyIndex,
-            columnIndexes,
+            rowNumbers[keyIndex],
+            listColumns(rows),
             "a row cannot change its parent or distribution key, which is %s; delete the row and insert it again"
                 .formatted(storedValues.getRow(rowIndex)));
       }

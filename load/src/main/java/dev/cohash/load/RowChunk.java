@@ -6,36 +6,10 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.copy.RowLocation;
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Rows with all columns of {@code table}, and the input line of each. */
 record RowChunk(Table table, ConflictAction onConflict, Batch rows, long[] lineNumbers) {
-  /** A chunk in a {@link SpoolFile}. */
-  record Spooled(
-      Table table,
-      ConflictAction onConflict,
-      int rowCount,
-      SpoolFile.Extent rows,
-      SpoolFile.Extent lineNumbers) {
-    RowChunk readChunk(SpoolFile spool) {
-      long[] lines = new long[rowCount];
-      ByteBuffer.wrap(spool.readBytes(lineNumbers)).asLongBuffer().get(lines);
-      return new RowChunk(table, onConflict, Batch.fromBytes(spool.readBytes(rows)), lines);
-    }
-  }
-
-  Spooled writeChunk(SpoolFile spool) {
-    ByteBuffer lines = ByteBuffer.allocate(lineNumbers.length * Long.BYTES);
-    lines.asLongBuffer().put(lineNumbers);
-    return new Spooled(
-        table,
-        onConflict,
-        rows.rowCount(),
-        spool.appendBytes(rows.toBytes()),
-        spool.appendBytes(lines.array()));
-  }
-
   void checkNotNullConstraints() {
     for (int columnIndex = 0; columnIndex < table.columns().size(); columnIndex++) {
       boolean[] nulls = rows.columns().get(columnIndex).nulls();

@@ -18,7 +18,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** An unlinked temporary file, by which disk instead of heap bounds a batch. Thread-safe. */
 final class SpoolFile implements AutoCloseable {
-  record Extent(long offset, int length) {}
+  record Extent(long offset, int length) {
+    Extent selectRange(int start, int end) {
+      return new Extent(offset + start, end - start);
+    }
+  }
 
   private final FileChannel channel;
   private final AtomicLong size = new AtomicLong();
@@ -37,16 +41,17 @@ final class SpoolFile implements AutoCloseable {
     return size.get();
   }
 
-  Extent appendBytes(byte[] bytes) {
-    long offset = size.getAndAdd(bytes.length);
+  /** Appends {@code buffer} from index 0 to its limit. */
+  Extent appendBytes(ByteBuffer buffer) {
+    long offset = size.getAndAdd(buffer.limit());
     try {
-      for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
+      while (buffer.hasRemaining()) {
         channel.write(buffer, offset + buffer.position());
       }
     } catch (IOException e) {
       throw createIoException(e);
     }
-    return new Extent(offset, bytes.length);
+    return new Extent(offset, buffer.limit());
   }
 
   byte[] readBytes(Extent extent) {
