@@ -111,3 +111,30 @@ Median relative half-width on 2 million lines in 100 batches and 400 partitions,
 
 The last row gains nothing; its width is relative to whichever maximum a sample happened to contain. Hierarchies whose root key is not unique are not
 refreshed, and `min` and `max` are not tightened after a DELETE.
+
+## 2,000 nodes on one event loop
+
+A coordinator's event loop polls the nodes, dispatches queries and carries Raft's heartbeats. Reading the code for 2,000 nodes found:
+
+- Until the partitions were placed, no node could confirm the log, so each coordinator polled every registered node every 100 ms, and each
+  registration made all of them fetch their assignments again. Nothing is polled before the placement now, and then only the nodes that have not confirmed.
+- A poll wrote to every socket in one task. It now yields after 64 nodes, and background polls are limited to 1,000 requests a second.
+- Each registration had its own quorum read and rebuilt the index of all assignments, and each reader of `cohash.nodes` had its own poll. They are shared.
+- TLS handshakes ran on the loop.
+
+`MetadataScaleBenchmark` with 1,000 nodes, all in one JVM on three cores (2,000 exceed its 20,000 file descriptors). One run each; CPU time of the busiest
+coordinator's loop, and in brackets its longest stall, in ms. The meter's own timer costs 20 ms a second.
+
+| Phase | Before | Sliced and shared polls | And handshakes off the loop |
+|---|---|---|---|
+| Register all nodes | 3,630 (449) | 3,329 (160) | 2,939 (180) |
+| Idle for 20 s | 1,018 (132) | 1,003 (36) | 755 (14) |
+| Three batches in 32 s | 2,291 (131) | 2,343 (52) | 2,170 (59) |
+| Restart 95% of the nodes | 1,921 (278) | 1,683 (66) | 1,537 (50) |
+
+Slicing cut the stalls to a third, and saved little CPU. **A wrong guess** was that the start-up polls would prevent registration: 1,400 nodes registered
+in 25 s before any change, since nodes that share three cores throttle the polls themselves. The handshakes' gain, a tenth, is no more than the idle row varies
+without any handshake, so it is not established; they stay off the loop because nodes on separate machines do all connect at once.
+
+`LargeClusterTest` simulates 2,000 nodes on 200 hosts. Cutting off 50% and 99% of the hosts for twice the grace period moves and copies nothing. Destroying ten
+consecutive hosts under loads causes 600 copies for 400 lost replicas: the other 200 bring the nodes of the ten affected cells from six replicas down to five.

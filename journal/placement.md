@@ -52,6 +52,9 @@ Triples beat both by two orders of magnitude, for half as much disk again. They 
 
 - Pairs take their nodes from the two hosts with most nodes left. A leftover node joins a pair, and the three rotate. If one host
   has most of the nodes, distinct hosts win over equal loads.
+- Among equal hosts, the first version paired those with consecutive node ids, which are the likeliest to share a rack: ten consecutive hosts of 200 held
+  both copies of 200 partitions. Host i now pairs with host i + 100. All ten nodes of a host still pair with one other host, so ten random hosts include a pair in 21% of
+  draws; pairing each node with another host would make that 90%, for a tenth of the partitions each time.
 - Two underloaded nodes take whole partitions together, so nodes that are added at the same time become a pair.
 - A rebuilt node's replicas are scattered over its cell. When it returns, the partitions whose nodes share fewest others move first,
   which restores the pair. **A wrong guess** was that this restores it exactly: 40 nodes went from 20 distinct replica sets to 32, because the

@@ -22,6 +22,7 @@ import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.QueryEnvironment;
 import dev.cohash.estimation.QueryExecutor;
+import dev.cohash.estimation.VersionStatus;
 import dev.cohash.planner.Planner;
 import dev.cohash.rpc.query.WarmUpRequest.Workload;
 import dev.cohash.sql.BindContext;
@@ -132,7 +133,14 @@ final class QueryWarmUp {
     QueryExecutor.executeQuery(
         plan,
         new QueryEnvironment(
-            catalog, manifest, runner, deadlineNanos, AnswerMode.BEST_EFFORT, 1, true, CONTEXT));
+            catalog,
+            manifest,
+            runner,
+            deadlineNanos,
+            AnswerMode.BEST_EFFORT,
+            1,
+            VersionStatus.COMPLETE,
+            CONTEXT));
   }
 
   private FragmentRunner createRunner(ReplicaStore store, int includedCount) {

@@ -17,11 +17,11 @@ public record AnswerLabel(
     int totalPartitionCount,
     Map<MissingReason, Integer> missingPartitionCounts,
     long loadVersion,
-    boolean versionHasQuorum,
+    VersionStatus versionStatus,
     boolean groupsPossiblyMissing) {
 
   public boolean isExact() {
-    return versionHasQuorum && includedPartitionCount == totalPartitionCount;
+    return versionStatus.isComplete() && includedPartitionCount == totalPartitionCount;
   }
 
   /** Returns the value of the {@code _answer} column. */
@@ -44,8 +44,9 @@ public record AnswerLabel(
 
   /** Returns why the answer is not exact, such as "3 down, 1 late". */
   public String formatReasons() {
-    return Stream.of(
-            MissingReason.formatCounts(missingPartitionCounts), versionHasQuorum ? "" : "no quorum")
+    return Stream.concat(
+            Stream.of(MissingReason.formatCounts(missingPartitionCounts)),
+            versionStatus.listReasons().stream())
         .filter(reason -> !reason.isEmpty())
         .collect(Collectors.joining(", "));
   }

@@ -11,7 +11,6 @@ import dev.cohash.engine.ExecutionContext;
  * @param runner runs fragments at the load version of {@code manifest}; called from several threads
  * @param deadlineNanos the {@link System#nanoTime} value by which the answer must be ready
  * @param maxMissingGroups the maximum number of possibly missing rows in the answer
- * @param versionHasQuorum whether a quorum confirmed the load version; if not, no answer is exact
  */
 public record QueryEnvironment(
     Catalog catalog,
@@ -20,5 +19,5 @@ public record QueryEnvironment(
     long deadlineNanos,
     AnswerMode answerMode,
     int maxMissingGroups,
-    boolean versionHasQuorum,
+    VersionStatus versionStatus,
     ExecutionContext executionContext) {}

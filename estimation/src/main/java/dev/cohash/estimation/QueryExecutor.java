@@ -64,12 +64,8 @@ public final class QueryExecutor {
   }
 
   private Answer computeAnswer() {
-    if (plan.readsUserTable() && !shape.allowsApproximation() && !environment.versionHasQuorum()) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "no quorum confirms that load version %d is the latest; an exact answer needs one"
-              .formatted(environment.manifest().loadVersion()),
-          "Retry, connect to another coordinator, or SET cohash.answer_mode = 'best_effort'.");
+    if (plan.readsUserTable() && !shape.allowsApproximation()) {
+      checkVersionComplete();
     }
     QueryScope scope =
         new QueryScope(
@@ -123,6 +119,24 @@ public final class QueryExecutor {
         relativeError);
   }
 
+  private void checkVersionComplete() {
+    VersionStatus status = environment.versionStatus();
+    if (!status.hasQuorum()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "no quorum confirms that load version %d is the latest; an exact answer needs one"
+              .formatted(environment.manifest().loadVersion()),
+          "Retry, connect to another coordinator, or SET cohash.answer_mode = 'best_effort'.");
+    }
+    if (status.incompletePartitionCount() > 0) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "%d partitions have lost rows; an exact answer needs all"
+              .formatted(status.incompletePartitionCount()),
+          "An administrator can reload them and run ACCEPT PARTITIONS; see docs/operations.md.");
+    }
+  }
+
   /** A partition is included only if every round counted it. */
   private AnswerLabel createLabel(List<RoundResult> rounds, boolean groupsPossiblyMissing) {
     int partitionCount = environment.catalog().partitionCount();
@@ -149,8 +163,8 @@ public final class QueryExecutor {
         partitionCount,
         missingCounts,
         environment.manifest().loadVersion(),
-        environment.versionHasQuorum(),
-        groupsPossiblyMissing);
+        environment.versionStatus(),
+        groupsPossiblyMissing || environment.versionStatus().incompletePartitionCount() > 0);
   }
 
   /** {@code rowColumns} supplies the columns that vary by row. */

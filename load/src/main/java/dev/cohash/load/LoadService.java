@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -50,17 +51,25 @@ public final class LoadService implements AutoCloseable {
 
   /** Opens a batch, whose methods fail with SQLSTATE 57014 once {@code isCancelled} is true. */
   public LoadBatch openBatch(BooleanSupplier isCancelled) {
-    return new LoadBatch(
-        new LoadContext(
-            metadata,
-            transport,
-            isNodeUp,
-            spoolDirectory,
-            cpuExecutor,
-            parallelism,
-            transferKibibytes,
-            AVAILABILITY_TIMEOUT,
-            isCancelled));
+    return new LoadBatch(createContext(isCancelled));
+  }
+
+  /** Empties partitions of which no copy is left. Fails with 55000 if a node may still have one. */
+  public void discardPartitions(List<Integer> partitionIndexes, BooleanSupplier isCancelled) {
+    new PartitionDiscarder(createContext(isCancelled), partitionIndexes).discardPartitions();
+  }
+
+  private LoadContext createContext(BooleanSupplier isCancelled) {
+    return new LoadContext(
+        metadata,
+        transport,
+        isNodeUp,
+        spoolDirectory,
+        cpuExecutor,
+        parallelism,
+        transferKibibytes,
+        AVAILABILITY_TIMEOUT,
+        isCancelled);
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param quorumAvailable whether a quorum of coordinators confirmed {@code loadVersion}
  * @param healthyPartitionCount partitions that have their full count of current replicas
- * @param unavailablePartitionCount partitions that have no current replica
+ * @param unavailablePartitionIndexes partitions that have no current replica
  */
 public record ClusterHealth(
     boolean quorumAvailable,
@@ -15,7 +15,7 @@ public record ClusterHealth(
     List<NodeStatus> nodes,
     int partitionCount,
     int healthyPartitionCount,
-    int unavailablePartitionCount) {
+    List<Integer> unavailablePartitionIndexes) {
 
   /**
    * One registered node. A replica is current if it and the node's replicated tables are at the
@@ -23,6 +23,10 @@ public record ClusterHealth(
    */
   public record NodeStatus(
       int nodeId, boolean reachable, int replicaCount, int currentReplicaCount) {}
+
+  public int getUnavailablePartitionCount() {
+    return unavailablePartitionIndexes.size();
+  }
 
   public boolean isFullyReplicated() {
     return quorumAvailable && healthyPartitionCount == partitionCount;

@@ -8,6 +8,7 @@ import dev.cohash.metadata.repair.CommitSubmitter;
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
+import dev.cohash.metadata.repair.ReplicaCensus;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.MetadataState;
@@ -17,6 +18,7 @@ import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,7 +79,7 @@ public final class MetadataService implements AutoCloseable {
     boolean isLinearizable = confirmState(timeout);
     MetadataState state = store.getState();
     state.checkPlaced();
-    return new StateRead(state.toClusterState(), isLinearizable);
+    return new StateRead(state.toClusterState(), isLinearizable, state.countIncompletePartitions());
   }
 
   /** Returns the last known state without blocking. Its placement may be unassigned. */
@@ -151,11 +153,38 @@ public final class MetadataService implements AutoCloseable {
     submitCommand(new Command.DecommissionNode(nodeId));
   }
 
+  /** Returns the last known losses, by partition index. */
+  public Map<Integer, PartitionLoss> getLosses() {
+    return store.getState().losses();
+  }
+
+  /**
+   * Polls every node, and fails with 55000 if one may still have a copy of one of the partitions.
+   */
+  public void checkPartitionsLost(Collection<Integer> partitionIndexes) {
+    checkWritable();
+    partitionIndexes.forEach(takeCensus()::checkPartitionLost);
+  }
+
+  /**
+   * Commits a batch whose staged deltas replace lost partitions. Fails like {@link #commitBatch}.
+   */
+  public CommitResult discardPartitions(
+      long stagingId, long checkedVersion, List<PartitionDelta> deltas) {
+    Command command = new Command.DiscardPartitions(stagingId, checkedVersion, deltas);
+    return ((CommandResult.CommitDecided) submitCommand(command)).result();
+  }
+
+  /** Declares discarded partitions complete, so that answers are exact again. */
+  public void acceptLosses(List<Integer> partitionIndexes) {
+    checkWritable();
+    submitCommand(new Command.AcceptLosses(partitionIndexes, store.getState().getLoadVersion()));
+  }
+
   /** Polls every node, waiting a second at most for the quorum, and two for the nodes. */
   public ClusterHealth checkHealth() {
     boolean isConfirmed = confirmState(HEALTH_READ_TIMEOUT);
-    return Futures.awaitResult(Futures.composeOn(eventLoop, synchronizer::requestCensus))
-        .computeHealth(isConfirmed);
+    return takeCensus().computeHealth(isConfirmed);
   }
 
   /** Takes a snapshot now, and purges the log that it covers. */
@@ -181,6 +210,10 @@ public final class MetadataService implements AutoCloseable {
                 createCluster(command);
               }
             });
+  }
+
+  private ReplicaCensus takeCensus() {
+    return Futures.awaitResult(Futures.composeOn(eventLoop, synchronizer::requestCensus));
   }
 
   /** Returns whether the local state now includes everything that was acknowledged. */

@@ -5,5 +5,7 @@ package dev.cohash.metadata;
  *
  * @param linearizable whether a quorum confirmed that {@code state} includes every acknowledged
  *     batch. If false, {@code state} is the last known one and no answer from it is exact.
+ * @param incompletePartitionCount partitions whose {@link PartitionLoss} is not accepted; unless it
+ *     is 0, no answer is exact
  */
-public record StateRead(ClusterState state, boolean linearizable) {}
+public record StateRead(ClusterState state, boolean linearizable, int incompletePartitionCount) {}

@@ -29,7 +29,9 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
           Command.Utility(Statement.RollbackToSavepoint _) ->
           Category.TRANSACTION_END;
       case Command.Utility(Statement.ChangeRoles _),
-          Command.Utility(Statement.DecommissionNode _) ->
+          Command.Utility(Statement.DecommissionNode _),
+          Command.Utility(Statement.DiscardPartitions _),
+          Command.Utility(Statement.AcceptPartitions _) ->
           Category.WRITE;
       case Command.Utility _ -> Category.SESSION;
       case Command.Insert _,

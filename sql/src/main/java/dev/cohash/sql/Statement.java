@@ -78,6 +78,10 @@ public sealed interface Statement {
 
   record DecommissionNode(int nodeId) implements Statement {}
 
+  record DiscardPartitions(List<Integer> partitionIndexes) implements Statement {}
+
+  record AcceptPartitions(List<Integer> partitionIndexes) implements Statement {}
+
   /** DISCARD ALL. */
   record Discard() implements Statement {}
 

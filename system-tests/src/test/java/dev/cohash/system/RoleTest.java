@@ -55,6 +55,8 @@ final class RoleTest {
               "ALTER TABLE prices ADD note text",
               "DROP TABLE IF EXISTS prices",
               "DECOMMISSION NODE 0",
+              "DISCARD LOST PARTITIONS 0",
+              "ACCEPT PARTITIONS 0",
               "CREATE ROLE other",
               "ALTER ROLE reader ACCESS admin",
               "ALTER ROLE admin PASSWORD 'x'",

@@ -4,15 +4,18 @@ import static dev.cohash.coordinator.monitoring.ViewRows.createView;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.type.DataType;
 import dev.cohash.metadata.ClusterHealth;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.PartitionLoss;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.sql.SystemTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +73,13 @@ final class ClusterViews {
             new Column("node_ids", DataType.createArray(DataType.BIGINT), false),
             createCount("row_count")),
         createView(
+            "lost_partitions",
+            views::listLostPartitions,
+            createCount("partition_index"),
+            new Column("state", DataType.TEXT, false),
+            createCount("row_count"),
+            createCount("load_version")),
+        createView(
             "split_keys",
             views::listSplitKeys,
             new Column("table_name", DataType.TEXT, false),
@@ -84,7 +94,7 @@ final class ClusterViews {
             health.loadVersion(),
             (long) health.partitionCount(),
             (long) health.healthyPartitionCount(),
-            (long) health.unavailablePartitionCount()));
+            (long) health.getUnavailablePartitionCount()));
   }
 
   private List<List<?>> listNodes() {
@@ -105,6 +115,22 @@ final class ClusterViews {
                   (long) status.currentReplicaCount());
             })
         .toList();
+  }
+
+  private List<List<?>> listLostPartitions() {
+    ClusterHealth health = metadata.checkHealth();
+    Manifest manifest = metadata.getLastKnownState().manifest();
+    List<List<?>> rows = new ArrayList<>();
+    for (int index : health.unavailablePartitionIndexes()) {
+      long rowCount = manifest.getEntry(index).statistics().countRows();
+      rows.add(List.of((long) index, "unavailable", rowCount, health.loadVersion()));
+    }
+    for (Map.Entry<Integer, PartitionLoss> entry : metadata.getLosses().entrySet()) {
+      PartitionLoss loss = entry.getValue();
+      String state = loss.accepted() ? "accepted" : "incomplete";
+      rows.add(List.of((long) entry.getKey(), state, loss.rowCount(), loss.loadVersion()));
+    }
+    return rows;
   }
 
   private List<List<?>> listSplitKeys() {

@@ -98,7 +98,7 @@ final class Metrics {
     addGauge(
         "cohash_unavailable_partitions",
         "Partitions without a current replica.",
-        ClusterHealth::unavailablePartitionCount);
+        ClusterHealth::getUnavailablePartitionCount);
     addGauge("cohash_nodes", "Registered data nodes.", status -> status.nodes().size());
     addGauge(
         "cohash_reachable_nodes",

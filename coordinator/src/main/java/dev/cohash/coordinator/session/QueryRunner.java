@@ -11,6 +11,7 @@ import dev.cohash.estimation.ErrorTarget;
 import dev.cohash.estimation.QueryEnvironment;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.estimation.RoundStatistics;
+import dev.cohash.estimation.VersionStatus;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.StateRead;
 import dev.cohash.planner.Planner;
@@ -127,7 +128,9 @@ final class QueryRunner {
     return version.isEmpty()
         ? read
         : new StateRead(
-            services.metadata().getStateAtVersion(version.getAsLong()), read.linearizable());
+            services.metadata().getStateAtVersion(version.getAsLong()),
+            read.linearizable(),
+            read.incompletePartitionCount());
   }
 
   private static QueryPlan planQuery(QueryPlan query, ClusterState state) {
@@ -187,7 +190,7 @@ final class QueryRunner {
               deadlineNanos,
               mode,
               settings.getMaxMissingGroups(),
-              read.linearizable(),
+              new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
               context));
     } catch (SqlException e) {
       if (e.getSqlState() == SqlState.QUERY_CANCELED && !cancelled) {

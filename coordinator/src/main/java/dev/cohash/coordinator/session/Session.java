@@ -89,7 +89,7 @@ public final class Session implements ClientSession {
             filteredListener);
     executor =
         new StatementExecutor(
-            services.metadata(),
+            services,
             settings,
             transaction,
             queryRunner,
@@ -163,7 +163,7 @@ public final class Session implements ClientSession {
   private StateRead readState(ParsedStatement parsed, long receiptNanos) {
     if (parsed.category() == ParsedStatement.Category.SESSION
         || parsed.category() == ParsedStatement.Category.TRANSACTION_END) {
-      return new StateRead(services.metadata().getLastKnownState(), false);
+      return new StateRead(services.metadata().getLastKnownState(), false, 0);
     }
     if (currentRead == null || currentReceiptNanos != receiptNanos) {
       currentRead =

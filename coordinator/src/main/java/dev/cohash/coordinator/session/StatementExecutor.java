@@ -10,6 +10,7 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.load.LoadBatch;
+import dev.cohash.load.LoadService;
 import dev.cohash.load.copy.CopyFormatter;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.StateRead;
@@ -42,6 +43,7 @@ final class StatementExecutor {
   }
 
   private final MetadataService metadata;
+  private final LoadService loader;
   private final SessionSettings settings;
   private final Transaction transaction;
   private final QueryRunner queryRunner;
@@ -49,13 +51,14 @@ final class StatementExecutor {
   private final Consumer<Notice> noticeListener;
 
   StatementExecutor(
-      MetadataService metadata,
+      SessionServices services,
       SessionSettings settings,
       Transaction transaction,
       QueryRunner queryRunner,
       TemporaryTableWriter temporaryWriter,
       Consumer<Notice> noticeListener) {
-    this.metadata = metadata;
+    metadata = services.metadata();
+    loader = services.loader();
     this.settings = settings;
     this.transaction = transaction;
     this.queryRunner = queryRunner;
@@ -137,6 +140,18 @@ final class StatementExecutor {
         checkWritable(AccessLevel.ADMIN, "DECOMMISSION NODE", execution);
         metadata.decommissionNode(nodeId);
         yield new Command("DECOMMISSION NODE");
+      }
+      case Statement.DiscardPartitions(List<Integer> partitionIndexes) -> {
+        checkWritable(AccessLevel.ADMIN, "DISCARD LOST PARTITIONS", execution);
+        transaction.checkNoBlock("DISCARD LOST PARTITIONS");
+        loader.discardPartitions(partitionIndexes, queryRunner::isCancelled);
+        yield new Command("DISCARD LOST PARTITIONS");
+      }
+      case Statement.AcceptPartitions(List<Integer> partitionIndexes) -> {
+        checkWritable(AccessLevel.ADMIN, "ACCEPT PARTITIONS", execution);
+        transaction.checkNoBlock("ACCEPT PARTITIONS");
+        metadata.acceptLosses(partitionIndexes);
+        yield new Command("ACCEPT PARTITIONS");
       }
       case Statement.Discard _ -> {
         settings.resetValues();

@@ -75,6 +75,15 @@ final class Transaction {
     }
   }
 
+  /** Refuses a statement that a rollback could not undo. */
+  void checkNoBlock(String commandName) {
+    if (status != TransactionStatus.IDLE) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "%s cannot run inside a transaction block".formatted(commandName));
+    }
+  }
+
   LoadBatch getBatch() {
     if (batch == null) {
       batch = batchFactory.get();

@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.metadata.PartitionLoss;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
@@ -81,7 +82,13 @@ final class AssignmentIndex {
       List<Integer> peerIds = findPeers(nodeId, partitionIndex, cell);
       knownNodeIds.addAll(peerIds);
       long contentId = state.manifest().getEntry(partitionIndex).contentId();
-      replicas.add(new ReplicaAssignment(partitionIndex, contentId, deltas, peerIds));
+      PartitionLoss loss = state.losses().get(partitionIndex);
+      boolean startsWithDiscard =
+          loss != null
+              && !deltas.isEmpty()
+              && deltas.getFirst().loadVersion() == loss.loadVersion();
+      replicas.add(
+          new ReplicaAssignment(partitionIndex, contentId, deltas, startsWithDiscard, peerIds));
     }
     List<NodeInfo> nodes =
         knownNodeIds.stream()

@@ -2,11 +2,14 @@ package dev.cohash.metadata.repair;
 
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.ClusterHealth;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +30,7 @@ public record ReplicaCensus(MetadataState state, Map<Integer, NodeReport> report
         Math.min(
             state.settings().replicationFactor(), state.membership().getActiveNodeIds().size());
     int healthyCount = 0;
-    int availableCount = 0;
+    List<Integer> unavailableIndexes = new ArrayList<>();
     List<PartitionPlacement> partitions = state.placement().partitions();
     for (int partitionIndex = 0; partitionIndex < partitions.size(); partitionIndex++) {
       int currentCount = 0;
@@ -39,7 +42,9 @@ public record ReplicaCensus(MetadataState state, Map<Integer, NodeReport> report
         }
       }
       healthyCount += currentCount >= fullCount ? 1 : 0;
-      availableCount += currentCount > 0 ? 1 : 0;
+      if (currentCount == 0) {
+        unavailableIndexes.add(partitionIndex);
+      }
     }
     List<ClusterHealth.NodeStatus> nodes =
         state.membership().nodes().keySet().stream()
@@ -58,7 +63,42 @@ public record ReplicaCensus(MetadataState state, Map<Integer, NodeReport> report
         nodes,
         partitionCount,
         healthyCount,
-        partitionCount - availableCount);
+        unavailableIndexes);
+  }
+
+  /**
+   * Fails with 55000 unless a partition is lost: each of its nodes either reports that it has no
+   * usable copy, or is unreachable and was given up by an operator.
+   */
+  public void checkPartitionLost(int partitionIndex) {
+    List<PartitionPlacement> partitions = state.placement().partitions();
+    if (partitionIndex >= partitions.size()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "partition %d does not exist; there are %d".formatted(partitionIndex, partitions.size()));
+    }
+    for (int nodeId : partitions.get(partitionIndex).getAssignedNodeIds()) {
+      NodeReport report = reports.get(nodeId);
+      if (report == null && !state.membership().decommissionedNodeIds().contains(nodeId)) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "partition %d may not be lost: node %d is unreachable"
+                .formatted(partitionIndex, nodeId),
+            "Start the node. If its disk is destroyed, run DECOMMISSION NODE %d first."
+                .formatted(nodeId));
+      }
+      // A node without the current assignment omits the partition from its report.
+      if (report != null
+          && (report.getLoadVersion(partitionIndex) != NodeReport.UNKNOWN
+              || !report.version().includesVersion(state.getVersion())
+              || report.partitionIndexes().length == 0)) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "partition %d is not lost: node %d has a copy, or is catching up"
+                .formatted(partitionIndex, nodeId),
+            "If the node cannot catch up, stop and decommission it first.");
+      }
+    }
   }
 
   boolean isCurrent(int nodeId, int partitionIndex) {

@@ -2,6 +2,7 @@ package dev.cohash.metadata.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.FamilyBounds;
@@ -50,6 +51,20 @@ public sealed interface Command {
   record RefreshFamilies(
       long expectedVersion, Map<Integer, Long> refreshedSizes, List<FamilyBounds> excesses)
       implements Command {}
+
+  /**
+   * Commits a batch whose deltas replace the contents of their partitions, and makes the holders of
+   * the deltas the replicas.
+   *
+   * @param checkedVersion the version whose split rows the deltas contain
+   */
+  record DiscardPartitions(long stagingId, long checkedVersion, List<PartitionDelta> deltas)
+      implements Command {}
+
+  /**
+   * Accepts the losses of partitions, unless they were discarded again after {@code loadVersion}.
+   */
+  record AcceptLosses(List<Integer> partitionIndexes, long loadVersion) implements Command {}
 
   /** Records that a node has acted on a version which this log never reached. */
   record RecordRollback(int nodeId, MetadataVersion version) implements Command {}

@@ -1,12 +1,16 @@
 package dev.cohash.metadata.state;
 
+import com.google.common.collect.ImmutableSortedMap;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.PartitionLoss;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.MetadataVersion;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision increases with every change
  * @param settings its cluster id is 0 until the cluster is created
  * @param lastTableId the highest table id ever assigned
+ * @param losses by partition index, the latest; null in a snapshot from before they existed
  * @param rollback the evidence that this log lacks acknowledged commands, or null
  */
 public record MetadataState(
@@ -28,7 +33,12 @@ public record MetadataState(
     Placement placement,
     Membership membership,
     Staging staging,
+    Map<Integer, PartitionLoss> losses,
     Command.@Nullable RecordRollback rollback) {
+
+  public MetadataState {
+    losses = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(losses, Map.of()));
+  }
 
   public long getClusterId() {
     return settings.clusterId();
@@ -60,6 +70,11 @@ public record MetadataState(
         && !staging.isHolder(nodeId);
   }
 
+  /** Returns how many partitions were discarded and have not been accepted since. */
+  public int countIncompletePartitions() {
+    return (int) losses.values().stream().filter(loss -> !loss.accepted()).count();
+  }
+
   public ClusterState toClusterState() {
     return new ClusterState(catalog, manifest, placement, membership.nodes());
   }
@@ -87,6 +102,7 @@ public record MetadataState(
         placement,
         membership,
         staging,
+        losses,
         rollback);
   }
 }

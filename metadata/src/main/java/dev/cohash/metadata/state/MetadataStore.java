@@ -10,6 +10,7 @@ import dev.cohash.metadata.BatchIdentity;
 import dev.cohash.metadata.CommitResult;
 import dev.cohash.metadata.CommittedBatch;
 import dev.cohash.metadata.KeyRanges;
+import dev.cohash.metadata.TableWrite;
 import dev.cohash.metadata.state.Command.UploadChunk;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.Placement;
@@ -40,6 +41,7 @@ public final class MetadataStore {
           Placement.UNASSIGNED,
           Membership.EMPTY,
           Staging.EMPTY,
+          Map.of(),
           null);
 
   private final RecentManifests recentManifests = new RecentManifests();
@@ -106,6 +108,7 @@ public final class MetadataStore {
       case Command.ChangePlacement change -> editor.changePlacement(change);
       case Command.ReleaseDeltas release -> editor.releaseDeltas(release.loadVersions());
       case Command.RefreshFamilies refresh -> editor.refreshFamilies(refresh);
+      case Command.AcceptLosses accept -> editor.acceptLosses(accept);
       case Command.AbortBatch(long stagingId) -> closeBatch(stagingId, editor);
       case UploadChunk chunk -> {
         if (isOpen(chunk.stagingId())) {
@@ -118,6 +121,12 @@ public final class MetadataStore {
       case Command.BeginBatch(int randomBits) -> {
         state.checkNoRollback();
         return new CommandResult.BatchOpened(editor.openBatch(randomBits));
+      }
+      case Command.DiscardPartitions discard -> {
+        return new CommandResult.CommitDecided(
+            isOpen(discard.stagingId())
+                ? decideDiscard(discard, editor)
+                : getOutcome(discard.stagingId()));
       }
       case Command.CommitBatch(UploadChunk lastChunk) -> {
         CommitResult result =
@@ -154,6 +163,27 @@ public final class MetadataStore {
       }
       result = new CommitResult.Committed(editor.appendBatch(commit));
     }
+    closeBatch(commit.stagingId(), editor);
+    history.recordOutcome(commit, result, state.catalog());
+    return result;
+  }
+
+  /** Conflicts like a deletion from every partitioned table, so concurrent batches check again. */
+  private CommitResult decideDiscard(Command.DiscardPartitions command, StateEditor editor) {
+    state.checkNoRollback();
+    List<TableWrite> writes =
+        state.catalog().tables().stream()
+            .filter(table -> !table.isReplicated())
+            .map(table -> new TableWrite(table.id(), KeyRanges.EMPTY, true))
+            .toList();
+    BatchCommit commit =
+        new BatchCommit(
+            command.stagingId(), null, command.checkedVersion(), writes, command.deltas());
+    if (history.hasConflict(commit, state.catalog())) {
+      return new CommitResult.Conflict(state.getLoadVersion());
+    }
+    editor.emptyPartitions(command.deltas());
+    CommitResult result = new CommitResult.Committed(editor.appendBatch(commit));
     closeBatch(commit.stagingId(), editor);
     history.recordOutcome(commit, result, state.catalog());
     return result;

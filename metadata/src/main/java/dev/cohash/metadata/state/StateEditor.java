@@ -16,6 +16,7 @@ import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.BatchCommit;
 import dev.cohash.metadata.PartitionDelta;
+import dev.cohash.metadata.PartitionLoss;
 import dev.cohash.metadata.placement.InitialPlacement;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
@@ -52,6 +53,7 @@ final class StateEditor {
   private Placement placement;
   private Membership membership;
   private Staging staging;
+  private Map<Integer, PartitionLoss> losses;
   private Command.@Nullable RecordRollback rollback;
 
   StateEditor(MetadataState state) {
@@ -65,6 +67,7 @@ final class StateEditor {
     placement = state.placement();
     membership = state.membership();
     staging = state.staging();
+    losses = state.losses();
     rollback = state.rollback();
   }
 
@@ -87,6 +90,7 @@ final class StateEditor {
         placement,
         membership,
         staging,
+        losses,
         rollback);
   }
 
@@ -240,6 +244,49 @@ final class StateEditor {
     return loadVersion;
   }
 
+  /** Prepares for the {@link #appendBatch} of {@code deltas}, which replace their partitions. */
+  void emptyPartitions(List<PartitionDelta> deltas) {
+    List<PartitionEntry> entries = new ArrayList<>(manifest.partitions());
+    List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
+    Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
+    Map<Integer, Long> refreshedSizes = new TreeMap<>(familyRefresh.refreshedSizes());
+    losses = new HashMap<>(losses);
+    for (PartitionDelta delta : deltas) {
+      int index = delta.partitionIndex();
+      long rowCount = entries.get(index).statistics().countRows() - delta.statistics().countRows();
+      losses.put(index, new PartitionLoss(manifest.loadVersion() + 1, rowCount, false));
+      entries.set(index, PartitionEntry.EMPTY);
+      partitions.set(index, new PartitionPlacement(selectReplicas(delta), List.of()));
+      pendingDeltas.remove(index);
+      refreshedSizes.remove(index);
+    }
+    manifest =
+        new Manifest(manifest.loadVersion(), entries, manifest.replicated(), manifest.splitRows());
+    placement =
+        new Placement(
+            placement.version() + 1, placement.replicationFactor(), placement.cells(), partitions);
+    staging = new Staging(staging.lastStagingId(), staging.openStagingIds(), pendingDeltas);
+    // An excess that was measured on the discarded rows must not be subtracted.
+    familyRefresh =
+        new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(refreshedSizes));
+  }
+
+  void acceptLosses(Command.AcceptLosses command) {
+    losses = new HashMap<>(losses);
+    for (int index : command.partitionIndexes()) {
+      PartitionLoss loss = losses.get(index);
+      if (loss == null) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "partition %d was not discarded".formatted(index),
+            "cohash.lost_partitions lists the incomplete partitions.");
+      }
+      if (loss.loadVersion() <= command.loadVersion()) {
+        losses.put(index, new PartitionLoss(loss.loadVersion(), loss.rowCount(), true));
+      }
+    }
+  }
+
   void releaseDeltas(Map<Integer, Long> loadVersions) {
     Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
     loadVersions.forEach(
@@ -271,6 +318,21 @@ final class StateEditor {
             List.copyOf(entries),
             manifest.replicated(),
             manifest.splitRows());
+  }
+
+  /** Returns holders in one cell. If they are too few, the rebalancer adds replicas. */
+  private List<Integer> selectReplicas(PartitionDelta delta) {
+    int cellIndex = placement.findCellIndex(delta.holderNodeIds().getFirst());
+    if (cellIndex < 0) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "node %d left the cluster during the statement"
+              .formatted(delta.holderNodeIds().getFirst()));
+    }
+    return delta.holderNodeIds().stream()
+        .filter(placement.cells().get(cellIndex)::contains)
+        .limit(placement.replicationFactor())
+        .toList();
   }
 
   private List<Integer> selectHolders(PartitionDelta delta, int requiredCopyCount) {

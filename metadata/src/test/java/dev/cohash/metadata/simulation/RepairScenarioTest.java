@@ -19,7 +19,7 @@ class RepairScenarioTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private final SimulatedCluster cluster =
-      new SimulatedCluster(1, new SimulatedCluster.Settings(16, 32, 2, GRACE_PERIOD));
+      new SimulatedCluster(1, new SimulatedCluster.Settings(16, 32, 2, GRACE_PERIOD, 2));
   private final SimulatedLoader loader = new SimulatedLoader(cluster);
 
   @Test

@@ -1,5 +1,6 @@
 package dev.cohash.metadata.state;
 
+import dev.cohash.metadata.PartitionLoss;
 import static dev.cohash.metadata.Fixtures.TABLE_ID;
 import static dev.cohash.metadata.Fixtures.assertSqlState;
 import static dev.cohash.metadata.Fixtures.createRootTable;
@@ -69,6 +70,41 @@ class MetadataStoreTest {
     applyCommand(new Command.AbortBatch(commit.stagingId()));
     assertThat(commitBatch(commit)).isEqualTo(new Committed(1));
     assertThat(store.getState().getLoadVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void discardReplacesAPartitionAndInvalidatesConcurrentKeyChecks(@TempDir Path directory) throws IOException {
+    for (int key = 0; key < 3; key++) {
+      commitBatch(createCommit(null, key, createInsert(key)));
+    }
+    BatchCommit concurrent = createCommit(null, 3, createInsert(9));
+    assertThat(applyCommand(createDiscard(2)))
+        .isEqualTo(new CommandResult.CommitDecided(new CommitResult.Conflict(3)));
+    Command discard = createDiscard(3);
+    for (int repetition = 0; repetition < 2; repetition++) {
+      assertThat(applyCommand(discard)).isEqualTo(new CommandResult.CommitDecided(new Committed(4)));
+    }
+    assertThat(commitBatch(concurrent)).isEqualTo(new CommitResult.Conflict(4));
+
+    store.writeSnapshot(directory.resolve("snapshot"));
+    store = new MetadataStore();
+    store.loadSnapshot(directory.resolve("snapshot"));
+    MetadataState state = store.getState();
+    assertThat(state.losses()).containsExactly(Map.entry(0, new PartitionLoss(4, 2, false)));
+    assertThat(state.placement().getReplicaNodeIds(0)).containsExactly(2, 1);
+    assertThat(state.staging().getPendingDeltas(0)).hasSize(1);
+    assertThat(state.manifest().getEntry(0).statistics().countRows()).isEqualTo(1);
+  }
+
+  @Test
+  void lateAcceptanceDoesNotCoverALaterLoss() {
+    applyCommand(createDiscard(0));
+    Command acceptance = new Command.AcceptLosses(List.of(0), 1);
+    applyCommand(acceptance);
+    assertThat(store.getState().countIncompletePartitions()).isZero();
+    applyCommand(createDiscard(1));
+    applyCommand(acceptance);
+    assertThat(store.getState().countIncompletePartitions()).isEqualTo(1);
   }
 
   @Test
@@ -265,6 +301,11 @@ class MetadataStoreTest {
   private BatchCommit createCommit(BatchIdentity identity, long checkedVersion, TableWrite write) {
     PartitionDelta delta = new PartitionDelta(0, Fixtures.createRowStatistics(1, 1), List.of(0, 1));
     return new BatchCommit(beginBatch(), identity, checkedVersion, List.of(write), List.of(delta));
+  }
+
+  private Command createDiscard(long checkedVersion) {
+    PartitionDelta delta = new PartitionDelta(0, Fixtures.createRowStatistics(1, 1), List.of(2, 1));
+    return new Command.DiscardPartitions(beginBatch(), checkedVersion, List.of(delta));
   }
 
   private long beginBatch() {

@@ -17,6 +17,7 @@ record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
 
   /** Applies the staged deltas in commit order, except to {@code skippedPartitionIndexes}. */
   void applyStagedDeltas(Set<Integer> skippedPartitionIndexes) {
+    dropDiscardedReplicas(skippedPartitionIndexes);
     NavigableMap<Long, Batch> batches = new TreeMap<>();
     for (ReplicaProgress progress :
         ReplicaProgress.compareReplicas(assignment, storage.getContentIds())) {
@@ -39,6 +40,19 @@ record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
                 storage.applyBatch(batch.stagingId(), loadVersion, batch.newContentIds()));
           }
         });
+  }
+
+  /** Empties the replicas that predate a discard, so that the discard's delta applies to them. */
+  private void dropDiscardedReplicas(Set<Integer> skippedPartitionIndexes) {
+    Set<Integer> partitionIndexes =
+        ReplicaProgress.compareReplicas(assignment, storage.getContentIds()).stream()
+            .filter(progress -> progress.needsCopy() && progress.replica().startsWithDiscard())
+            .map(ReplicaProgress::getPartitionIndex)
+            .filter(index -> !skippedPartitionIndexes.contains(index))
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (!partitionIndexes.isEmpty()) {
+      storage.dropPartitions(partitionIndexes);
+    }
   }
 
   /** Deletes released batches, dropped tables, and the given replicas. */

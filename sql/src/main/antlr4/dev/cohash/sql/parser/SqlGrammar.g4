@@ -37,6 +37,8 @@ statement
     | DEALLOCATE PREPARE? (ALL | name)                                             # deallocate
     | DECOMMISSION NODE NUMBER                                                     # decommission
     | DISCARD ALL                                                                  # discard
+    | DISCARD LOST PARTITIONS NUMBER (',' NUMBER)*                                 # discardPartitions
+    | ACCEPT PARTITIONS NUMBER (',' NUMBER)*                                       # acceptPartitions
     ;
 
 onConflict
@@ -224,7 +226,7 @@ unreservedKeyword
     | SECOND | SERIALIZABLE | SESSION | SET | SETS | SHOW | START | STDIN | STDOUT | SUBSTRING
     | TEMP | TEMPORARY | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNCOMMITTED
     | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR
-    | ZONE
+    | ZONE | ACCEPT | LOST | PARTITIONS
     ;
 
 reservedKeyword

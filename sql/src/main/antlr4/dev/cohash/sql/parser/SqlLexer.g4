@@ -66,6 +66,7 @@ TIMESTAMP: 'timestamp'; TRANSACTION: 'transaction'; TRIM: 'trim'; UNBOUNDED: 'un
 UNCOMMITTED: 'uncommitted'; UNKNOWN: 'unknown'; UPDATE: 'update'; VALUES: 'values';
 VARYING: 'varying'; VIEW: 'view'; WITHIN: 'within'; WITHOUT: 'without'; WORK: 'work';
 WRITE: 'write'; YEAR: 'year'; ZONE: 'zone';
+ACCEPT: 'accept'; LOST: 'lost'; PARTITIONS: 'partitions';
 
 SEMICOLON: ';'; COMMA: ','; DOT: '.'; DOUBLE_COLON: '::'; ARROW: '=>'; COLON_EQUAL: ':=';
 LEFT_PARENTHESIS: '('; RIGHT_PARENTHESIS: ')'; LEFT_BRACKET: '['; RIGHT_BRACKET: ']';

@@ -125,11 +125,11 @@ final class CommandBuilder {
       case SqlGrammar.DeallocateContext deallocate ->
           new Statement.Deallocate(deallocate.ALL() != null ? null : readName(deallocate.name()));
       case SqlGrammar.DecommissionContext decommission ->
-          new Statement.DecommissionNode(
-              ((Number)
-                      TextFormat.parseValue(
-                          DataType.INTEGER, decommission.NUMBER().getText(), ZoneOffset.UTC))
-                  .intValue());
+          new Statement.DecommissionNode(readInteger(decommission.NUMBER()));
+      case SqlGrammar.DiscardPartitionsContext discard ->
+          new Statement.DiscardPartitions(readDistinctIntegers(discard.NUMBER()));
+      case SqlGrammar.AcceptPartitionsContext accept ->
+          new Statement.AcceptPartitions(readDistinctIntegers(accept.NUMBER()));
       case SqlGrammar.DiscardContext _ -> new Statement.Discard();
       default -> throw new IllegalArgumentException("unhandled " + context.getClass());
     };
@@ -325,5 +325,14 @@ final class CommandBuilder {
     if (map.put(name, value) != null) {
       throw createError(SqlState.SYNTAX_ERROR, "\"%s\" is specified more than once", name);
     }
+  }
+
+  private static List<Integer> readDistinctIntegers(List<TerminalNode> numbers) {
+    return numbers.stream().map(CommandBuilder::readInteger).distinct().toList();
+  }
+
+  private static int readInteger(TerminalNode number) {
+    return ((Number) TextFormat.parseValue(DataType.INTEGER, number.getText(), ZoneOffset.UTC))
+        .intValue();
   }
 }

@@ -40,6 +40,7 @@ import dev.cohash.estimation.AnswerLabel;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.QueryEnvironment;
 import dev.cohash.estimation.QueryExecutor;
+import dev.cohash.estimation.VersionStatus;
 import dev.cohash.planner.Planner;
 import dev.cohash.sql.BindContext;
 import dev.cohash.sql.Binder;
@@ -215,7 +216,14 @@ final class InProcessWarehouse implements AutoCloseable {
     return QueryExecutor.executeQuery(
         planQuery(sql),
         new QueryEnvironment(
-            getCatalog(), manifest, runner, deadlineNanos, mode, 20, true, EXECUTION));
+            getCatalog(),
+            manifest,
+            runner,
+            deadlineNanos,
+            mode,
+            20,
+            VersionStatus.COMPLETE,
+            EXECUTION));
   }
 
   List<String> explainQuery(String sql) {
