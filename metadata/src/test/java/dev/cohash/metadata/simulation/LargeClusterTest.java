@@ -1,10 +1,10 @@
 package dev.cohash.metadata.simulation;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.HashMultiset;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.cluster.Placement;
@@ -37,7 +37,10 @@ class LargeClusterTest {
       List<Integer> hostIndexes = new ArrayList<>(IntStream.range(0, HOST_COUNT).boxed().toList());
       Collections.shuffle(hostIndexes, cluster.random);
       Set<String> hosts =
-          hostIndexes.stream().limit(HOST_COUNT * percent / 100).map(index -> "host" + index).collect(toSet());
+          hostIndexes.stream()
+              .limit(HOST_COUNT * percent / 100)
+              .map(index -> "host" + index)
+              .collect(toSet());
       cluster.simulation.setNetworkPartition(
           (sender, receiver) -> hosts.contains(sender.host()) || hosts.contains(receiver.host()));
       cluster.simulation.runFor(GRACE_PERIOD.multipliedBy(2));
@@ -74,7 +77,11 @@ class LargeClusterTest {
     // 400 copies replace the destroyed replicas, and the others relieve the cells that lost nodes.
     assertThat(countCopies()).isBetween(400, 600);
     Multiset<Integer> loads = HashMultiset.create();
-    cluster.getState().placement().partitions().forEach(partition -> loads.addAll(partition.nodeIds()));
+    cluster
+        .getState()
+        .placement()
+        .partitions()
+        .forEach(partition -> loads.addAll(partition.nodeIds()));
     assertThat(loads.entrySet()).allMatch(load -> load.getCount() <= 5);
     cluster.checker.checkDisks();
   }

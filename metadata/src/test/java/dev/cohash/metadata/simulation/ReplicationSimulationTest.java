@@ -47,7 +47,8 @@ class ReplicationSimulationTest {
                 settingsRandom.nextInt(replicationFactor, 9),
                 settingsRandom.nextInt(1, 9),
                 replicationFactor,
-                Duration.ofSeconds(settingsRandom.nextInt(2, 40)), 2));
+                Duration.ofSeconds(settingsRandom.nextInt(2, 40)),
+                2));
     random = cluster.random;
     cluster.simulation.addInvariant(cluster.checker::checkDisks);
     SimulatedLoader loader = new SimulatedLoader(cluster);

@@ -36,7 +36,12 @@ import java.util.stream.IntStream;
 final class SimulatedCluster {
   static final int COORDINATOR_COUNT = 3;
 
-  record Settings(int nodeCount, int partitionCount, int replicationFactor, Duration gracePeriod, int nodesPerHost) {}
+  record Settings(
+      int nodeCount,
+      int partitionCount,
+      int replicationFactor,
+      Duration gracePeriod,
+      int nodesPerHost) {}
 
   record Stage(int nodeId, long stagingId, Map<Integer, List<String>> deltas)
       implements Request<Acknowledgement> {}
@@ -110,7 +115,10 @@ final class SimulatedCluster {
     stopNode(nodeId);
     Address address;
     do {
-      address = new Address("host" + nodeId / settings.nodesPerHost(), random.nextInt(settings.nodesPerHost() + 1));
+      address =
+          new Address(
+              "host" + nodeId / settings.nodesPerHost(),
+              random.nextInt(settings.nodesPerHost() + 1));
     } while (isInUse(address));
     SimulatedTransport transport = simulation.startProcess(address);
     nodes.put(nodeId, transport);

@@ -1,6 +1,5 @@
 package dev.cohash.metadata.state;
 
-import dev.cohash.metadata.PartitionLoss;
 import static dev.cohash.metadata.Fixtures.TABLE_ID;
 import static dev.cohash.metadata.Fixtures.assertSqlState;
 import static dev.cohash.metadata.Fixtures.createRootTable;
@@ -23,6 +22,7 @@ import dev.cohash.metadata.CommitResult.Conflict;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.KeyRanges;
 import dev.cohash.metadata.PartitionDelta;
+import dev.cohash.metadata.PartitionLoss;
 import dev.cohash.metadata.TableWrite;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.MetadataVersion;
@@ -73,7 +73,8 @@ class MetadataStoreTest {
   }
 
   @Test
-  void discardReplacesAPartitionAndInvalidatesConcurrentKeyChecks(@TempDir Path directory) throws IOException {
+  void discardReplacesAPartitionAndInvalidatesConcurrentKeyChecks(@TempDir Path directory)
+      throws IOException {
     for (int key = 0; key < 3; key++) {
       commitBatch(createCommit(null, key, createInsert(key)));
     }
@@ -82,7 +83,8 @@ class MetadataStoreTest {
         .isEqualTo(new CommandResult.CommitDecided(new CommitResult.Conflict(3)));
     Command discard = createDiscard(3);
     for (int repetition = 0; repetition < 2; repetition++) {
-      assertThat(applyCommand(discard)).isEqualTo(new CommandResult.CommitDecided(new Committed(4)));
+      assertThat(applyCommand(discard))
+          .isEqualTo(new CommandResult.CommitDecided(new Committed(4)));
     }
     assertThat(commitBatch(concurrent)).isEqualTo(new CommitResult.Conflict(4));
 
