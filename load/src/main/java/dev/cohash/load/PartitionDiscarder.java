@@ -8,6 +8,7 @@ import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.storage.Delta;
 import dev.cohash.storage.DeltaEncoder;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,9 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
       Delta delta = new DeltaEncoder(state.catalog()).encodeDelta(collectSplitRows(state));
       DeltaBuilder.PartitionDeltas spooled =
           new DeltaBuilder.PartitionDeltas(
-              List.of(spool.appendBytes(delta.bytes())), delta.statistics(), false);
+              List.of(spool.appendBytes(ByteBuffer.wrap(delta.bytes()))),
+              delta.statistics(),
+              false);
       SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas = new TreeMap<>();
       partitionIndexes.forEach(index -> deltas.put(index, spooled));
       List<PartitionDelta> staged =
