@@ -72,7 +72,7 @@ final class ClusterCommand {
     LocalCluster cluster = LocalCluster.startCluster(directory.path, spec);
     getOutput()
         .printf(
-            "%d coordinators and %d nodes are running. Connect with:%n  psql %s%n  or in a browser, with the same user and password: %s%n",
+            "The cluster is running (coordinators: %d, nodes: %d). Connect with:%n  psql %s%n  or in a browser, with the same user and password: %s%n",
             spec.coordinatorCount(),
             cluster.getProcessIds(ProcessEntry.Role.NODE).size(),
             cluster.getSqlUrls().getFirst(),

@@ -3,6 +3,7 @@ package dev.cohash.cli;
 import dev.cohash.bench.BenchCommand;
 import dev.cohash.bench.GenerateCommand;
 import dev.cohash.bench.verify.VerifyCommand;
+import dev.cohash.cli.client.TerminalText;
 import dev.cohash.cli.load.LoadCommand;
 import dev.cohash.cli.shell.SqlCommand;
 import dev.cohash.common.error.SqlException;
@@ -56,8 +57,7 @@ public final class Main {
     String message =
         switch (failure) {
           case FileSystemException _ -> failure.toString();
-          case SqlException error ->
-              error.getMessage() + (error.getHint() == null ? "" : "\n  Hint: " + error.getHint());
+          case SqlException error -> TerminalText.formatError(error);
           case IOException _, UncheckedIOException _, SQLException _, IllegalArgumentException _ ->
               failure.getMessage();
           default -> throw failure;

@@ -95,7 +95,8 @@ public final class Coordinator implements AutoCloseable {
     LoadService loader =
         new LoadService(metadata, transport, health::isUp, config.dataDirectory().resolve("spool"));
     closer.register(loader::close);
-    Monitoring monitoring = new Monitoring(metadata, config.dataDirectory().resolve("query-log"));
+    Monitoring monitoring =
+        new Monitoring(metadata, transport, config.dataDirectory().resolve("query-log"));
     closer.register(monitoring::close);
     Workload workload = QueryWarmUp.runQueries(config.dataDirectory().resolve("warm-up"));
     transport.registerRequestHandler(

@@ -56,6 +56,7 @@ public final class DataNode implements AutoCloseable {
             store,
             warmUp.getCompletion());
     resources.register(replication::close);
+    MetricsService.registerHandler(transport, config.dataDirectory());
     StagingService.registerHandler(transport, config.id(), store);
     KeyLookupService.registerHandler(transport, store, replication::awaitVersion);
     EngineBackend backend = new EngineBackend(store, replication::awaitVersion);

@@ -1,10 +1,11 @@
 package dev.cohash.cli.client;
 
+import dev.cohash.common.error.SqlException;
 import java.io.Console;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Keeps data from acting on a terminal. */
+/** Prepares text for a terminal, on which data must not act. */
 public final class TerminalText {
   private static final Pattern CONTROL_CHARACTER =
       Pattern.compile("[\\p{Cc}\\u202A-\\u202E\\u2066-\\u2069]");
@@ -28,6 +29,10 @@ public final class TerminalText {
   /** As {@link #escapeText}, but keeps line breaks. */
   public static String escapeLines(String text) {
     return String.join("\n", text.lines().map(TerminalText::escapeText).toList());
+  }
+
+  public static String formatError(SqlException error) {
+    return error.getMessage() + (error.getHint() == null ? "" : "\n  Hint: " + error.getHint());
   }
 
   private static String escapeCharacter(char character) {

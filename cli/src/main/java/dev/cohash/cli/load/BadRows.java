@@ -29,8 +29,4 @@ final class BadRows {
       case null, default -> new SqlException(SqlState.IO_ERROR, "reading failed: " + failure);
     };
   }
-
-  static String formatError(SqlException error) {
-    return error.getMessage() + (error.getHint() == null ? "" : "\n  Hint: " + error.getHint());
-  }
 }

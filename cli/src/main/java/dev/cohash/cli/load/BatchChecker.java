@@ -1,5 +1,6 @@
 package dev.cohash.cli.load;
 
+import dev.cohash.cli.client.TerminalText;
 import dev.cohash.common.error.SqlException;
 import java.io.IOException;
 import java.sql.Connection;
@@ -79,7 +80,7 @@ final class BatchChecker {
   private void reportError(SqlException error) {
     if (++errorCount <= maxErrorCount) {
       progress.printResult(
-          printedHints.add(error.getHint()) ? BadRows.formatError(error) : error.getMessage());
+          printedHints.add(error.getHint()) ? TerminalText.formatError(error) : error.getMessage());
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.cohash.cli.load;
 
 import com.google.common.base.Throwables;
+import dev.cohash.cli.client.TerminalText;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.io.IOException;
@@ -84,7 +85,7 @@ final class LoadScheduler {
     } catch (IOException e) {
       return reportFailure(batch, e.toString());
     } catch (SqlException e) {
-      return reportFailure(batch, BadRows.formatError(e));
+      return reportFailure(batch, TerminalText.formatError(e));
     }
   }
 

@@ -30,13 +30,6 @@ final class InteractiveShell {
               "SELECT DISTINCT FROM WHERE GROUP ORDER BY HAVING LIMIT JOIN LEFT USING UNION WITH"
                   + " BETWEEN EXISTS CASE WHEN THEN ELSE PARTITION FILTER INTERVAL EXPLAIN ANALYZE"
                   + " CREATE TABLE VIEW DROP INSERT INTO VALUES DELETE BEGIN COMMIT ROLLBACK SHOW RESET");
-  private static final List<String> SETTINGS =
-      List.of(
-          "cohash.deadline",
-          "cohash.answer_mode",
-          "cohash.sample_percent",
-          "cohash.max_missing_groups",
-          "cohash.load_version");
 
   /** Asks for another line until the statement ends, and splits words as SQL does. */
   private static final class SqlLineParser extends DefaultParser {
@@ -119,7 +112,6 @@ final class InteractiveShell {
     return Stream.of(
             KEYWORDS.stream()
                 .map(keyword -> lowerCase ? keyword.toLowerCase(Locale.ROOT) : keyword),
-            SETTINGS.stream(),
             session.listNames().stream().map(name -> qualifier + name))
         .flatMap(names -> names)
         .filter(name -> name.startsWith(word))

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jline.utils.AttributedString;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,14 @@ final class ResultPrinter {
   enum Format {
     COMPACT,
     FULL,
-    CSV
+    CSV,
+    /** CSV in which no text is a formula. */
+    SPREADSHEET;
+
+    /** Whether standard output holds nothing but the rows and their header. */
+    boolean isExport() {
+      return this == CSV || this == SPREADSHEET;
+    }
   }
 
   private final PrintWriter output;
@@ -48,7 +56,7 @@ final class ResultPrinter {
   }
 
   void printCompletion(long rowCount) {
-    if (format != Format.CSV) {
+    if (!format.isExport()) {
       output.println(rowCount > 0 ? "OK, " + formatRowCount(rowCount) : "OK");
       output.flush();
     }
@@ -58,10 +66,14 @@ final class ResultPrinter {
     switch (format) {
       case COMPACT -> printCompactTable(CompactTable.fromResult(result));
       case FULL -> printTable(result.columns(), result.rows());
-      case CSV -> printCsv(result);
+      case CSV -> printCsv(result, UnaryOperator.identity());
+      case SPREADSHEET -> {
+        output.print(SpreadsheetText.BYTE_ORDER_MARK);
+        printCsv(result, SpreadsheetText::escapeFormula);
+      }
     }
     output.flush();
-    PrintWriter footerOutput = format == Format.CSV ? errorOutput : output;
+    PrintWriter footerOutput = format.isExport() ? errorOutput : output;
     Label label = result.label();
     footerOutput.printf(
         Locale.ROOT,
@@ -121,14 +133,16 @@ final class ResultPrinter {
     }
   }
 
-  private void printCsv(TextResult result) throws IOException {
+  private void printCsv(TextResult result, UnaryOperator<@Nullable String> escaper)
+      throws IOException {
     CsvWriter csv =
         CsvWriter.builder()
             .lineDelimiter(LineDelimiter.LF)
-            .quoteStrategy(QuoteStrategies.EMPTY)
+            .quoteStrategy(
+                format == Format.SPREADSHEET ? QuoteStrategies.NON_EMPTY : QuoteStrategies.EMPTY)
             .build(output);
-    csv.writeRecord(result.columns().stream().map(TextResult.Column::name).toList());
-    result.rows().forEach(csv::writeRecord);
+    csv.writeRecord(result.columns().stream().map(TextResult.Column::name).map(escaper).toList());
+    result.rows().forEach(row -> csv.writeRecord(row.stream().map(escaper).toList()));
     csv.flush();
   }
 

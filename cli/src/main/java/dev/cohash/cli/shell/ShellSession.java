@@ -28,7 +28,7 @@ final class ShellSession implements AutoCloseable {
       """
       \\d            list tables and views
       \\d NAME       list the columns of a table or view
-      \\format NAME  print results as compact, full or csv
+      \\format NAME  print results as compact, full, csv or spreadsheet
       \\?            show this help
       \\q            quit
       End a statement with a semicolon. Tab completes names; Ctrl-C cancels; Ctrl-R searches history.""";
@@ -46,7 +46,8 @@ final class ShellSession implements AutoCloseable {
       """
       SELECT DISTINCT CASE table_schema WHEN 'cohash' THEN 'cohash.' ELSE '' END || quote_ident(table_name),
         quote_ident(column_name)
-      FROM information_schema.columns WHERE table_schema NOT IN ('pg_catalog', 'information_schema')""";
+      FROM information_schema.columns WHERE table_schema NOT IN ('pg_catalog', 'information_schema')
+      UNION ALL SELECT name, name FROM pg_catalog.pg_settings WHERE name LIKE 'cohash.%'""";
   private static final Pattern COPY =
       Pattern.compile("copy\\b.*", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
   private static final Set<Integer> NUMERIC_TYPES =
@@ -67,11 +68,14 @@ final class ShellSession implements AutoCloseable {
   /** Runs {@code script} up to its first error, and returns whether it had none. */
   boolean runScript(String script) throws IOException {
     for (String text : ScriptSplitter.splitScript(script).texts()) {
+      if (quit) {
+        break;
+      }
       try {
-        running = !quit;
-        if (running && text.startsWith("\\")) {
+        running = true;
+        if (text.startsWith("\\")) {
           runCommand(text.replaceFirst(";$", "").split("\\s+", 2));
-        } else if (running) {
+        } else {
           runStatement(text);
         }
       } catch (SQLException e) {
@@ -107,7 +111,7 @@ final class ShellSession implements AutoCloseable {
     }
   }
 
-  /** Returns the names of tables and columns; none while a failed transaction is open. */
+  /** Returns the names of tables, columns and settings; none while a failed transaction is open. */
   List<String> listNames() {
     try (Statement statement = connection.createStatement()) {
       return readResult(statement.executeQuery(NAMES_QUERY), null).rows().stream()
@@ -140,7 +144,9 @@ final class ShellSession implements AutoCloseable {
             Enums.getIfPresent(ResultPrinter.Format.class, name)
                 .toJavaUtil()
                 .orElseThrow(
-                    () -> new SQLException("\\format takes compact, full or csv", "22023")));
+                    () ->
+                        new SQLException(
+                            "\\format takes compact, full, csv or spreadsheet", "22023")));
       }
       default ->
           throw new SQLException("unknown command %s; \\? lists them".formatted(words[0]), "42601");

@@ -45,8 +45,9 @@ public final class SqlCommand implements Callable<Integer> {
 
   @Option(
       names = "--format",
-      paramLabel = "compact|full|csv",
-      description = "compact folds bounds into the values; full and csv keep every column.")
+      paramLabel = "compact|full|csv|spreadsheet",
+      description =
+          "compact folds bounds into the values; the others keep every column. spreadsheet is csv in which no text is a formula.")
   private ResultPrinter.Format format = ResultPrinter.Format.COMPACT;
 
   @Option(

@@ -1,38 +1,26 @@
 package dev.cohash.coordinator.monitoring;
 
-import com.google.common.base.Suppliers;
-import dev.cohash.metadata.ClusterHealth;
-import dev.cohash.metadata.MetadataService;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 
-/** The Prometheus metrics of a coordinator. No label holds a user's text. */
+/** The Prometheus metrics of one coordinator's process and work. No label holds a user's text. */
 final class Metrics {
-  /** The gauges of one scrape share a poll of the nodes, and so do scrapes in quick succession. */
-  private static final Duration HEALTH_LIFETIME = Duration.ofSeconds(5);
-
   private final PrometheusRegistry registry;
-  private final Supplier<ClusterHealth> health;
   private final Histogram queryDuration;
   private final Gauge runningQueries;
   private final Counter batches;
   private final Counter loadedRows;
 
-  Metrics(PrometheusRegistry registry, MetadataService metadata, QueryTotals totals) {
+  Metrics(PrometheusRegistry registry, QueryTotals totals) {
     this.registry = registry;
-    health = Suppliers.memoizeWithExpiration(metadata::checkHealth, HEALTH_LIFETIME);
     queryDuration =
         Histogram.builder()
             .name("cohash_query_duration_seconds")
@@ -65,7 +53,6 @@ final class Metrics {
         "Partition executions, including hedges and retries.",
         totals.executionCount);
     addCounter("cohash_hedges_total", "Executions on a second replica.", totals.hedgeCount);
-    addHealthGauges();
     JvmMemoryMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);
@@ -82,36 +69,6 @@ final class Metrics {
   void recordBatch(String state, long committedRowCount) {
     batches.labelValues(state).inc();
     loadedRows.inc(committedRowCount);
-  }
-
-  private void addHealthGauges() {
-    addGauge(
-        "cohash_quorum_available",
-        "1 if a quorum of coordinators responds.",
-        status -> status.quorumAvailable() ? 1 : 0);
-    addGauge("cohash_load_version", "The latest load version.", ClusterHealth::loadVersion);
-    addGauge("cohash_partitions", "All partitions.", ClusterHealth::partitionCount);
-    addGauge(
-        "cohash_healthy_partitions",
-        "Partitions with their full count of current replicas.",
-        ClusterHealth::healthyPartitionCount);
-    addGauge(
-        "cohash_unavailable_partitions",
-        "Partitions without a current replica.",
-        ClusterHealth::getUnavailablePartitionCount);
-    addGauge("cohash_nodes", "Registered data nodes.", status -> status.nodes().size());
-    addGauge(
-        "cohash_reachable_nodes",
-        "Data nodes that respond.",
-        status -> status.nodes().stream().filter(ClusterHealth.NodeStatus::reachable).count());
-  }
-
-  private void addGauge(String name, String help, ToDoubleFunction<ClusterHealth> reader) {
-    GaugeWithCallback.builder()
-        .name(name)
-        .help(help)
-        .callback(callback -> callback.call(reader.applyAsDouble(health.get())))
-        .register(registry);
   }
 
   private void addCounter(String name, String help, LongAdder total) {

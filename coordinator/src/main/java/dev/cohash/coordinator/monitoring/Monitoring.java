@@ -2,6 +2,7 @@ package dev.cohash.coordinator.monitoring;
 
 import com.google.common.collect.ImmutableList;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.rpc.Transport;
 import dev.cohash.sql.SystemTable;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -15,10 +16,14 @@ public final class Monitoring implements AutoCloseable {
   private final QueryLog queryLog;
   private final BatchLog batchLog;
   private final List<SystemTable> clusterViews;
+  private final NodeMetricsPoller nodeMetrics;
 
-  public Monitoring(MetadataService metadata, Path logDirectory) throws IOException {
+  public Monitoring(MetadataService metadata, Transport transport, Path logDirectory)
+      throws IOException {
     QueryTotals totals = new QueryTotals();
-    Metrics metrics = new Metrics(registry, metadata, totals);
+    Metrics metrics = new Metrics(registry, totals);
+    nodeMetrics = new NodeMetricsPoller(metadata, transport);
+    ClusterMetrics.registerMetrics(registry, metadata, nodeMetrics);
     logFile = new LogFile(logDirectory);
     queryLog = new QueryLog(totals, metrics, logFile);
     batchLog = new BatchLog(metadata, metrics);
@@ -41,7 +46,7 @@ public final class Monitoring implements AutoCloseable {
   public List<SystemTable> listViews(Viewer viewer) {
     return ImmutableList.<SystemTable>builder()
         .addAll(clusterViews)
-        .add(queryLog.createView(viewer), batchLog.createView(viewer))
+        .add(nodeMetrics.createView(), queryLog.createView(viewer), batchLog.createView(viewer))
         .build();
   }
 

@@ -48,7 +48,7 @@ onConflict
 assignment : name '=' expression;
 
 copyOptions : WITH? ('(' option (',' option)* ')' | legacyCopyOption*);
-legacyCopyOption : CSV | HEADER | BINARY | key=(DELIMITER | NULL | QUOTE | ESCAPE | ENCODING) AS? string;
+legacyCopyOption : CSV | HEADER | BINARY | (DELIMITER | NULL | QUOTE | ESCAPE | ENCODING) AS? string;
 option : label (optionValue | nameList)?;
 optionValue : string | ('+' | '-')? NUMBER | TRUE | FALSE | ON | BINARY | name;
 
@@ -170,7 +170,7 @@ primary
     | POSITION '(' operand IN operand ')'                                          # position
     | TRIM '(' (BOTH | LEADING | TRAILING)? (characters=expression? FROM)?
       expressionList ')'                                                           # trim
-    | SUBSTRING '(' value=expression (FROM from=expression)? (FOR count=expression)? ')' # substring
+    | SUBSTRING '(' expression (FROM from=expression)? (FOR count=expression)? ')' # substring
     | '(' query ')'                                                                # scalarSubquery
     | ROW? '(' expressionList ')' ('.' label)?                                     # parenthesized
     | functionCall                                                                 # call

@@ -70,6 +70,16 @@ class SqlShellTest {
   }
 
   @Test
+  void escapesFormulasOnlyForSpreadsheets() {
+    String sql = "SELECT '=1+1' AS \"@a\", -5 AS n, ' -1+1' AS m, 'x;=1' AS s, NULL AS z";
+    assertThat(runSql("--format=spreadsheet", "-c", sql).output().lines())
+        .containsExactly(
+            "\uFEFF\"'@a\",\"n\",\"m\",\"s\",\"z\"", "\"'=1+1\",\"-5\",\"' -1+1\",\"x;=1\",");
+    assertThat(runSql("--format=csv", "-c", sql).output().lines())
+        .containsExactly("@a,n,m,s,z", "=1+1,-5, -1+1,x;=1,");
+  }
+
+  @Test
   void stopsAScriptAtItsFirstError() throws IOException {
     Path script =
         Files.writeString(

@@ -219,6 +219,33 @@ class HttpApiTest {
   }
 
   @Test
+  void reportsEachNodeInAViewAndInMetrics() throws SQLException {
+    // A node that a busy machine delays past the poll's timeout is absent from that poll.
+    try (Connection connection = cluster.openConnection()) {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                assertThat(
+                        Sql.queryColumn(
+                            connection,
+                            """
+            SELECT node_id FROM cohash.node_metrics
+            WHERE cpu_seconds > 0 AND heap_used_bytes BETWEEN 1 AND heap_max_bytes
+              AND disk_available_bytes BETWEEN 1 AND disk_size_bytes"""))
+                    .containsExactly("0", "1");
+                assertThat(
+                        sendRequest(createRequest("/metrics").header("Authorization", ADMIN))
+                            .body())
+                    .contains(
+                        "cohash_node_current_replicas{node_id=\"1\"} 200.0\n",
+                        "cohash_node_disk_available_bytes{node_id=\"0\"}",
+                        "cohash_node_cpu_seconds_total{node_id=\"1\"}");
+              });
+    }
+  }
+
+  @Test
   void appliesRolesAndHidesOtherUsersQueries() {
     String query = "SELECT count(*) FROM sales WHERE region = '%s'";
     Map<String, String> settings = Map.of("cohash.deadline", "2min");

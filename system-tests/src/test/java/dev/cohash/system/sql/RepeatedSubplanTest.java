@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A floating-point sum and a choice among ties depend on the order in which nodes answer. A subplan
- * that a query or its plan repeats must nevertheless have the same rows in each place.
+ * that a query or its plan repeats must nevertheless have the same rows in each occurrence.
  */
 final class RepeatedSubplanTest {
   private static final int RUN_COUNT = 15;
@@ -68,7 +68,7 @@ final class RepeatedSubplanTest {
         WITH t AS (SELECT id, amount FROM sales ORDER BY store LIMIT 5)
         SELECT count(a.amount) = 5 FROM t a JOIN t b USING (id)"""
       })
-  void hasOneResultInEachPlace(String sql) throws SQLException {
+  void hasTheSameRowsInEachOccurrence(String sql) throws SQLException {
     for (int run = 0; run < RUN_COUNT; run++) {
       assertThat(ResultTable.executeQuery(connection, sql).rows().getFirst().getFirst())
           .isEqualTo("true");

@@ -1,0 +1,134 @@
+package dev.cohash.coordinator.monitoring;
+
+import com.google.common.base.Suppliers;
+import dev.cohash.metadata.ClusterHealth;
+import dev.cohash.metadata.ClusterHealth.NodeStatus;
+import dev.cohash.metadata.MetadataService;
+import dev.cohash.rpc.cluster.NodeMetrics;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+
+/** The Prometheus metrics that describe the cluster and each of its data nodes. */
+final class ClusterMetrics {
+  private static final String NODE_LABEL = "node_id";
+
+  private final PrometheusRegistry registry;
+  private final Supplier<ClusterHealth> health;
+  private final NodeMetricsPoller poller;
+
+  private ClusterMetrics(
+      PrometheusRegistry registry, MetadataService metadata, NodeMetricsPoller poller) {
+    this.registry = registry;
+    health =
+        Suppliers.memoizeWithExpiration(metadata::checkHealth, NodeMetricsPoller.POLL_LIFETIME);
+    this.poller = poller;
+  }
+
+  static void registerMetrics(
+      PrometheusRegistry registry, MetadataService metadata, NodeMetricsPoller poller) {
+    ClusterMetrics metrics = new ClusterMetrics(registry, metadata, poller);
+    metrics.addClusterMetrics();
+    metrics.addNodeMetrics();
+  }
+
+  private void addClusterMetrics() {
+    addClusterGauge(
+        "cohash_quorum_available",
+        "1 if a quorum of coordinators responds.",
+        status -> status.quorumAvailable() ? 1 : 0);
+    addClusterGauge("cohash_load_version", "The latest load version.", ClusterHealth::loadVersion);
+    addClusterGauge("cohash_partitions", "All partitions.", ClusterHealth::partitionCount);
+    addClusterGauge(
+        "cohash_healthy_partitions",
+        "Partitions with their full count of current replicas.",
+        ClusterHealth::healthyPartitionCount);
+    addClusterGauge(
+        "cohash_unavailable_partitions",
+        "Partitions without a current replica.",
+        ClusterHealth::getUnavailablePartitionCount);
+    addClusterGauge("cohash_nodes", "Registered data nodes.", status -> status.nodes().size());
+    addClusterGauge(
+        "cohash_reachable_nodes",
+        "Data nodes that respond.",
+        status -> status.nodes().stream().filter(NodeStatus::reachable).count());
+  }
+
+  private void addClusterGauge(String name, String help, ToDoubleFunction<ClusterHealth> reader) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(callback -> callback.call(reader.applyAsDouble(health.get())))
+        .register(registry);
+  }
+
+  private void addNodeMetrics() {
+    addStatusGauge(
+        "cohash_node_reachable", "1 if the node responds.", node -> node.reachable() ? 1 : 0);
+    addStatusGauge(
+        "cohash_node_replicas", "Replicas placed on the node.", NodeStatus::replicaCount);
+    addStatusGauge(
+        "cohash_node_current_replicas",
+        "Replicas at the latest load version.",
+        NodeStatus::currentReplicaCount);
+    addResourceGauge(
+        "cohash_node_uptime_seconds", "Time since the node started.", NodeMetrics::uptimeSeconds);
+    addResourceGauge(
+        "cohash_node_heap_used_bytes",
+        "Heap in use, garbage included.",
+        NodeMetrics::heapUsedBytes);
+    addResourceGauge("cohash_node_heap_max_bytes", "The heap limit.", NodeMetrics::heapMaxBytes);
+    addResourceGauge(
+        "cohash_node_disk_available_bytes",
+        "Free space for the data directory.",
+        NodeMetrics::diskAvailableBytes);
+    addResourceGauge(
+        "cohash_node_disk_size_bytes", "The size of its file system.", NodeMetrics::diskSizeBytes);
+    CounterWithCallback.builder()
+        .name("cohash_node_cpu_seconds_total")
+        .help("CPU time of the node's process.")
+        .labelNames(NODE_LABEL)
+        .callback(
+            callback ->
+                poller
+                    .getMetrics()
+                    .forEach(
+                        (nodeId, metrics) ->
+                            callback.call(metrics.cpuSeconds(), nodeId.toString())))
+        .register(registry);
+  }
+
+  private void addStatusGauge(String name, String help, ToDoubleFunction<NodeStatus> reader) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames(NODE_LABEL)
+        .callback(
+            callback ->
+                health
+                    .get()
+                    .nodes()
+                    .forEach(
+                        node ->
+                            callback.call(
+                                reader.applyAsDouble(node), String.valueOf(node.nodeId()))))
+        .register(registry);
+  }
+
+  private void addResourceGauge(String name, String help, ToDoubleFunction<NodeMetrics> reader) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames(NODE_LABEL)
+        .callback(
+            callback ->
+                poller
+                    .getMetrics()
+                    .forEach(
+                        (nodeId, metrics) ->
+                            callback.call(reader.applyAsDouble(metrics), nodeId.toString())))
+        .register(registry);
+  }
+}
