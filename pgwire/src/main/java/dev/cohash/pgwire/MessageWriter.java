@@ -112,15 +112,8 @@ final class MessageWriter {
     finishMessage('T');
   }
 
-  void writeDataRow(List<byte @Nullable []> values) throws IOException {
-    body.writeShort(values.size());
-    for (byte[] value : values) {
-      body.writeInt(value == null ? -1 : value.length);
-      if (value != null) {
-        body.write(value);
-      }
-    }
-    finishMessage('D');
+  void writeDataRows(DataRowEncoder rows, int start, int end) throws IOException {
+    rows.writeRows(start, end, output);
   }
 
   void writeCommandComplete(String tag) throws IOException {

@@ -1,16 +1,10 @@
 package dev.cohash.pgwire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.cohash.common.format.TextFormat;
-import dev.cohash.common.type.DataType;
 import dev.cohash.pgwire.MessageWriter.Signal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Transfers the rows of a result. Each method returns the command tag that completes it. */
 final class ResultSender {
@@ -27,22 +21,7 @@ final class ResultSender {
       StatementResult.Rows result, int start, int end, ValueFormats formats, ZoneId timeZone)
       throws IOException {
     formats.checkValueCount(result.columns().size());
-    List<byte @Nullable []> values = new ArrayList<>();
-    for (int rowIndex = start; rowIndex < end; rowIndex++) {
-      values.clear();
-      for (int columnIndex = 0; columnIndex < result.columns().size(); columnIndex++) {
-        DataType type = result.columns().get(columnIndex).type();
-        Object value = result.rows().getValue(rowIndex, columnIndex);
-        if (value == null) {
-          values.add(null);
-        } else if (formats.isBinary(columnIndex)) {
-          values.add(BinaryFormat.encodeValue(type, value));
-        } else {
-          values.add(TextFormat.formatValue(type, value, timeZone).getBytes(UTF_8));
-        }
-      }
-      writer.writeDataRow(values);
-    }
+    writer.writeDataRows(new DataRowEncoder(result, formats, timeZone), start, end);
     return result.commandName().equals("SELECT") ? "SELECT " + (end - start) : result.commandName();
   }
 

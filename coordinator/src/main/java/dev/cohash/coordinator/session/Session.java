@@ -192,6 +192,9 @@ public final class Session implements ClientSession {
         systemTables);
   }
 
+  private record Binding(
+      List<@Nullable Object> parameters, long receiptNanos, Statement statement) {}
+
   private final class SessionStatement implements ClientStatement {
     private final ParsedStatement parsed;
     private final List<@Nullable DataType> declaredTypes;
@@ -200,6 +203,9 @@ public final class Session implements ClientSession {
 
     /** The column types that the client was told, by which it decodes the rows. */
     private @Nullable List<ResultColumn> describedColumns;
+
+    /** The binding for a portal's description, which its execution in the same request reuses. */
+    private @Nullable Binding portalBinding;
 
     SessionStatement(
         ParsedStatement parsed, List<@Nullable DataType> declaredTypes, boolean inStatementList) {
@@ -227,12 +233,15 @@ public final class Session implements ClientSession {
       if (parsed.category() == ParsedStatement.Category.WRITE) {
         return Optional.empty();
       }
-      Statement statement =
-          parameters == null
-              ? Binder.describeStatement(
-                      parsed, createBindContext(parsed, receiptNanos), declaredTypes)
-                  .statement()
-              : bindStatement(parameters, receiptNanos);
+      Statement statement;
+      if (parameters == null) {
+        statement =
+            Binder.describeStatement(parsed, createBindContext(parsed, receiptNanos), declaredTypes)
+                .statement();
+      } else {
+        statement = bindStatement(parameters, receiptNanos);
+        portalBinding = new Binding(parameters, receiptNanos, statement);
+      }
       Optional<List<ResultColumn>> columns = executor.describeResult(statement);
       describedColumns = columns.orElse(null);
       return columns;
@@ -241,7 +250,14 @@ public final class Session implements ClientSession {
     @Override
     public StatementResult execute(List<@Nullable Object> parameters, long receiptNanos) {
       queryRunner.beginStatement(parsed.sql(), receiptNanos);
-      Statement statement = bindStatement(parameters, receiptNanos);
+      Binding binding = portalBinding;
+      portalBinding = null;
+      Statement statement =
+          binding != null
+                  && binding.receiptNanos() == receiptNanos
+                  && binding.parameters().equals(parameters)
+              ? binding.statement()
+              : bindStatement(parameters, receiptNanos);
       StateRead read = readState(parsed, receiptNanos);
       currentRead = null;
       if (describedColumns != null
