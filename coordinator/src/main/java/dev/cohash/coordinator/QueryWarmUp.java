@@ -128,7 +128,8 @@ final class QueryWarmUp {
 
   private void runQuery(ParsedStatement parsed, Manifest manifest, FragmentRunner runner) {
     QueryPlan plan =
-        Planner.planQuery(((Statement.Query) bindStatement(parsed)).plan(), catalog, manifest);
+        Planner.planQuery(
+            ((Statement.Query) bindStatement(parsed)).plan(), catalog, manifest, () -> {});
     long deadlineNanos = System.nanoTime() + Duration.ofHours(1).toNanos();
     QueryExecutor.executeQuery(
         plan,

@@ -1,6 +1,5 @@
 package dev.cohash.pgwire;
 
-
 import dev.cohash.pgwire.MessageWriter.Signal;
 import java.io.IOException;
 import java.io.OutputStream;

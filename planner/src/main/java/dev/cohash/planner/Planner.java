@@ -66,10 +66,13 @@ public final class Planner {
    * Returns a plan without subqueries in which every scan is below a Gather. The plan relies on the
    * NULL counts and split keys of {@code manifest}, so it is valid only at that load version.
    *
+   * @param cancellationCheck runs often, and stops planning by throwing
    * @throws SqlException 0A000 if the query cannot run on this layout
    */
-  public static QueryPlan planQuery(QueryPlan query, Catalog catalog, Manifest manifest) {
-    PlannerContext context = new PlannerContext(catalog, manifest, query.variables());
+  public static QueryPlan planQuery(
+      QueryPlan query, Catalog catalog, Manifest manifest, Runnable cancellationCheck) {
+    PlannerContext context =
+        new PlannerContext(catalog, manifest, query.variables(), cancellationCheck);
     PlanNode logical = applyRules(LOGICAL_RULES, query.root(), context.ignoreSplitKeys());
     PlanNode plan = applyRules(DISTRIBUTION_RULES, logical, context);
     return new QueryPlan(plan, query.columns(), query.readsUserTable(), query.variables());
@@ -79,6 +82,7 @@ public final class Planner {
     List<Variable> outputs = input.getOutputs();
     PlanNode plan = input;
     for (Rule rule : rules) {
+      context.checkCancellation();
       plan = Plans.selectOutputs(rule.rewritePlan(plan, context), outputs);
     }
     return plan;

@@ -49,7 +49,7 @@ final class PlannerFixture {
   }
 
   String formatPlan(String sql, Manifest manifest) {
-    QueryPlan plan = Planner.planQuery(bindQuery(sql), getCatalog(), manifest);
+    QueryPlan plan = Planner.planQuery(bindQuery(sql), getCatalog(), manifest, () -> {});
     assertWellFormed(plan.root(), new HashSet<>());
     return String.join("\n", PlanPrinter.formatPlan(plan.root(), getCatalog())) + "\n";
   }

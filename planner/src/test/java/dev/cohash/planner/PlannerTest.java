@@ -1,7 +1,9 @@
 package dev.cohash.planner;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -13,6 +15,9 @@ import dev.cohash.common.manifest.TableStatistics;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Checks the shapes of plans. The system tests check their results. */
@@ -52,6 +57,23 @@ final class PlannerTest {
                             Scan customers
                     Scan products
             """);
+  }
+
+  @Test
+  void checksForCancellationInsideARule() {
+    String sql =
+        IntStream.range(1, 40)
+            .mapToObj(index -> " JOIN orders o%d USING (order_id)".formatted(index))
+            .collect(Collectors.joining("", "SELECT count(*) FROM orders", ""));
+    AtomicInteger checkCount = new AtomicInteger();
+    Manifest manifest = new Manifest(0, List.of(PartitionEntry.EMPTY), PartitionEntry.EMPTY);
+    // More checks than there are rules.
+    Runnable check = () -> checkState(checkCount.incrementAndGet() < 200, "canceled");
+
+    assertThatIllegalStateException()
+        .isThrownBy(
+            () -> Planner.planQuery(RETAIL.bindQuery(sql), RETAIL.getCatalog(), manifest, check))
+        .withMessage("canceled");
   }
 
   @Test

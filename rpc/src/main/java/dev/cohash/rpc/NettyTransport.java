@@ -1,7 +1,6 @@
 package dev.cohash.rpc;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.error.SqlException;
@@ -35,6 +34,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,8 +46,16 @@ public final class NettyTransport implements Transport {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
+  /** {@code connection} is null for a request to this process. */
   private record PendingRequest<R>(
-      Connection connection, Class<R> responseType, CompletableFuture<R> future) {}
+      Address destination,
+      @Nullable Connection connection,
+      Class<R> responseType,
+      CompletableFuture<R> future) {
+    void failRequest(String reason) {
+      future.completeExceptionally(new TransportException(destination, reason));
+    }
+  }
 
   private final EventLoopGroup controlGroup = createGroup("rpc-control");
   private final EventLoopGroup bulkGroup = createGroup("rpc-bulk");
@@ -131,37 +139,73 @@ public final class NettyTransport implements Transport {
           new TransportException(destination, "the local transport is closed"));
     }
     long requestId = lastRequestId.incrementAndGet();
+    boolean isLocal = destination.equals(localAddress);
     Frame frame;
     try {
-      frame = Frame.encodeFrame(Kind.REQUEST, requestId, request);
+      frame = isLocal ? null : Frame.encodeFrame(Kind.REQUEST, requestId, request);
     } catch (SqlException exception) {
       return CompletableFuture.failedFuture(exception);
     }
-    Connection connection = getConnection(new Route(destination, request instanceof Bulk));
-    CompletableFuture<R> future = new CompletableFuture<>();
-    pendingRequests.put(
-        requestId,
-        new PendingRequest<>(connection, HandlerRegistry.getResponseType(request), future));
-    Consumer<String> failRequest =
-        reason -> future.completeExceptionally(new TransportException(destination, reason));
+    Connection connection =
+        isLocal ? null : getConnection(new Route(destination, request instanceof Bulk));
+    PendingRequest<R> pending =
+        new PendingRequest<>(
+            destination,
+            connection,
+            HandlerRegistry.getResponseType(request),
+            new CompletableFuture<>());
+    pendingRequests.put(requestId, pending);
     String requestName = request.getClass().getSimpleName();
     EventLoop.Timer timer =
         eventLoop.scheduleTask(
             timeout,
             () ->
-                failRequest.accept(
+                pending.failRequest(
                     "%s timed out after %d ms".formatted(requestName, timeout.toMillis())));
-    future.whenComplete(
-        (_, _) -> {
-          timer.cancelTimer();
-          pendingRequests.remove(requestId);
-        });
-    if (!connection.getChannel().isOpen()) {
-      eventLoop.execute(() -> failRequest.accept("the connection failed"));
+    pending
+        .future()
+        .whenComplete(
+            (_, _) -> {
+              timer.cancelTimer();
+              pendingRequests.remove(requestId);
+            });
+    if (frame == null || connection == null) {
+      eventLoop.execute(() -> handleLocalRequest(request, pending));
+    } else if (!connection.getChannel().isOpen()) {
+      eventLoop.execute(() -> pending.failRequest("the connection failed"));
     } else if (!connection.writeFrame(frame)) {
-      eventLoop.execute(() -> failRequest.accept("the write queue is full"));
+      eventLoop.execute(() -> pending.failRequest("the write queue is full"));
     }
-    return future;
+    return pending.future();
+  }
+
+  /** Passes the objects themselves. A coordinator asks itself in every linearizable read. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private <R> void handleLocalRequest(Request<R> request, PendingRequest<R> pending) {
+    long typeId = HandlerRegistry.getTypeId(request.getClass());
+    Handler handler = handlers.findHandler(typeId);
+    if (handler == null) {
+      pending.future().completeExceptionally(createMissingHandlerError(typeId).toException());
+      return;
+    }
+    handler
+        .invokeHandler(localAddress, request)
+        .whenCompleteAsync(
+            (response, failure) -> {
+              if (failure == null) {
+                pending.future().complete(pending.responseType().cast(response));
+              } else {
+                pending
+                    .future()
+                    .completeExceptionally(RemoteError.fromThrowable(failure).toException());
+              }
+            },
+            this::runOnEventLoop);
+  }
+
+  private RemoteError createMissingHandlerError(long typeId) {
+    String message = "%s has no handler for request type %016x".formatted(localAddress, typeId);
+    return new RemoteError(SqlState.CANNOT_CONNECT_NOW, message, null);
   }
 
   @Override
@@ -196,7 +240,7 @@ public final class NettyTransport implements Transport {
     for (EventLoopGroup group : List.of(controlGroup, bulkGroup)) {
       group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
-    pendingRequests.values().forEach(pending -> failRequest(pending, "the transport closed"));
+    pendingRequests.values().forEach(pending -> pending.failRequest("the transport closed"));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
@@ -246,14 +290,9 @@ public final class NettyTransport implements Transport {
     }
     for (PendingRequest<?> pending : pendingRequests.values()) {
       if (pending.connection() == connection) {
-        failRequest(pending, "the connection failed");
+        pending.failRequest("the connection failed");
       }
     }
-  }
-
-  private static void failRequest(PendingRequest<?> pending, String reason) {
-    Address peer = requireNonNull(pending.connection().getRoute()).destination();
-    pending.future().completeExceptionally(new TransportException(peer, reason));
   }
 
   /** Decodes {@code frame} on the thread of its kind of traffic. */
@@ -293,9 +332,7 @@ public final class NettyTransport implements Transport {
     Handler handler = handlers.findHandler(frame.typeId());
     if (handler == null) {
       if (frame.kind() == Kind.REQUEST) {
-        String message =
-            "%s has no handler for request type %016x".formatted(localAddress, frame.typeId());
-        RemoteError error = new RemoteError(SqlState.CANNOT_CONNECT_NOW, message, null);
+        RemoteError error = createMissingHandlerError(frame.typeId());
         connection.writeFrame(Frame.encodeFrame(Kind.ERROR, frame.requestId(), error));
       }
       return;

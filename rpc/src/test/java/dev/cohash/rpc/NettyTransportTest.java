@@ -64,6 +64,22 @@ class NettyTransportTest {
   }
 
   @Test
+  void answersFailsAndTimesOutARequestToItself() {
+    Address self = client.getLocalAddress();
+    assertThat(getFailure(client.sendRequest(self, new Echo(""), TIMEOUT)).getSqlState())
+        .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    client.registerBlockingHandler(Echo.class, request -> new Echo(request.text().substring(1)));
+    client.registerRequestHandler(Transfer.class, _ -> new CompletableFuture<>());
+
+    assertThat(client.sendRequest(self, new Echo("ab"), TIMEOUT).join().text()).isEqualTo("b");
+    assertThat(getFailure(client.sendRequest(self, new Echo(""), TIMEOUT)).getSqlState())
+        .isEqualTo(SqlState.INTERNAL_ERROR);
+    assertThat(
+            getFailure(client.sendRequest(self, new Transfer(new byte[0]), Duration.ofMillis(1))))
+        .hasMessageContaining("timed out");
+  }
+
+  @Test
   void propagatesSqlStateMessageAndHint() {
     assertThat(getFailure(sendEcho("")).getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
     server.registerBlockingHandler(

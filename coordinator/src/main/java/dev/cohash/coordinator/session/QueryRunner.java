@@ -66,24 +66,26 @@ final class QueryRunner {
   /** Answers an analyst's query. */
   Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
     StateRead pinned = pinVersion(read);
-    return executeWithSettings(planQuery(query, pinned.state()), pinned, receiptNanos);
+    return executeWithSettings(
+        planQuery(query, pinned.state(), getDeadlineNanos(receiptNanos)), pinned, receiptNanos);
   }
 
   /** Computes the rows that a write stores, which must be exact. */
   Answer runExactQuery(QueryPlan query, StateRead read) {
     StateRead pinned = pinVersion(read);
+    long deadlineNanos = System.nanoTime() + SettingValues.MAX_DEADLINE.toNanos();
     return executePlan(
-        planQuery(query, pinned.state()),
+        planQuery(query, pinned.state(), deadlineNanos),
         pinned,
         AnswerMode.EXACT,
         100,
-        System.nanoTime() + SettingValues.MAX_DEADLINE.toNanos());
+        deadlineNanos);
   }
 
   List<String> explainQuery(QueryPlan query, StateRead read, boolean analyze, long receiptNanos) {
     StateRead pinned = pinVersion(read);
     ClusterState state = pinned.state();
-    QueryPlan plan = planQuery(query, state);
+    QueryPlan plan = planQuery(query, state, getDeadlineNanos(receiptNanos));
     long plannedNanos = System.nanoTime();
     List<String> lines =
         new ArrayList<>(
@@ -133,13 +135,31 @@ final class QueryRunner {
             read.incompletePartitionCount());
   }
 
-  private static QueryPlan planQuery(QueryPlan query, ClusterState state) {
-    return Planner.planQuery(query, state.catalog(), state.manifest());
+  private long getDeadlineNanos(long receiptNanos) {
+    return receiptNanos + settings.getDeadline().toNanos();
+  }
+
+  private QueryPlan planQuery(QueryPlan query, ClusterState state, long deadlineNanos) {
+    return Planner.planQuery(
+        query, state.catalog(), state.manifest(), () -> checkPlanning(deadlineNanos));
+  }
+
+  private void checkPlanning(long deadlineNanos) {
+    if (cancelled) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+    }
+    if (System.nanoTime() - deadlineNanos > 0) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the query could not be planned within the deadline of "
+              + settings.getValue(Setting.DEADLINE),
+          "Increase cohash.deadline, or join fewer tables.");
+    }
   }
 
   private Answer executeWithSettings(QueryPlan plan, StateRead read, long receiptNanos) {
     AnswerMode mode = settings.getAnswerMode();
-    long deadlineNanos = receiptNanos + settings.getDeadline().toNanos();
+    long deadlineNanos = getDeadlineNanos(receiptNanos);
     ErrorTarget.SampleRunner runner =
         (percent, sampleDeadlineNanos) ->
             executePlan(plan, read, mode, percent, sampleDeadlineNanos);
@@ -199,6 +219,15 @@ final class QueryRunner {
             "the result could not be completed within the deadline of "
                 + settings.getValue(Setting.DEADLINE),
             "Increase cohash.deadline.",
+            e);
+      }
+      if (e.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
+          && mode == AnswerMode.EXACT
+          && samplePercent < 100) {
+        throw new SqlException(
+            e.getSqlState(),
+            e.getMessage(),
+            "An exact answer needs cohash.sample_percent = 100.",
             e);
       }
       throw e;

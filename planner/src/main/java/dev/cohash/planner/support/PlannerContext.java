@@ -24,21 +24,26 @@ public final class PlannerContext {
   private final ManifestTotals totals;
   private final PropertyDeriver deriver;
   private final VariableAllocator variables;
+  private final Runnable cancellationCheck;
   private int copiedNodeCount;
 
-  public PlannerContext(Catalog catalog, Manifest manifest, VariableAllocator variables) {
+  public PlannerContext(
+      Catalog catalog, Manifest manifest, VariableAllocator variables, Runnable cancellationCheck) {
     this(
         catalog,
         ManifestTotals.getTotals(manifest),
         new PropertyDeriver(catalog, manifest),
-        variables);
+        variables,
+        cancellationCheck);
   }
 
   private PlannerContext(
       Catalog catalog,
       ManifestTotals totals,
       PropertyDeriver deriver,
-      VariableAllocator variables) {
+      VariableAllocator variables,
+      Runnable cancellationCheck) {
+    this.cancellationCheck = cancellationCheck;
     this.catalog = catalog;
     this.totals = totals;
     this.deriver = deriver;
@@ -51,7 +56,8 @@ public final class PlannerContext {
 
   /** Returns a new context in which no key is split. */
   public PlannerContext ignoreSplitKeys() {
-    return new PlannerContext(catalog, totals, new PropertyDeriver(catalog, totals), variables);
+    return new PlannerContext(
+        catalog, totals, new PropertyDeriver(catalog, totals), variables, cancellationCheck);
   }
 
   public Optional<SplitKeys> findSplitKeys(int tableId) {
@@ -72,11 +78,20 @@ public final class PlannerContext {
     return totals.getRowCount(tableId);
   }
 
+  /**
+   * Throws if the caller wants planning to stop. Every costly rule reaches this through lookups.
+   */
+  public void checkCancellation() {
+    cancellationCheck.run();
+  }
+
   public PlanProperties getProperties(PlanNode node) {
+    checkCancellation();
     return deriver.getProperties(node);
   }
 
   public Variable createVariable(String name, DataType type) {
+    checkCancellation();
     return variables.createVariable(name, type);
   }
 

@@ -332,7 +332,8 @@ final class InProcessWarehouse implements AutoCloseable {
   }
 
   private QueryPlan planQuery(String sql) {
-    return Planner.planQuery(((Statement.Query) bindStatement(sql)).plan(), getCatalog(), manifest);
+    return Planner.planQuery(
+        ((Statement.Query) bindStatement(sql)).plan(), getCatalog(), manifest, () -> {});
   }
 
   private Statement bindStatement(String sql) {
