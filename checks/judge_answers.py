@@ -13,7 +13,7 @@ REQUIRED_PRESENT_RATE = 0.95
 # The probability that one rate test fails although the true rate meets the promise.
 SIGNIFICANCE = 0.001
 MAXIMUM_MISSING_GROUPS = 20
-REASONS = ("down", "late", "sampled", "no quorum")
+REASONS = ("down", "late", "sampled", "no quorum", "incomplete")
 
 
 def find_label_failure(answer):

@@ -1,5 +1,6 @@
 """Starts a local cluster with the documented commands, injects faults into its processes, and writes the timeline."""
 
+import contextlib
 import json
 import logging
 import os
@@ -10,7 +11,7 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from client import Connection, parse_endpoint
+from client import Connection, open_http_connection, parse_endpoint, send_http_request
 
 COMMAND_TIMEOUT_SECONDS = 300
 
@@ -22,6 +23,15 @@ class LocalCluster:
     def run_command(self, command, *arguments):
         command_line = [self._executable, "cluster", command, "--directory", self._directory, *map(str, arguments)]
         subprocess.run(command_line, check=True, stdout=subprocess.DEVNULL, timeout=COMMAND_TIMEOUT_SECONDS)
+
+    def wait_until_ready(self):
+        """Waits until all replicas are current and, as `cluster wait` does not, until every coordinator is ready."""
+        self.run_command("wait")
+        deadline = time.time() + COMMAND_TIMEOUT_SECONDS
+        while not all(map(_is_ready, self.get_endpoints())):
+            if time.time() > deadline:
+                raise TimeoutError(f"a coordinator was not ready within {COMMAND_TIMEOUT_SECONDS} s")
+            time.sleep(0.2)
 
     def get_processes(self):
         return {
@@ -40,6 +50,14 @@ class LocalCluster:
         processes = self.get_processes()
         for process_id in process_ids:
             os.kill(processes[process_id]["pid"], signal_number)
+
+
+def _is_ready(endpoint):
+    try:
+        with contextlib.closing(open_http_connection(endpoint, 5)) as connection:
+            return send_http_request(connection, "GET", "/health/ready")[0] == 200
+    except OSError:
+        return False
 
 
 class FaultInjector:
@@ -62,7 +80,7 @@ class FaultInjector:
             inject_fault, process_ids = scenarios.pop()
             logging.info("%s: %s", inject_fault.__name__.lstrip("_"), " ".join(process_ids))
             inject_fault(process_ids)
-            self._cluster.run_command("wait")
+            self._cluster.wait_until_ready()
 
     def _create_scenarios(self):
         def choose_nodes(count):
@@ -138,7 +156,7 @@ class FaultInjector:
     def _start_processes(self, process_ids):
         started_at = time.time()
         self._cluster.run_command("start-process", *process_ids)  # Returns before the processes are ready.
-        self._cluster.run_command("wait")
+        self._cluster.wait_until_ready()
         self._write_fault(started_at, "starting", process_ids)
 
     def _write_fault(self, started_at, kind, process_ids):

@@ -64,7 +64,8 @@ def _run_step(connection, step, prefix):
 
 
 def _probe_open_batches(admin_connection, loader, prefix):
-    verdict = Verdict("probe", "a batch fails if its table is altered or its role is demoted")
+    """A batch fails if its table is altered, or its role is demoted, before COMMIT."""
+    verdict = Verdict("probe", "open batches")
     with Connection(loader, TIMEOUT_SECONDS) as connection:
         for change, sqlstate in [
             ("ALTER TABLE {p}alarms ADD COLUMN note text", "40001"),

@@ -1,6 +1,7 @@
 """Shows that the judge accepts a recorded history, and detects each kind of doctored one.
 
-The fixture is the output of the `local` command; docs/guarantees.md has its options.
+The fixture is the history and timeline of `python3 checks local --seed 55 --nodes 4 --partitions 200 --shipments 1500
+--duration 100 --query-rate 6 --batch-rate 0.5`.
 """
 
 import lzma
