@@ -218,14 +218,13 @@ public final class AnswerCheck {
         || !Double.isFinite(expectedNumber)) {
       return actual.compareTo(expected);
     }
+    if (Math.abs(actualNumber - expectedNumber)
+        > RELATIVE_TOLERANCE * Math.max(1e-3, Math.abs(expectedNumber))) {
+      return Double.compare(actualNumber, expectedNumber);
+    }
     boolean isRounded =
         Math.max(new BigDecimal(actual).scale(), new BigDecimal(expected).scale()) > 6;
-    if (isRounded
-        && Math.abs(actualNumber - expectedNumber)
-            <= RELATIVE_TOLERANCE * Math.max(1e-3, Math.abs(expectedNumber))) {
-      return 0;
-    }
-    return new BigDecimal(actual).compareTo(new BigDecimal(expected));
+    return isRounded ? 0 : new BigDecimal(actual).compareTo(new BigDecimal(expected));
   }
 
   private static List<@Nullable String> getValues(

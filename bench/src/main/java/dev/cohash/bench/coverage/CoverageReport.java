@@ -6,16 +6,18 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
 import dev.cohash.bench.TextTable;
+import dev.cohash.bench.check.LabeledAnswer;
+import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.retail.PricingQuery;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -32,37 +34,68 @@ public final class CoverageReport {
   private static final double MIN_COVERAGE = 0.93;
   private static final double USEFUL_HALF_WIDTH = 0.05;
   private static final double MAX_WRONG_PRESENT_SHARE = 0.05;
+  private static final double MAX_OPEN_SHARE = 0.02;
 
+  /** By level, in the order of the first answers, and by query name. */
   private final Table<String, String, CoverageTally> tallies =
-      Tables.newCustomTable(new LinkedHashMap<>(), LinkedHashMap::new);
+      Tables.newCustomTable(new LinkedHashMap<>(), TreeMap::new);
+
+  private int refusalCount;
 
   /** Returns the queries over the retail schema that cover each SQL construct. */
   public static List<PricingQuery> listConstructQueries() {
     return PricingQuery.listQueries("/dev/cohash/bench/coverage/constructs.sql");
   }
 
-  public synchronized CoverageTally getTally(String queryName, String level) {
-    return tallies.row(queryName).computeIfAbsent(level, _ -> new CoverageTally());
+  /** Thread-safe. */
+  public void addAnswer(String queryName, String level, LabeledAnswer answer, ResultTable truth) {
+    CoverageTally tally;
+    synchronized (this) {
+      tally = tallies.row(level).computeIfAbsent(queryName, _ -> new CoverageTally());
+    }
+    tally.addAnswer(answer, truth);
+  }
+
+  void addRefusals(int count) {
+    refusalCount += count;
+  }
+
+  /** Returns an empty tally if the query has no answer at {@code level}. */
+  public CoverageTally getTally(String queryName, String level) {
+    return tallies.row(level).getOrDefault(queryName, new CoverageTally());
   }
 
   /** Returns the broken promises. */
   public List<String> listFailures() {
     List<String> failures = new ArrayList<>();
     for (Table.Cell<String, String, CoverageTally> cell : tallies.cellSet()) {
-      String prefix = cell.getRowKey() + " at " + cell.getColumnKey() + ": ";
+      String prefix = cell.getColumnKey() + " at " + cell.getRowKey() + ": ";
       CoverageTally tally = requireNonNull(cell.getValue());
-      tally.getViolations().stream()
-          .limit(1)
-          .forEach(violation -> failures.add(prefix + violation));
-      if (exceedsRate(1 - tally.getCoverage(), 1 - MIN_COVERAGE, tally.getAnswerCount())) {
+      int answerCount = tally.getAnswerCount();
+      tally.getViolations().stream().limit(1).forEach(text -> failures.add(prefix + text));
+      if (exceedsRate(1 - tally.getCoverage(), 1 - MIN_COVERAGE, answerCount)) {
         failures.add(prefix + "coverage is " + formatPercent(tally.getCoverage()) + "%");
       }
-      if (exceedsRate(
-          tally.getWrongPresentShare(), MAX_WRONG_PRESENT_SHARE, tally.getAnswerCount())) {
+      if (exceedsRate(tally.getFalseDiscoveryRate(), MAX_WRONG_PRESENT_SHARE, answerCount)) {
         failures.add(
-            prefix
-                + formatPercent(tally.getWrongPresentShare())
-                + "% of the present rows are wrong");
+            prefix + formatPercent(tally.getFalseDiscoveryRate()) + "% of present rows are wrong");
+      }
+    }
+    return failures;
+  }
+
+  /** Returns the limits on all queries together that a level exceeds. */
+  public List<String> listPooledFailures() {
+    List<String> failures = new ArrayList<>();
+    for (String level : tallies.rowKeySet()) {
+      double share = Math.max(combineTallies(level).getOpenShare(), computeMeanOpenShare(level));
+      if (share >= MAX_OPEN_SHARE) {
+        failures.add("%s%% of the intervals at %s are open".formatted(formatPercent(share), level));
+      }
+      double wrongShare = combineTallies(level).getWrongPresentShare();
+      if (wrongShare > MAX_WRONG_PRESENT_SHARE) {
+        failures.add(
+            "%s%% of the present rows at %s are wrong".formatted(formatPercent(wrongShare), level));
       }
     }
     return failures;
@@ -79,75 +112,91 @@ public final class CoverageReport {
   }
 
   public String formatReport() {
-    List<String> levels = List.copyOf(tallies.columnKeySet());
-    TextTable queries = createTable("coverage % (median half-width %)", levels);
-    tallies
-        .rowMap()
-        .forEach(
-            (query, row) ->
-                addRow(
-                    queries,
-                    query,
-                    levels,
-                    level -> row.containsKey(level) ? formatCell(row.get(level)) : ""));
-    Map<String, CoverageTally> totals = new HashMap<>();
-    tallies
-        .cellSet()
-        .forEach(
-            cell ->
-                totals
-                    .computeIfAbsent(cell.getColumnKey(), _ -> new CoverageTally())
-                    .addTally(requireNonNull(cell.getValue())));
-    TextTable summary = createTable("all queries", levels);
-    BiConsumer<String, ToDoubleFunction<CoverageTally>> addShare =
-        (name, share) ->
-            addRow(
-                summary,
-                name,
-                levels,
-                level -> formatPercent(share.applyAsDouble(requireNonNull(totals.get(level)))));
+    TextTable queries = createTable("coverage % (median half-width %)");
+    tallies.columnKeySet().stream()
+        .sorted()
+        .forEach(query -> addRow(queries, query, level -> formatCell(getTally(query, level))));
+    return "%s\n%s\n%,d queries were refused.\n".formatted(queries, formatSummary(), refusalCount);
+  }
+
+  /** Returns the coverage of each query that has an approximate answer. */
+  Map<String, List<Double>> listCoveragesByLevel() {
+    return Maps.asMap(
+        tallies.rowKeySet(),
+        level -> listTallies(level).stream().map(CoverageTally::getCoverage).toList());
+  }
+
+  private TextTable formatSummary() {
+    TextTable table = createTable("all queries");
+    addRow(table, "queries with approximate answers", level -> listTallies(level).size());
+    addRow(table, "approximate answers", level -> combineTallies(level).getAnswerCount());
     addRow(
-        summary,
-        "approximate answers",
-        levels,
-        level -> requireNonNull(totals.get(level)).getAnswerCount());
-    addRow(
-        summary,
-        "lowest coverage of a query, %",
-        levels,
+        table,
+        "fewest answers of a query",
         level ->
-            formatPercent(
-                tallies.column(level).values().stream()
-                    .mapToDouble(CoverageTally::getCoverage)
-                    .min()
-                    .orElse(1)));
-    addShare.accept("coverage of all intervals, %", CoverageTally::getCoverage);
-    addShare.accept("intervals with an open end, %", CoverageTally::getOpenShare);
-    addShare.accept("answers within ±5%, %", tally -> tally.getShareWithin(USEFUL_HALF_WIDTH));
-    addShare.accept("present rows that are wrong, %", CoverageTally::getWrongPresentShare);
-    addShare.accept("flags that were needless, %", CoverageTally::getNeedlessFlagShare);
-    return queries + "\n" + summary;
+            listTallies(level).stream().mapToInt(CoverageTally::getAnswerCount).min().orElse(0));
+    addRow(
+        table,
+        "queries under 93% coverage",
+        level -> listTallies(level).stream().filter(t -> t.getCoverage() < MIN_COVERAGE).count());
+    addRow(
+        table,
+        "lowest coverage of a query, %",
+        level -> formatPercent(1 - findMaximum(level, tally -> 1 - tally.getCoverage())));
+    addShare(table, "coverage of all closed intervals, %", CoverageTally::getCoverage);
+    addShare(table, "intervals with an open end, %", CoverageTally::getOpenShare);
+    addRow(
+        table,
+        "the same, mean of the queries, %",
+        level -> formatPercent(computeMeanOpenShare(level)));
+    addShare(table, "answers within ±5%, %", tally -> tally.getShareWithin(USEFUL_HALF_WIDTH));
+    addRow(
+        table,
+        "groups absent without a flag or shown as zero",
+        level -> combineTallies(level).getViolations().size());
+    addShare(table, "coverage of possibly missing rows, %", CoverageTally::getMissingRowCoverage);
+    addShare(table, "present rows that are wrong, %", CoverageTally::getWrongPresentShare);
+    addRow(
+        table,
+        "the same, mean answer of the worst query, %",
+        level -> formatPercent(findMaximum(level, CoverageTally::getFalseDiscoveryRate)));
+    addShare(table, "answers with a flag, %", CoverageTally::getFlaggedShare);
+    addShare(table, "flags that were needless, %", CoverageTally::getNeedlessFlagShare);
+    return table;
   }
 
-  /** Returns an SVG plot of the coverage of each query. */
-  String drawPlot() {
-    return CoveragePlot.drawPlot(
-        Maps.transformValues(
-            tallies.columnMap(),
-            column ->
-                column.values().stream()
-                    .filter(tally -> tally.getAnswerCount() > 0)
-                    .map(CoverageTally::getCoverage)
-                    .toList()));
+  private Collection<CoverageTally> listTallies(String level) {
+    return tallies.row(level).values().stream()
+        .filter(tally -> tally.getAnswerCount() > 0)
+        .toList();
   }
 
-  private static TextTable createTable(String title, List<String> levels) {
-    return new TextTable(Stream.concat(Stream.of(title), levels.stream()).toArray(String[]::new));
+  private CoverageTally combineTallies(String level) {
+    CoverageTally total = new CoverageTally();
+    tallies.row(level).values().forEach(total::addTally);
+    return total;
   }
 
-  private static void addRow(
-      TextTable table, String title, List<String> levels, Function<String, Object> cells) {
-    table.addRow(Stream.concat(Stream.of(title), levels.stream().map(cells)).toArray());
+  private double findMaximum(String level, ToDoubleFunction<CoverageTally> share) {
+    return listTallies(level).stream().mapToDouble(share).max().orElse(0);
+  }
+
+  private double computeMeanOpenShare(String level) {
+    return listTallies(level).stream().mapToDouble(CoverageTally::getOpenShare).average().orElse(0);
+  }
+
+  private TextTable createTable(String title) {
+    return new TextTable(
+        Stream.concat(Stream.of(title), tallies.rowKeySet().stream()).toArray(String[]::new));
+  }
+
+  private void addShare(TextTable table, String title, ToDoubleFunction<CoverageTally> share) {
+    addRow(table, title, level -> formatPercent(share.applyAsDouble(combineTallies(level))));
+  }
+
+  private void addRow(TextTable table, String title, Function<String, Object> cells) {
+    table.addRow(
+        Stream.concat(Stream.of(title), tallies.rowKeySet().stream().map(cells)).toArray());
   }
 
   private static String formatCell(CoverageTally tally) {
@@ -155,15 +204,14 @@ public final class CoverageReport {
       return "";
     }
     double halfWidth = 100 * tally.getMedianHalfWidth();
-    return "%s (%s)%s"
+    return "%s (%s)%s%s"
         .formatted(
             formatPercent(tally.getCoverage()),
             Double.isFinite(halfWidth)
-                ? new BigDecimal(halfWidth).round(new MathContext(2)).toPlainString()
+                ? new BigDecimal(halfWidth).round(new MathContext(3)).toPlainString()
                 : "inf",
-            tally.getOpenShare() > 0.005
-                ? " " + formatPercent(tally.getOpenShare()) + " open"
-                : "");
+            tally.getOpenShare() > 0.005 ? " " + formatPercent(tally.getOpenShare()) + " open" : "",
+            tally.getCoverage() < MIN_COVERAGE ? " LOW of " + tally.getAnswerCount() : "");
   }
 
   private static String formatPercent(double share) {

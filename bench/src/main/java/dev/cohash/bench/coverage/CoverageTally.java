@@ -17,14 +17,19 @@ public final class CoverageTally {
   private long openCount;
   private long presentRowCount;
   private long wrongPresentRowCount;
+  private long missingRowBoundCount;
+  private long coveringMissingRowBoundCount;
+  private double wrongPresentShareSum;
   private int flagCount;
   private int needlessFlagCount;
 
   /** Adds one answer; an exact one is only checked for being right. */
   public void addAnswer(LabeledAnswer answer, ResultTable truth) {
     AnswerCheck check = new AnswerCheck(answer, truth);
+    UnseenGroupCheck unseenGroups = new UnseenGroupCheck(answer.table(), truth);
     synchronized (this) {
       violations.addAll(check.getViolations());
+      violations.addAll(unseenGroups.getViolations());
       if (answer.exact()) {
         return;
       }
@@ -34,6 +39,10 @@ public final class CoverageTally {
       openCount += check.getOpenIntervalCount();
       presentRowCount += check.getPresentRowCount();
       wrongPresentRowCount += check.getWrongPresentRowCount();
+      wrongPresentShareSum +=
+          divideCounts(check.getWrongPresentRowCount(), check.getPresentRowCount());
+      missingRowBoundCount += unseenGroups.getBoundCount();
+      coveringMissingRowBoundCount += unseenGroups.getCoveringBoundCount();
       if (check.flagsMissingGroups()) {
         flagCount++;
         needlessFlagCount += check.getAbsentRowCount() == 0 ? 1 : 0;
@@ -49,6 +58,9 @@ public final class CoverageTally {
     openCount += other.openCount;
     presentRowCount += other.presentRowCount;
     wrongPresentRowCount += other.wrongPresentRowCount;
+    missingRowBoundCount += other.missingRowBoundCount;
+    coveringMissingRowBoundCount += other.coveringMissingRowBoundCount;
+    wrongPresentShareSum += other.wrongPresentShareSum;
     flagCount += other.flagCount;
     needlessFlagCount += other.needlessFlagCount;
   }
@@ -61,9 +73,26 @@ public final class CoverageTally {
     return List.copyOf(violations);
   }
 
-  /** Returns the share of intervals that contain the true value; 1 if there is none. */
+  /**
+   * Returns the share of closed intervals that contain the true value; 1 if there is none. An open
+   * interval earns nothing, but a miss of its other end counts.
+   */
   public synchronized double getCoverage() {
-    return 1 - divideCounts(intervalCount - coveringCount, intervalCount);
+    return 1
+        - divideCounts(
+            intervalCount - coveringCount,
+            Math.max(intervalCount - openCount, intervalCount - coveringCount));
+  }
+
+  /** Returns the same for the bounds of the true rows that were listed as possibly missing. */
+  public synchronized double getMissingRowCoverage() {
+    return 1
+        - divideCounts(missingRowBoundCount - coveringMissingRowBoundCount, missingRowBoundCount);
+  }
+
+  /** Returns the share of answers that say that groups are possibly missing. */
+  public synchronized double getFlaggedShare() {
+    return divideCounts(flagCount, medianHalfWidths.size());
   }
 
   /** Returns the share of intervals with an open end. */
@@ -74,6 +103,14 @@ public final class CoverageTally {
   /** Returns the share of {@code present} rows that are not in the true result. */
   public synchronized double getWrongPresentShare() {
     return divideCounts(wrongPresentRowCount, presentRowCount);
+  }
+
+  /**
+   * Returns the mean of that share over the answers. Unlike the pooled share, it is not 100% for a
+   * query whose true result is empty as soon as one answer has a {@code present} row.
+   */
+  public synchronized double getFalseDiscoveryRate() {
+    return wrongPresentShareSum / Math.max(1, medianHalfWidths.size());
   }
 
   /** Returns the share of answers that were flagged although no true row was absent. */

@@ -17,28 +17,42 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.commons.statistics.distribution.TDistribution;
 import org.postgresql.PGConnection;
 
 /**
- * Three flat tables on which textbook intervals fail. Customers have a log-normal number of sales.
- * {@code even_sales} has columns with heavy tails, five enormous rows and five enormous returns. In
- * {@code heavy_sales}, five customers have 3% of the rows each and pay half price. In {@code
- * large_key_sales}, one customer of a 0.2% segment is just too small to count as an outlier.
+ * Tables on which textbook intervals fail. Customers have a log-normal number of sales. {@code
+ * even_sales} has columns with heavy tails, five enormous rows and five enormous returns. In {@code
+ * heavy_sales}, five customers have 3% of the rows each and pay half price. {@code split_sales} has
+ * the same rows under a root table, so that the loader splits those five keys. In {@code
+ * large_key_sales}, two 0.2% segments each have a customer whose total is just too small to count
+ * as an outlier: one with many sales, and one with fewer but expensive ones.
  */
 public final class SkewedSales {
-  public static final List<String> TABLE_NAMES =
-      List.of("even_sales", "heavy_sales", "large_key_sales");
+  private static final List<String> SALES_TABLE_NAMES =
+      List.of("even_sales", "heavy_sales", "split_sales", "large_key_sales");
 
   private static final int REGION_COUNT = 10;
   private static final int OUTLIER_COUNT = 5;
   private static final double HEAVY_KEY_SHARE = 0.03;
   private static final double ENORMOUS_ROW_SHARE = 0.01;
   private static final int LARGE_KEY_FACTOR = 18;
+  private static final int EXPENSIVE_KEY_FACTOR = 5;
   private static final double MEAN_AMOUNT = Math.exp(4);
+
+  /** The queries on {@code even_sales}, by name, for which a textbook width is computed. */
+  enum Total {
+    TOTAL,
+    REGION_SUMS,
+    REGION_COUNTS
+  }
 
   private record Sale(long customerId, int region, double amount) {}
 
@@ -72,36 +86,58 @@ public final class SkewedSales {
     String evenColumns =
         ", store integer, product integer, flag integer, signed_amount numeric(14,2), pareto_amount numeric(14,2),"
             + " spiked_amount numeric(14,2), returned_amount numeric(14,2)";
-    return TABLE_NAMES.stream()
-        .map(
-            name ->
-                "CREATE TABLE %s (%s%s) DISTRIBUTED BY (customer_id)"
-                    .formatted(name, columns, name.equals("even_sales") ? evenColumns : ""))
-        .toList();
+    String flatTable = "CREATE TABLE %s (%s) DISTRIBUTED BY (customer_id)";
+    return List.of(
+        flatTable.formatted("even_sales", columns + evenColumns),
+        flatTable.formatted("heavy_sales", columns),
+        flatTable.formatted("large_key_sales", columns),
+        flatTable.formatted("buyers", "customer_id bigint PRIMARY KEY"),
+        "CREATE TABLE split_sales (%s, sale_id bigint PRIMARY KEY, FOREIGN KEY (customer_id) REFERENCES buyers) COLOCATE WITH buyers (customer_id)"
+            .formatted(columns));
   }
 
-  /** Creates the tables, and loads each in {@code batchCount} batches. */
+  /** Creates the tables, and loads them in {@code batchCount} batches. */
   public void loadTables(Connection connection, int batchCount) throws SQLException, IOException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(String.join(";", getSchemaStatements()));
-    }
-    for (String tableName : TABLE_NAMES) {
-      for (List<String> batch : createBatches(tableName, batchCount)) {
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn(
-                "COPY %s FROM STDIN (FORMAT csv)".formatted(tableName),
-                new StringReader(String.join("\n", batch)));
+      for (Map<String, List<String>> batch : createBatches(batchCount)) {
+        statement.execute("BEGIN");
+        for (Map.Entry<String, List<String>> table : batch.entrySet()) {
+          connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyIn(
+                  "COPY %s FROM STDIN (FORMAT csv)".formatted(table.getKey()),
+                  new StringReader(String.join("\n", table.getValue())));
+        }
+        statement.execute("COMMIT");
       }
     }
   }
 
-  /** Returns the rows of a table as lines of CSV, in random order. */
-  public List<List<String>> createBatches(String tableName, int batchCount) {
+  /** Returns the lines of CSV of each batch, by table name. Sales are in random order. */
+  public List<Map<String, List<String>>> createBatches(int batchCount) {
+    List<Map<String, List<String>>> batches =
+        Stream.<Map<String, List<String>>>generate(LinkedHashMap::new).limit(batchCount).toList();
+    batches
+        .getFirst()
+        .put(
+            "buyers",
+            IntStream.range(0, customerCount + OUTLIER_COUNT).mapToObj(String::valueOf).toList());
+    for (String tableName : SALES_TABLE_NAMES) {
+      List<String> lines = createLines(tableName);
+      List<List<String>> parts = Lists.partition(lines, Math.ceilDiv(lines.size(), batchCount));
+      for (int index = 0; index < parts.size(); index++) {
+        batches.get(index).put(tableName, parts.get(index));
+      }
+    }
+    return batches;
+  }
+
+  private List<String> createLines(String tableName) {
     SplittableRandom random = new SplittableRandom(seed + tableName.hashCode());
     List<Sale> sales = new ArrayList<>(evenSales);
-    if (tableName.equals("heavy_sales")) {
+    if (tableName.equals("heavy_sales") || tableName.equals("split_sales")) {
       for (int key = 0; key < OUTLIER_COUNT; key++) {
         for (int index = 0; index < HEAVY_KEY_SHARE * evenSales.size(); index++) {
           sales.add(new Sale((long) customerCount + key, key, drawAmount(random) / 2));
@@ -109,8 +145,11 @@ public final class SkewedSales {
       }
     } else if (tableName.equals("large_key_sales")) {
       double targetTotal = LARGE_KEY_FACTOR * computeTypicalLargestFamily();
-      for (double total = 0; total < targetTotal; total += sales.getLast().amount()) {
-        sales.add(new Sale(500L * customerCount, 0, drawAmount(random)));
+      for (int segment = 0; segment < 2; segment++) {
+        double priceFactor = segment == 0 ? 1 : EXPENSIVE_KEY_FACTOR;
+        for (double total = 0; total < targetTotal; total += sales.getLast().amount()) {
+          sales.add(new Sale(500L * customerCount + segment, 0, priceFactor * drawAmount(random)));
+        }
       }
     }
     Collections.shuffle(sales, random);
@@ -122,23 +161,27 @@ public final class SkewedSales {
         boolean isEnormous = sale.region() == enormousCount && enormousCount < OUTLIER_COUNT;
         enormousCount += isEnormous ? 1 : 0;
         line += "," + formatEvenColumns(sale.amount(), isEnormous, random);
+      } else if (tableName.equals("split_sales")) {
+        line += "," + lines.size();
       }
       lines.add(line);
     }
-    return Lists.partition(lines, Math.ceilDiv(lines.size(), batchCount));
+    return lines;
   }
 
   /**
    * Returns the median relative half-width of the textbook interval (expansion estimator, Student's
-   * t, finite population correction) for the sum of {@code amount}, overall or by region.
+   * t, finite population correction) on a {@code share} of the partitions.
    */
-  public double computeTextbookHalfWidth(boolean groupsByRegion, int includedCount) {
+  double computeTextbookHalfWidth(Total total, double share) {
+    boolean groupsByRegion = total != Total.TOTAL;
+    int includedCount = Math.max(2, (int) Math.ceil(share * partitionCount));
     double[][] totals = new double[groupsByRegion ? REGION_COUNT : 1][partitionCount];
     int[] partitions = computePartitions();
     evenSales.forEach(
         sale ->
             totals[groupsByRegion ? sale.region() : 0][partitions[(int) sale.customerId()]] +=
-                sale.amount());
+                total == Total.REGION_COUNTS ? 1 : sale.amount());
     double quantile = TDistribution.of(includedCount - 1).inverseSurvivalProbability(0.025);
     double factor = quantile * Math.sqrt(1.0 / includedCount - 1.0 / partitionCount);
     return Quantiles.median()

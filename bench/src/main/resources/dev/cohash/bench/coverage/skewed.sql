@@ -70,8 +70,26 @@ SELECT avg(amount) AS mean FROM heavy_sales;
 -- name: heavy_key_median
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY amount) AS median FROM heavy_sales WHERE region = 0;
 
+-- name: split_key_sums
+SELECT region, sum(amount) AS total FROM split_sales GROUP BY region;
+
+-- name: split_key_group
+SELECT sum(amount) AS total, count(*) AS sale_count FROM split_sales WHERE region = 0;
+
+-- name: split_key_mean
+SELECT avg(amount) AS mean FROM split_sales WHERE region = 0;
+
+-- name: split_keys_half_price
+SELECT avg(amount) AS mean FROM split_sales;
+
 -- name: large_key_segment
 SELECT sum(amount) AS total FROM large_key_sales WHERE customer_id % 500 = 0;
+
+-- name: expensive_key_segment
+SELECT sum(amount) AS total FROM large_key_sales WHERE customer_id % 500 = 1;
+
+-- name: expensive_key_mean
+SELECT avg(amount) AS mean FROM large_key_sales WHERE customer_id % 500 = 1;
 
 -- name: named_keys
 SELECT sum(amount) AS total FROM even_sales WHERE customer_id IN (11, 12, 13, 14, 15, 16, 17, 18, 19, 20);

@@ -146,15 +146,38 @@ public final class AggregateBounder {
     if (!aggregate.keys().isEmpty()) {
       input.unseenRows().forEach(rows -> unseenRows.add(aggregateUnseenRows(rows)));
       if (!hasCertainKeys.equals(Literal.TRUE)) {
-        // The true keys of the rows may form groups that the estimated keys do not.
-        unseenRows.add(
-            UnseenRows.UNKNOWN.replaceFrequency(
-                context.requiresHardBounds()
-                    ? UnseenRows.Frequency.UNKNOWN
-                    : UnseenRows.Frequency.createLimited(0)));
+        describeRegroupedRows().ifPresent(unseenRows::add);
       }
     }
     return new BoundedPlan(columns.buildPlan(node), boundValues, state, unseenRows, List.of());
+  }
+
+  /**
+   * Describes the groups that the true keys of the rows may form, and the estimated keys do not.
+   */
+  private Optional<UnseenRows> describeRegroupedRows() {
+    UnseenRows groups = UnseenRows.UNKNOWN;
+    if (context.canExecute()) {
+      PlanNode rows =
+          Plans.createFilter(inputColumns.buildPlan(input.node()), negatePredicate(hasCertainKeys));
+      long rowCount = context.countRows(rows, Literal.TRUE);
+      if (rowCount == 0) {
+        return Optional.empty();
+      }
+      Map<Expression, Range> ranges =
+          RangeEvaluator.measureRanges(
+              input.replaceNode(rows).replaceUnseenRows(List.of()),
+              List.copyOf(Plans.getReferencedVariables(aggregate)),
+              context);
+      groups =
+          aggregateUnseenRows(
+              new UnseenRows(ranges, UnseenRows.Frequency.createLimited((double) rowCount), null));
+    }
+    // The bounds of the seen groups already allow for these rows, so a new group is not expected.
+    return Optional.of(
+        context.requiresHardBounds()
+            ? groups
+            : groups.replaceFrequency(UnseenRows.Frequency.createLimited(0)));
   }
 
   /**

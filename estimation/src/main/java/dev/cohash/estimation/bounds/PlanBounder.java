@@ -61,7 +61,12 @@ public final class PlanBounder {
           case PlanNode.Join join ->
               new JoinBounder(join, input, inputs.getLast(), context).boundJoin();
           case PlanNode.Aggregate aggregate -> {
-            AggregateBounder bounder = new AggregateBounder(aggregate, input, context);
+            // Rows with uncertain keys are read several times.
+            BoundedPlan rows =
+                context.canExecute() && aggregate.keys().stream().anyMatch(input::isUncertain)
+                    ? context.materializePlan(input)
+                    : input;
+            AggregateBounder bounder = new AggregateBounder(aggregate, rows, context);
             yield bounder.boundGroups(BoundedPlan.createCertain(bounder.getPlainAggregate()));
           }
           case PlanNode.UnionAll union -> BranchBounder.boundUnion(union, inputs, context);

@@ -3,6 +3,7 @@ package dev.cohash.estimation.manifest;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Comparators;
 import com.google.common.math.Quantiles;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
@@ -12,6 +13,7 @@ import dev.cohash.estimation.bounds.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +29,21 @@ public final class ManifestProfile {
   /** The typical largest family is at most this many median deviations of the partition size. */
   private static final double FAMILY_DEVIATIONS = 2;
 
+  /** A partition is oversized if it exceeds the median size by this many deviations. */
+  private static final double OVERSIZE_DEVIATIONS = 6;
+
+  /** Converts a median absolute deviation to the standard deviation of a normal distribution. */
+  private static final double NORMAL_DEVIATION_FACTOR = 1.4826;
+
+  /**
+   * A size that more partitions than this share and this count have is part of the usual spread.
+   */
+  private static final double MAX_OVERSIZED_SHARE = 0.01;
+
+  private static final int MIN_OVERSIZED_LIMIT = 5;
+
+  private static final int LARGE_FAMILY_COUNT = 8;
+
   // Weak keys compare by identity. A value must not refer to its key, so the partitions are copied.
   private static final LoadingCache<Manifest, ManifestProfile> CACHE =
       CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(ManifestProfile::new));
@@ -35,27 +52,37 @@ public final class ManifestProfile {
    * The values of one covariate.
    *
    * @param outliers the partitions that no sample of the others represents
+   * @param largeFamilies the other partitions that have the largest families
    */
   public record Distribution(
-      double[] values, double typicalValue, boolean isNonNegative, BitSet outliers) {}
+      double[] values,
+      double typicalValue,
+      boolean isNonNegative,
+      BitSet outliers,
+      BitSet largeFamilies) {}
 
   private final List<PartitionEntry> partitions;
+  private final Map<Integer, TableStatistics[]> tables = new ConcurrentHashMap<>();
   private final PartitionSummary overallSummary;
   private final Map<Covariate, Distribution> distributions = new ConcurrentHashMap<>();
   private final Map<Integer, TableStatistics> typicalTables = new ConcurrentHashMap<>();
+  private final Map<Integer, BitSet> oversizedPartitions = new ConcurrentHashMap<>();
   private final Map<Integer, Double> familyInflations = new ConcurrentHashMap<>();
 
   private ManifestProfile(Manifest manifest) {
     partitions = List.copyOf(manifest.partitions());
     BitSet all = new BitSet();
     all.set(0, partitions.size());
-    overallSummary =
-        PartitionSummary.summarizePartitions(
-            new Manifest(manifest.loadVersion(), partitions, manifest.replicated()), all);
+    overallSummary = summarizePartitions(all);
   }
 
   public static ManifestProfile getProfile(Manifest manifest) {
     return CACHE.getUnchecked(manifest);
+  }
+
+  /** Returns the combined statistics of the partitions in {@code indexes}. */
+  public PartitionSummary summarizePartitions(BitSet indexes) {
+    return new CombinedSummary(this::getTables, indexes);
   }
 
   public PartitionSummary getOverallSummary() {
@@ -64,7 +91,8 @@ public final class ManifestProfile {
 
   /** Returns an imaginary partition that has the median of each statistic. */
   public PartitionSummary getTypicalSummary() {
-    return tableId -> typicalTables.computeIfAbsent(tableId, this::computeTypicalTable);
+    return PartitionSummary.describePartition(
+        tableId -> typicalTables.computeIfAbsent(tableId, this::computeTypicalTable));
   }
 
   /**
@@ -77,17 +105,13 @@ public final class ManifestProfile {
   }
 
   private double computeFamilyInflation(int tableId) {
-    double[] rowCounts = getDistribution(Covariate.createRowCount(tableId)).values();
-    double median = Quantiles.median().compute(rowCounts);
     double deviation =
-        Quantiles.median()
-            .computeInPlace(
-                Arrays.stream(rowCounts).map(count -> Math.abs(count - median)).toArray());
+        computeMedianDeviation(getDistribution(Covariate.createRowCount(tableId)).values());
     return deviation == 0
         ? 1
         : Math.max(
             1,
-            (double) getTypicalSummary().getTable(tableId).maxFamilyRowCount()
+            (double) getTypicalSummary().getRowCount(tableId, Extent.FAMILY)
                 / (FAMILY_DEVIATIONS * deviation));
   }
 
@@ -100,13 +124,13 @@ public final class ManifestProfile {
     int index = covariate.columnIndex();
     BitSet outliers = new BitSet();
     double[] values;
+    double[] families;
     if (index == Covariate.ROW_COUNT) {
       values = collectValues(tableId, table -> (double) table.rowCount());
-      markOutliers(collectValues(tableId, table -> (double) table.maxFamilyRowCount()), outliers);
+      families = collectValues(tableId, table -> (double) table.maxFamilyRowCount());
     } else {
       values = collectValues(tableId, table -> table.getColumn(index).sum());
-      markOutliers(
-          collectValues(tableId, table -> table.getColumn(index).maxFamilyAbsoluteSum()), outliers);
+      families = collectValues(tableId, table -> table.getColumn(index).maxFamilyAbsoluteSum());
       markOutliers(
           collectValues(
               tableId,
@@ -115,13 +139,55 @@ public final class ManifestProfile {
                       .getMagnitude()),
           outliers);
     }
+    markOutliers(families, outliers);
     boolean isNonNegative =
         IntStream.range(0, values.length)
             .allMatch(
                 partition ->
                     outliers.get(partition)
                         || (values[partition] >= 0 && Double.isFinite(values[partition])));
-    return new Distribution(values, computePositiveMedian(values), isNonNegative, outliers);
+    return new Distribution(
+        values,
+        computePositiveMedian(values),
+        isNonNegative,
+        outliers,
+        findLargest(families, partition -> !outliers.get(partition), LARGE_FAMILY_COUNT));
+  }
+
+  /**
+   * Returns the partitions that are far larger than the others. Unlike the family statistics, sizes
+   * do not depend on the number of batches.
+   */
+  BitSet getOversizedPartitions(int tableId) {
+    return oversizedPartitions.computeIfAbsent(tableId, this::findOversizedPartitions);
+  }
+
+  private BitSet findOversizedPartitions(int tableId) {
+    double[] rowCounts = getDistribution(Covariate.createRowCount(tableId)).values();
+    double median = Quantiles.median().compute(rowCounts);
+    double deviation =
+        Math.max(NORMAL_DEVIATION_FACTOR * computeMedianDeviation(rowCounts), Math.sqrt(median));
+    int maxCount = Math.max(MIN_OVERSIZED_LIMIT, (int) (MAX_OVERSIZED_SHARE * rowCounts.length));
+    double threshold = median + OVERSIZE_DEVIATIONS * deviation;
+    return findLargest(
+        rowCounts, partition -> median > 0 && rowCounts[partition] > threshold, maxCount);
+  }
+
+  /** Returns the indexes of the {@code maxCount} largest values that are candidates. */
+  private static BitSet findLargest(double[] values, IntPredicate isCandidate, int maxCount) {
+    BitSet largest = new BitSet();
+    IntStream.range(0, values.length)
+        .filter(isCandidate)
+        .boxed()
+        .collect(Comparators.greatest(maxCount, Comparator.comparingDouble(index -> values[index])))
+        .forEach(largest::set);
+    return largest;
+  }
+
+  private static double computeMedianDeviation(double[] values) {
+    double median = Quantiles.median().compute(values);
+    return Quantiles.median()
+        .computeInPlace(Arrays.stream(values).map(value -> Math.abs(value - median)).toArray());
   }
 
   private static void markOutliers(double[] magnitudes, BitSet outliers) {
@@ -135,7 +201,9 @@ public final class ManifestProfile {
 
   private TableStatistics computeTypicalTable(int tableId) {
     List<ColumnStatistics> columns = new ArrayList<>();
-    for (int index = 0; index < overallSummary.getTable(tableId).columns().size(); index++) {
+    int columnCount =
+        Arrays.stream(getTables(tableId)).mapToInt(table -> table.columns().size()).max().orElse(0);
+    for (int index = 0; index < columnCount; index++) {
       int columnIndex = index;
       double[] minima = collectValues(tableId, table -> table.getColumn(columnIndex).min());
       double[] maxima = collectValues(tableId, table -> table.getColumn(columnIndex).max());
@@ -167,10 +235,17 @@ public final class ManifestProfile {
   }
 
   private double[] collectValues(int tableId, ToDoubleFunction<TableStatistics> statistic) {
-    return partitions.stream()
-        .map(entry -> entry.statistics().getTable(tableId))
-        .mapToDouble(statistic)
-        .toArray();
+    return Arrays.stream(getTables(tableId)).mapToDouble(statistic).toArray();
+  }
+
+  /** Returns the statistics of a table by partition index. */
+  private TableStatistics[] getTables(int tableId) {
+    return tables.computeIfAbsent(
+        tableId,
+        _ ->
+            partitions.stream()
+                .map(entry -> entry.statistics().getTable(tableId))
+                .toArray(TableStatistics[]::new));
   }
 
   private static double computePositiveMedian(double[] values) {

@@ -66,6 +66,23 @@ public final class PlanFacts {
     return Optional.empty();
   }
 
+  /** Returns the definitions of an output of a UnionAll or Expand; none for any other node. */
+  static List<Expression> getBranchValues(PlanNode node, int outputIndex) {
+    return switch (node) {
+      case PlanNode.UnionAll union ->
+          union.inputs().stream()
+              .<Expression>map(input -> input.getOutputs().get(outputIndex))
+              .toList();
+      case PlanNode.Expand expand ->
+          expand.projections().stream().map(row -> row.get(outputIndex)).toList();
+      default -> List.of();
+    };
+  }
+
+  static int getColumnIndex(PlanNode.Scan scan, Variable variable) {
+    return scan.columnIndexes().get(scan.outputs().indexOf(variable));
+  }
+
   private static Optional<List<Literal>> findValues(Expression predicate, Variable variable) {
     if (!(predicate instanceof Call call)
         || call.arguments().isEmpty()

@@ -3,7 +3,6 @@ package dev.cohash.estimation.manifest;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
-import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PartitionKey;
@@ -12,8 +11,10 @@ import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /** Upper bounds of the row counts of a per-partition plan. */
 record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver properties) {
@@ -84,12 +85,33 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
     };
   }
 
+  /**
+   * Returns the tables whose families decide the row count of {@code node}: its grain table, and
+   * both sides of each join that pairs many rows of a family with many.
+   */
+  Set<Integer> findSizeTables(PlanNode node) {
+    Set<Integer> tableIds = new HashSet<>(Set.of(getGrainTable(node)));
+    collectPairedTables(node, tableIds);
+    return tableIds;
+  }
+
+  private void collectPairedTables(PlanNode node, Set<Integer> tableIds) {
+    List<PlanNode> inputs = node.getInputs().stream().filter(this::isPartitioned).toList();
+    if (node instanceof PlanNode.Join join
+        && inputs.size() == 2
+        && !filtersLeft(join)
+        && !isLeftUnique(join)
+        && !isRightUnique(join)) {
+      inputs.forEach(input -> tableIds.add(getGrainTable(input)));
+    }
+    inputs.forEach(input -> collectPairedTables(input, tableIds));
+  }
+
   double getTableRowCount(int tableId, PartitionSummary summary, Extent extent) {
     if (catalog.getTable(tableId).isReplicated()) {
       return (double) manifest.replicated().statistics().getTable(tableId).rowCount();
     }
-    TableStatistics table = summary.getTable(tableId);
-    return (double) (extent == Extent.FAMILY ? table.maxFamilyRowCount() : table.rowCount());
+    return (double) summary.getRowCount(tableId, extent);
   }
 
   /** Returns the table that has a row for each distinct value of {@code variables}, if any. */

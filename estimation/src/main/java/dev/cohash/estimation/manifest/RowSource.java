@@ -4,8 +4,6 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 
 import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.catalog.Distribution;
-import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
@@ -16,29 +14,22 @@ import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
-import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.ColumnReference;
-import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
-import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.RangeEvaluator;
 import dev.cohash.estimation.bounds.ValueEncoding;
-import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -166,7 +157,7 @@ public final class RowSource {
         && facts.getDefiningNode(variable) instanceof PlanNode.Scan scan
         && variable.type().kind().isNumber()
         && rowCounts.getMaxRepetitions(plan, scan, profile.getOverallSummary()) == 1) {
-      Covariate covariate = new Covariate(scan.tableId(), getColumnIndex(scan, variable));
+      Covariate covariate = new Covariate(scan.tableId(), PlanFacts.getColumnIndex(scan, variable));
       if (profile.getDistribution(covariate).isNonNegative()) {
         return covariate;
       }
@@ -174,59 +165,8 @@ public final class RowSource {
     return getRowCovariate();
   }
 
-  /** Returns the partitions with a heavy key, or with an enormous value in {@code arguments}. */
-  public BitSet findOutliers(Collection<? extends Expression> arguments) {
-    Set<Covariate> covariates = new HashSet<>(List.of(getRowCovariate()));
-    arguments.forEach(argument -> collectCovariates(argument, covariates));
-    BitSet outliers = new BitSet();
-    covariates.forEach(covariate -> outliers.or(profile.getDistribution(covariate).outliers()));
-    return outliers;
-  }
-
-  /**
-   * Returns whether the plan, or {@code expressions} over it, read anything that is the same for a
-   * whole family. If not, the rows of a heavy key spread over the groups as other rows do.
-   */
-  public boolean readsRootColumns(Collection<? extends Expression> expressions) {
-    Set<Variable> variables = new HashSet<>();
-    expressions.forEach(expression -> Expressions.collectVariables(expression, variables));
-    collectDecidingVariables(plan, variables);
-    return variables.stream()
-        .flatMap(variable -> Expressions.getVariables(facts.inlineProjections(variable)).stream())
-        .anyMatch(this::isRootColumn);
-  }
-
-  /** Collects the variables that decide which rows {@code node} has, or what their values are. */
-  private void collectDecidingVariables(PlanNode node, Set<Variable> variables) {
-    if (node instanceof PlanNode.Broadcast) {
-      return;
-    }
-    node.getInputs().forEach(input -> collectDecidingVariables(input, variables));
-    boolean followsHierarchy =
-        node instanceof PlanNode.Join join
-            && (join.type() == JoinType.INNER || join.type() == JoinType.LEFT)
-            && rowCounts.properties().getProperties(join.right()).isPartitioned();
-    if (followsHierarchy) {
-      Plans.getExpressions(node)
-          .forEach(expression -> Expressions.collectVariables(expression, variables));
-    } else if (!(node instanceof PlanNode.Project)) {
-      variables.addAll(Plans.getReferencedVariables(node));
-    }
-  }
-
-  private boolean isRootColumn(Variable variable) {
-    PlanNode node = facts.getDefiningNode(variable);
-    if (!(node instanceof PlanNode.Scan scan)) {
-      return node instanceof PlanNode.UnionAll;
-    }
-    return switch (catalog.getTable(scan.tableId()).distribution()) {
-      case Distribution.Replicated _ -> false;
-      case Distribution.Hashed _ -> true;
-      case Distribution.Colocated(ForeignKey parent) ->
-          parent.columnIndexes().contains(getColumnIndex(scan, variable))
-              && catalog.getTable(parent.referencedTableId()).distribution()
-                  instanceof Distribution.Hashed;
-    };
+  public FamilyAnalysis analyzeFamilies() {
+    return new FamilyAnalysis(plan, facts, rowCounts, profile);
   }
 
   /** Returns the range of the non-NULL values of {@code expression}. */
@@ -282,7 +222,7 @@ public final class RowSource {
             summary);
       }
       case PlanNode.UnionAll _, PlanNode.Expand _ ->
-          getBranchValues(node, index).stream()
+          PlanFacts.getBranchValues(node, index).stream()
               .map(value -> getRange(value, summary))
               .reduce(Range.EMPTY, Range::spanRange);
       default -> broadcastRanges.getOrDefault(variable, Range.UNBOUNDED);
@@ -387,7 +327,7 @@ public final class RowSource {
         yield getAbsoluteSum(aggregate.input(), argument, summary, extent);
       }
       case PlanNode.UnionAll _, PlanNode.Expand _ -> {
-        List<Expression> values = getBranchValues(source, index);
+        List<Expression> values = PlanFacts.getBranchValues(source, index);
         double sum = 0;
         for (int branch = 0; branch < values.size(); branch++) {
           PlanNode input = source.getInputs().get(source instanceof PlanNode.Expand ? 0 : branch);
@@ -400,56 +340,12 @@ public final class RowSource {
     };
   }
 
-  private void collectCovariates(Expression expression, Set<Covariate> covariates) {
-    for (Variable variable : Expressions.getVariables(facts.inlineProjections(expression))) {
-      PlanNode node = facts.getDefiningNode(variable);
-      int index = node.getOutputs().indexOf(variable);
-      List<Expression> operands =
-          switch (node) {
-            case PlanNode.Scan scan -> {
-              if (variable.type().kind().isNumber()
-                  && !catalog.getTable(scan.tableId()).isReplicated()) {
-                covariates.add(new Covariate(scan.tableId(), getColumnIndex(scan, variable)));
-              }
-              yield List.of();
-            }
-            case PlanNode.Aggregate aggregate
-                when rowCounts.properties().getProperties(node).isPartitioned() -> {
-              covariates.add(Covariate.createRowCount(rowCounts.getGrainTable(aggregate.input())));
-              yield aggregate.calls().get(index - aggregate.keys().size()).arguments();
-            }
-            case PlanNode.Window window ->
-                window.calls().get(index - window.input().getOutputs().size()).arguments();
-            default -> getBranchValues(node, index);
-          };
-      operands.forEach(operand -> collectCovariates(operand, covariates));
-    }
-  }
-
-  /** Returns the definitions of an output of a UnionAll or Expand; none for any other node. */
-  private static List<Expression> getBranchValues(PlanNode node, int outputIndex) {
-    return switch (node) {
-      case PlanNode.UnionAll union ->
-          union.inputs().stream()
-              .<Expression>map(input -> input.getOutputs().get(outputIndex))
-              .toList();
-      case PlanNode.Expand expand ->
-          expand.projections().stream().map(row -> row.get(outputIndex)).toList();
-      default -> List.of();
-    };
-  }
-
   private ColumnStatistics getColumnStatistics(
       PlanNode.Scan scan, Variable variable, PartitionSummary summary) {
-    TableStatistics table =
-        catalog.getTable(scan.tableId()).isReplicated()
-            ? manifest.replicated().statistics().getTable(scan.tableId())
-            : summary.getTable(scan.tableId());
-    return table.getColumn(getColumnIndex(scan, variable));
-  }
-
-  private static int getColumnIndex(PlanNode.Scan scan, Variable variable) {
-    return scan.columnIndexes().get(scan.outputs().indexOf(variable));
+    int columnIndex = PlanFacts.getColumnIndex(scan, variable);
+    return catalog.getTable(scan.tableId()).isReplicated()
+        ? manifest.replicated().statistics().getTable(scan.tableId()).getColumn(columnIndex)
+        : summary.getColumn(scan.tableId(), columnIndex);
   }
 
   /** Returns {@code value} without an outer {@code CASE WHEN filter THEN value END}. */

@@ -71,7 +71,9 @@ final class GroupGather implements GatherTask {
             .map(call -> getOrigin(call).replaceOutput(call.output()))
             .toList();
     design =
-        scope.needsEstimates() ? MomentDesign.designMoments(source, totals, scope.query()) : null;
+        scope.needsEstimates()
+            ? MomentDesign.designMoments(source, aggregate, totals, scope.query())
+            : null;
     decomposition = new AggregateDecomposition(plain, this::isLocal, design, scope.variables());
     fragment =
         scope.createFragment(
@@ -92,7 +94,7 @@ final class GroupGather implements GatherTask {
         result.includedPartitions().cardinality() < scope.catalog().partitionCount();
     PartitionSample sample =
         design != null && isMissingPartitions
-            ? new PartitionSample(source, result, design.outliers(), groupsFamilies())
+            ? new PartitionSample(source, result, design.outliers())
             : null;
     if (design == null || sample == null || sample.isComplete()) {
       return _ ->
@@ -159,10 +161,6 @@ final class GroupGather implements GatherTask {
   private boolean summarizesGroups(PlanNode node) {
     return (node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window)
         && Plans.containsMatch(node.getInputs().getFirst(), aggregate::equals);
-  }
-
-  private boolean groupsFamilies() {
-    return source.readsRootColumns(Plans.getReferencedVariables(aggregate));
   }
 
   private BoundedPlan finishGroups(BoundedPlan plain) {

@@ -62,7 +62,7 @@ final class RowGather implements GatherTask {
     RowSource source = plan.createSource(site, scope);
     List<Variable> outputs = site.gather().getOutputs();
     PartitionSample sample =
-        new PartitionSample(source, result, source.findOutliers(outputs), true);
+        new PartitionSample(source, result, source.analyzeFamilies().findRowOutliers(outputs));
     boolean foundOnlyPartition =
         mergedRows.rowCount() > 0
             && source.getProperties().getLocality(List.of()) instanceof Locality.Confined;

@@ -342,12 +342,12 @@ public final class AggregateDecomposition {
       List<AggregateCall> calls) {
     List<PartitionAttribute> attributes = new ArrayList<>();
     Expression isOutlier = Literal.FALSE;
-    if (!design.outliers().isEmpty()) {
+    if (!design.outliers().all().isEmpty()) {
       attributes.add(
           new PartitionAttribute.PartitionIndex(
               variables.createVariable("partition", DataType.INTEGER)));
       List<Expression> operands = new ArrayList<>(List.of(attributes.getFirst().output()));
-      design.outliers().stream()
+      design.outliers().all().stream()
           .forEach(partition -> operands.add(new Literal(DataType.INTEGER, (long) partition)));
       isOutlier = new Call(DataType.BOOLEAN, ScalarFunction.IN, operands);
     }
@@ -381,7 +381,7 @@ public final class AggregateDecomposition {
                   call.function() == AggregateFunction.COUNT
                       ? value
                       : applyFunction(ScalarFunction.ABS, value)),
-              design.outliers().isEmpty()
+              design.outliers().all().isEmpty()
                   ? null
                   : addMoment(
                       calls, "outlier_y", AggregateFunction.SUM, keepWhere(isOutlier, encoded))));

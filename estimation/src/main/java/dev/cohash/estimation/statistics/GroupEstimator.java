@@ -3,10 +3,8 @@ package dev.cohash.estimation.statistics;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Locality;
@@ -21,14 +19,13 @@ import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.ValueEncoding;
-import dev.cohash.estimation.manifest.RowSource;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -38,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Estimates and bounds every call of an Aggregate, for each group that was seen. */
 public final class GroupEstimator {
+  /** Exceeds the relative error of a total that was converted to a double. */
+  private static final double ROUNDING_ERROR = 1e-9;
+
   private final AggregateDecomposition decomposition;
   private final PartitionSample sample;
   private final Function<AggregateCall, AggregateCall> origins;
@@ -46,6 +46,7 @@ public final class GroupEstimator {
   private final @Nullable ScoreInterval interval;
 
   private final ValueSetEstimator valueSets;
+  private final KnownFormulas formulas;
   private final GroupColumns groups;
   private final double[] supports;
 
@@ -74,6 +75,7 @@ public final class GroupEstimator {
     ScoreInterval requested = ScoreInterval.createInterval(context);
     interval = requested != null && isSummedAgain ? requested.allowForRareHits() : requested;
     valueSets = new ValueSetEstimator(decomposition, sample, origins, context);
+    formulas = new KnownFormulas(decomposition.getAggregate(), sample.getSource());
     groups = valueSets.readGroups(mergedRows);
     supports = groups.readSums(decomposition.getSupport());
     isUnseen = decomposition.getAggregate().keys().isEmpty() && supports[0] == 0;
@@ -106,9 +108,15 @@ public final class GroupEstimator {
         addCall(call, estimateExtreme(call));
       }
     }
-    smoothExpressions.stream()
-        .filter(expression -> totals.keySet().containsAll(Expressions.getVariables(expression)))
-        .forEach(this::estimateSmoothExpression);
+    Map<Expression, KnownFormulas.Comoment> squaredDeviations = new LinkedHashMap<>();
+    for (Expression expression : smoothExpressions) {
+      if (totals.keySet().containsAll(Expressions.getVariables(expression))) {
+        estimateSmoothExpression(expression);
+        squaredDeviations.putAll(formulas.findSquaredDeviations(expression));
+      }
+    }
+    squaredDeviations.keySet().removeAll(smoothExpressions);
+    squaredDeviations.forEach(this::boundSquaredDeviations);
     return columns.createPlan(List.of());
   }
 
@@ -250,8 +258,7 @@ public final class GroupEstimator {
       estimates[group] = estimator.computeEstimate(group);
       areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimates[group]);
     }
-    Range valueRange =
-        findAverageRange(expression, decomposition.getAggregate(), sample.getSource());
+    Range valueRange = formulas.findRange(expression);
     IntFunction<Range> ranges =
         group ->
             areNull[group] || interval == null
@@ -261,31 +268,28 @@ public final class GroupEstimator {
         expression, DataType.DOUBLE, new DoubleVector(estimates, areNull), ranges, isUnseen);
   }
 
-  /** Returns the range of the averaged values if {@code expression} is an average, or no bounds. */
-  static Range findAverageRange(
-      Expression expression, PlanNode.Aggregate aggregate, RowSource source) {
-    if (!(expression instanceof Call call && call.function() == ScalarFunction.DIVIDE)) {
-      return Range.UNBOUNDED;
-    }
-    Map<Expression, AggregateCall> calls = new HashMap<>();
-    aggregate.calls().forEach(item -> calls.put(item.output(), item));
-    AggregateCall sum = calls.get(SmoothFunction.stripWrappers(call.arguments().getFirst()));
-    AggregateCall count = calls.get(SmoothFunction.stripWrappers(call.arguments().getLast()));
-    if (sum == null
-        || count == null
-        || sum.function() != AggregateFunction.SUM
-        || count.function() != AggregateFunction.COUNT) {
-      return Range.UNBOUNDED;
-    }
-    Expression value = sum.arguments().getFirst();
-    boolean countsSameRows =
-        Objects.equals(sum.filter(), count.filter())
-            && sum.distinct() == count.distinct()
-            && (count.arguments().isEmpty()
-                ? !source.getProperties().isNullable(value)
-                : Expressions.stripLosslessCasts(count.arguments().getFirst())
-                    .equals(Expressions.stripLosslessCasts(value)));
-    Range range = source.getRange(value, source.getProfile().getOverallSummary());
-    return countsSameRows && !range.isEmpty() ? range : Range.UNBOUNDED;
+  /**
+   * Bounds n times a sum of squared deviations from below. Further rows can only add to that sum,
+   * so a divisor of this form stays away from zero.
+   */
+  private void boundSquaredDeviations(Expression expression, KnownFormulas.Comoment comoment) {
+    TotalEstimator count = requireNonNull(totals.get(comoment.count().output()));
+    double[] counts = groups.readSums(comoment.count().output());
+    double[] squares = groups.readSums(comoment.products().output());
+    double[] sums = groups.readSums(comoment.first().output());
+    IntFunction<Range> ranges =
+        group -> {
+          double seenCount = counts[group];
+          double deviations =
+              squares[group] * (1 - ROUNDING_ERROR)
+                  - sums[group] * sums[group] / Math.max(1, seenCount);
+          double minCount =
+              localGroups.get(group) ? seenCount : count.computeInterval(group, interval).low();
+          return new Range(Math.max(0, deviations * minCount), Double.POSITIVE_INFINITY);
+        };
+    boolean[] areNull = new boolean[sums.length];
+    Arrays.fill(areNull, true);
+    columns.addBoundedColumn(
+        expression, DataType.DOUBLE, new DoubleVector(sums, areNull), ranges, isUnseen);
   }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowRange the contribution of one row in a typical partition
  * @param typicalFamily the contribution of the largest family in a typical partition
  * @param largestFamily the same in any missing partition that is not an outlier
+ * @param largeFamilies the same in each of {@link PartitionSample#getMissingLargeFamilies}
  * @param outlierRange the contribution of the missing enormous rows, and heavy keys that may be in
  *     one group
  * @param heavyKeyRange the contribution of the missing heavy keys that spread over the groups
@@ -30,6 +31,7 @@ record MeasureProfile(
     Range rowRange,
     Range typicalFamily,
     Range largestFamily,
+    List<Range> largeFamilies,
     Range outlierRange,
     Range heavyKeyRange,
     Range hardRange,
@@ -63,29 +65,48 @@ record MeasureProfile(
       }
     }
     Range recordedFamily = rangeOfRows.apply(typical, Extent.FAMILY);
-    Range largestFamily = rangeOfRows.apply(sample.getOrdinaryMissingSummary(), Extent.FAMILY);
     // A family is no smaller than a row. One that dominates its partition is not inflated at all.
     Range typicalFamily =
         recordedFamily
             .scaleRange(1 / source.getFamilyInflation())
             .spanRange(rowRange.intersectRange(recordedFamily));
-    if (Double.isFinite(recordedFamily.getMagnitude())) {
-      Range excess =
-          new Range(
-              Math.min(0, largestFamily.low() - recordedFamily.low()),
-              Math.max(0, largestFamily.high() - recordedFamily.high()));
-      largestFamily = largestFamily.intersectRange(typicalFamily.addRange(excess.scaleRange(2)));
-    }
+    BiFunction<PartitionSummary, Double, Range> families =
+        (summary, excessFactor) ->
+            deflateFamily(
+                rangeOfRows.apply(summary, Extent.FAMILY),
+                recordedFamily,
+                typicalFamily,
+                excessFactor);
     return new MeasureProfile(
         skipsRows || rowRange.isEmpty() ? rowRange.spanRange(Range.ZERO) : rowRange,
         typicalFamily,
-        largestFamily,
+        families.apply(sample.getOrdinaryMissingSummary(), 2.0),
+        // A quotient of two of these needs unbiased sizes, not upper bounds.
+        sample.getMissingLargeFamilies().stream()
+            .map(summary -> families.apply(summary, 1.0))
+            .toList(),
         outlierRange,
         heavyKeyRange,
         sample.getHardRange(rangeOfRows),
         sample.hasCutOffPartitions()
             ? rangeOfRows.apply(sample.getCutOffSummary(), Extent.TOTAL)
             : Range.ZERO);
+  }
+
+  /**
+   * Removes from {@code family} what the manifest added to every partition over many batches, but
+   * keeps {@code excessFactor} times its excess over a typical one.
+   */
+  private static Range deflateFamily(
+      Range family, Range recordedTypical, Range typical, double excessFactor) {
+    if (!Double.isFinite(recordedTypical.getMagnitude())) {
+      return family;
+    }
+    Range excess =
+        new Range(
+            Math.min(0, family.low() - recordedTypical.low()),
+            Math.max(0, family.high() - recordedTypical.high()));
+    return family.intersectRange(typical.addRange(excess.scaleRange(excessFactor)));
   }
 
   private static Range sumOutliers(

@@ -6,10 +6,11 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.estimation.manifest.Covariate;
+import dev.cohash.estimation.manifest.OutlierPartitions;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,22 +23,21 @@ import java.util.stream.Collectors;
  *
  * @param covariates for the totals that do not use {@code rowCovariate}
  * @param smoothExpressions need the products of each pair of their totals
- * @param outliers the partitions whose rows are counted but not scaled
  */
 public record MomentDesign(
     Covariate rowCovariate,
     Map<Variable, Covariate> covariates,
     Set<Expression> smoothExpressions,
-    BitSet outliers) {
+    OutlierPartitions outliers) {
 
   /**
-   * Chooses the moments of one Aggregate.
+   * Chooses the moments of {@code aggregate}.
    *
    * @param totals the SUM and COUNT calls that add up over partitions, in terms of {@code source}
    * @param query the whole plan, whose expressions over the totals are linearized
    */
   public static MomentDesign designMoments(
-      RowSource source, List<AggregateCall> totals, PlanNode query) {
+      RowSource source, PlanNode.Aggregate aggregate, List<AggregateCall> totals, PlanNode query) {
     Set<Expression> smoothExpressions =
         SmoothFunction.findSmoothExpressions(
             query, totals.stream().map(AggregateCall::output).collect(Collectors.toSet()));
@@ -56,7 +56,12 @@ public record MomentDesign(
       }
     }
     return new MomentDesign(
-        source.getRowCovariate(), covariates, smoothExpressions, source.findOutliers(summands));
+        source.getRowCovariate(),
+        covariates,
+        smoothExpressions,
+        source
+            .analyzeFamilies()
+            .findGroupOutliers(summands, Plans.getReferencedVariables(aggregate)));
   }
 
   Covariate getCovariate(Variable total) {

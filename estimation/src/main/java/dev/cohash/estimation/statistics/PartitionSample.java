@@ -8,10 +8,10 @@ import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.ManifestProfile;
 import dev.cohash.estimation.manifest.NamedPartitions;
+import dev.cohash.estimation.manifest.OutlierPartitions;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.BitSet;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +26,6 @@ public final class PartitionSample {
   /** A family this many times the typical largest one is heavy by its rows, not by their values. */
   private static final double HEAVY_KEY_FACTOR = 5;
 
-  /** One heavy key may have this many times its proportional share of a group. */
-  private static final double MAX_CONCENTRATION = 10;
-
-  /** The same for all further heavy keys together. */
-  private static final double JOINT_CONCENTRATION = 2;
-
   /**
    * The sums of one covariate.
    *
@@ -39,10 +33,8 @@ public final class PartitionSample {
    * @param ratio the covariate of the partitions that are missing at random, relative to {@code
    *     sum}
    * @param cutOffRatio the same for the partitions that were cut off
-   * @param heavyKeyRatio the part of {@code ratio} that is due to heavy keys that spread over
+   * @param heavyKeys describes the part of {@code ratio} that is due to heavy keys that spread over
    *     groups
-   * @param maxHeavyKeyRatio what those keys may add to a group that they favor, relative to its
-   *     total
    */
   record Weights(
       int partitionCount,
@@ -50,11 +42,18 @@ public final class PartitionSample {
       double squares,
       double ratio,
       double cutOffRatio,
-      double heavyKeyRatio,
-      double maxHeavyKeyRatio) {}
+      HeavyKeyShares heavyKeys) {
+
+    /** Returns the probability that a given family is missing at random. */
+    double getMissingShare() {
+      return ratio / (1 + ratio);
+    }
+  }
 
   private final RowSource source;
   private final BitSet outliers;
+  private final BitSet oversizedOnly;
+  private final BitSet largeFamilies;
   private final boolean groupsFamilies;
   private final BitSet regular;
   private final BitSet missing = new BitSet();
@@ -72,15 +71,13 @@ public final class PartitionSample {
   private final Map<Covariate, Weights> weights = new HashMap<>();
   private final Weights rowWeights;
 
-  /**
-   * @param outliers the partitions whose rows are counted but not scaled
-   * @param groupsFamilies whether a whole family may fall into one group, or out of the result
-   */
   public PartitionSample(
-      RowSource source, FragmentResult result, BitSet outliers, boolean groupsFamilies) {
+      RowSource source, FragmentResult result, OutlierPartitions outlierPartitions) {
     this.source = source;
-    this.outliers = outliers;
-    this.groupsFamilies = groupsFamilies;
+    outliers = outlierPartitions.all();
+    oversizedOnly = outlierPartitions.oversizedOnly();
+    largeFamilies = outlierPartitions.largeFamilies();
+    groupsFamilies = outlierPartitions.groupsFamilies();
     Manifest manifest = source.getManifest();
     namedKeyCounts = NamedPartitions.countNamedKeys(source).orElse(null);
     for (int partition = 0; partition < manifest.partitions().size(); partition++) {
@@ -94,21 +91,13 @@ public final class PartitionSample {
     cutOff.and(missing);
     cutOffCount = cutOff.cardinality();
     if (!groupsFamilies) {
-      double typicalFamily =
-          source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY);
-      outliers.stream()
-          .filter(missing::get)
-          .filter(
-              partition ->
-                  source.getMaxRowCount(getSummary(partition), Extent.FAMILY)
-                      > HEAVY_KEY_FACTOR * typicalFamily)
-          .forEach(heavyKeys::set);
+      outliers.stream().filter(missing::get).filter(this::hasHeavyKey).forEach(heavyKeys::set);
     }
-    missingSummary = PartitionSummary.summarizePartitions(manifest, missing);
-    includedSummary = PartitionSummary.summarizePartitions(manifest, result.includedPartitions());
-    cutOffSummary = PartitionSummary.summarizePartitions(manifest, cutOff);
+    missingSummary = source.getProfile().summarizePartitions(missing);
+    includedSummary = source.getProfile().summarizePartitions(result.includedPartitions());
+    cutOffSummary = source.getProfile().summarizePartitions(cutOff);
     ordinaryMissingSummary =
-        PartitionSummary.summarizePartitions(manifest, subtractSets(missing, outliers));
+        source.getProfile().summarizePartitions(subtractSets(missing, outliers));
     rowWeights = getWeights(source.getRowCovariate());
   }
 
@@ -166,6 +155,13 @@ public final class PartitionSample {
     return rowWeights;
   }
 
+  /** Returns the rows of the largest family in {@code summary}, per row of a typical partition. */
+  double getFamilyShare(PartitionSummary summary) {
+    Covariate rows = source.getRowCovariate();
+    return (double) summary.getRowCount(rows.tableId(), Extent.FAMILY)
+        / Math.max(1, source.getProfile().getDistribution(rows).typicalValue());
+  }
+
   /** Returns the rows that are missing per seen row. */
   double getRowRatio() {
     return rowWeights.ratio() + rowWeights.cutOffRatio();
@@ -177,6 +173,15 @@ public final class PartitionSample {
         .filter(missing::get)
         .mapToObj(this::getSummary)
         .toList();
+  }
+
+  /**
+   * Returns the statistics of the missing ordinary partitions whose family may dominate a group.
+   */
+  List<PartitionSummary> getMissingLargeFamilies() {
+    return groupsFamilies
+        ? largeFamilies.stream().filter(missing::get).mapToObj(this::getSummary).toList()
+        : List.of();
   }
 
   /** Returns the statistics of the other missing outliers, whose rows spread over the groups. */
@@ -221,27 +226,67 @@ public final class PartitionSample {
       }
     }
     if (sum <= 0 || namedKeyCounts != null) {
-      return new Weights(regular.cardinality(), sum, squares, 0, 0, 0, 0);
+      return new Weights(regular.cardinality(), sum, squares, 0, 0, HeavyKeyShares.NONE);
     }
-    DoubleSummaryStatistics excess =
-        heavyKeys.stream()
-            .mapToDouble(partition -> Math.max(0, values[partition] - distribution.typicalValue()))
-            .summaryStatistics();
-    double maxExcess =
-        JOINT_CONCENTRATION * excess.getSum()
-            + (MAX_CONCENTRATION - JOINT_CONCENTRATION) * Math.max(0, excess.getMax());
+    HeavyKeyShares shares = measureHeavyKeys(distribution, sum);
     return new Weights(
         regular.cardinality(),
         sum,
         squares,
-        (randomSum + excess.getSum()) / sum,
+        randomSum / sum + shares.getExpectedRatio(),
         cutOffSum / sum,
-        excess.getSum() / sum,
-        maxExcess / sum);
+        shares);
+  }
+
+  private HeavyKeyShares measureHeavyKeys(ManifestProfile.Distribution distribution, double sum) {
+    HeavyKeyShares.Excess heavy = HeavyKeyShares.Excess.NONE;
+    HeavyKeyShares.Excess oversized = HeavyKeyShares.Excess.NONE;
+    int includedCount = 0;
+    double includedExcess = 0;
+    for (int partition : outliers.stream().toArray()) {
+      double excess =
+          Math.max(0, distribution.values()[partition] - distribution.typicalValue()) / sum;
+      if (!missing.get(partition)) {
+        includedCount++;
+        includedExcess += excess;
+      } else if (heavyKeys.get(partition)) {
+        double maxContribution = excess * getPairingFactor(getSummary(partition));
+        if (oversizedOnly.get(partition)) {
+          oversized = oversized.addPartition(excess, maxContribution);
+        } else {
+          heavy = heavy.addPartition(excess, maxContribution);
+        }
+      }
+    }
+    return new HeavyKeyShares(
+        heavy, oversized, includedCount * distribution.typicalValue() / sum, includedExcess);
+  }
+
+  /**
+   * Returns how many times more matches each row of the largest family of {@code outlier} may have
+   * than in a typical partition. It is 1 unless a join pairs many rows of a family with many.
+   */
+  private double getPairingFactor(PartitionSummary outlier) {
+    double factor = countMatches(outlier) / countMatches(source.getProfile().getTypicalSummary());
+    return factor > 1 && Double.isFinite(factor) ? factor : 1;
+  }
+
+  private double countMatches(PartitionSummary summary) {
+    return source.getMaxRowCount(summary, Extent.FAMILY)
+        / (double) summary.getRowCount(source.getRowCovariate().tableId(), Extent.FAMILY);
+  }
+
+  /** Returns whether an outlier partition is one by its rows, and not only by their values. */
+  private boolean hasHeavyKey(int partition) {
+    return oversizedOnly.get(partition)
+        || source.getMaxRowCount(getSummary(partition), Extent.FAMILY)
+            > HEAVY_KEY_FACTOR
+                * source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY);
   }
 
   private PartitionSummary getSummary(int partition) {
-    return source.getManifest().getEntry(partition).statistics()::getTable;
+    return PartitionSummary.describePartition(
+        source.getManifest().getEntry(partition).statistics()::getTable);
   }
 
   private static BitSet subtractSets(BitSet set, BitSet removed) {

@@ -2,6 +2,7 @@ package dev.cohash.estimation.statistics;
 
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
+import org.apache.commons.statistics.distribution.NormalDistribution;
 import org.apache.commons.statistics.distribution.TDistribution;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ final class ScoreInterval {
 
   /** Student's distribution hardly changes beyond this many degrees of freedom. */
   private static final int MAX_DEGREES = 200;
+
+  private static final NormalDistribution NORMAL = NormalDistribution.of(0, 1);
 
   /**
    * What the included partitions show about one group.
@@ -53,6 +56,16 @@ final class ScoreInterval {
   /** Returns whether an event is too rare for the interval to have to allow for it. */
   boolean isRare(double probability) {
     return probability < BoundingContext.RARE_EVENT_SHARE * errorRate;
+  }
+
+  /**
+   * Widens {@code margins} for an event of {@code probability} that shifts the error by {@code
+   * shift}. The rarer the event, the less of the ordinary margin has to be added to that shift.
+   */
+  Range allowForEvent(Range margins, Range shift, double probability) {
+    double tail = Math.min(0.5, errorRate / 2 / probability);
+    double share = NORMAL.inverseSurvivalProbability(tail) / getLargeSampleQuantile();
+    return margins.spanRange(shift.addRange(margins.scaleRange(share)));
   }
 
   double getQuantile(double degrees) {

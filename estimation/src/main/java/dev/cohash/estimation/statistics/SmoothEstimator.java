@@ -8,6 +8,9 @@ import java.util.List;
  * one combined value per partition, whose weights are the function's derivatives. Not thread-safe.
  */
 final class SmoothEstimator {
+  /** The standard errors by which a group may be smaller than its estimate. */
+  private static final double SIZE_DEVIATIONS = 3;
+
   private final SmoothFunction function;
   private final List<TotalEstimator> totals;
   private final double[][][] products;
@@ -108,12 +111,58 @@ final class SmoothEstimator {
         getPrior(group, maxEffectiveCount, minEffectiveCount)
             .spanRange(new Range(-typicalResidual, typicalResidual));
     double typicalStep = Math.sqrt(residualSquares / minEffectiveCount);
-    return interval
-        .computeMargins(
+    Range margins =
+        interval.computeMargins(
             weights.ratio(),
             new ScoreInterval.Evidence(
-                residualSquares, degrees, contributorCount, jumps, typicalStep))
-        .addRange(allowance);
+                residualSquares, degrees, contributorCount, jumps, typicalStep));
+    if (totals.stream().anyMatch(input -> input.lacksLargeFamily(interval))) {
+      margins =
+          interval.allowForEvent(
+              margins, getFamilyEffect(group, step, minEffectiveCount), weights.getMissingShare());
+    }
+    return margins.addRange(allowance);
+  }
+
+  /**
+   * Returns how far {@code step} moves if the group gains any one of the large missing families.
+   * That is little for an average, unless the values of the family are unusual.
+   */
+  private Range getFamilyEffect(int group, int step, double effectiveCount) {
+    // A family moves a quotient further if the rest of the group is smaller than its estimate.
+    double leverage =
+        1
+            + SIZE_DEVIATIONS
+                * Math.sqrt(totals.getFirst().getWeights().getMissingShare() / effectiveCount);
+    double value = function.getValue(step);
+    Range effect = Range.ZERO;
+    double[] lowPoint = new double[point.length];
+    double[] highPoint = new double[point.length];
+    for (int family = 0; family < getLargeFamilies(0).size(); family++) {
+      double part = 1;
+      for (int index = 0; index < point.length; index++) {
+        part =
+            Math.min(
+                part, totals.get(index).getFamilyPart(group, getLargeFamilies(index).get(family)));
+      }
+      for (int index = 0; index < point.length; index++) {
+        Range added = getLargeFamilies(index).get(family).scaleRange(leverage * part);
+        // A total of one sign, such as the count, has only one end that differs from zero.
+        lowPoint[index] = point[index] + (added.low() < 0 ? added.low() : added.high());
+        highPoint[index] = point[index] + (added.high() > 0 ? added.high() : added.low());
+      }
+      for (double[] moved : List.of(lowPoint, highPoint)) {
+        function.evaluateAt(moved);
+        double shift = function.getValue(step) - value;
+        effect = Double.isFinite(shift) ? effect.spanRange(new Range(shift, shift)) : effect;
+      }
+    }
+    function.evaluateAt(point);
+    return effect;
+  }
+
+  private List<Range> getLargeFamilies(int inputIndex) {
+    return totals.get(inputIndex).getProfile().largeFamilies();
   }
 
   /** Returns the effect of one unseen contribution of typical size but with extreme values. */

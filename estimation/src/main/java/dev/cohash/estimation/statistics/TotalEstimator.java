@@ -2,6 +2,7 @@ package dev.cohash.estimation.statistics;
 
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.manifest.Covariate;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ final class TotalEstimator {
 
   /** A missing family this many times the typical largest one is allowed for by itself. */
   private static final double LARGE_FAMILY_FACTOR = 3;
+
+  /** The tail of an ordinary distribution reaches this many times the typical largest family. */
+  private static final double ORDINARY_FAMILY_FACTOR = 5;
 
   /** This many contributions to a group show how large one can be. */
   private static final double CONCLUSIVE_CONTRIBUTION_COUNT = 100;
@@ -40,6 +44,11 @@ final class TotalEstimator {
   private final double[] maxMagnitudes;
   private final double grandTotal;
 
+  /** The share of a partition's covariate that a typical and the largest missing family hold. */
+  private final double typicalFamilyShare;
+
+  private final double largestFamilyShare;
+
   /** The size of an unseen contribution to a rare group, and the largest that is plausible. */
   private final Range typicalContribution;
 
@@ -64,6 +73,18 @@ final class TotalEstimator {
     covariateProducts = groups.readSums(measure.covariateProducts());
     maxMagnitudes = groups.readSums(measure.maxMagnitude());
     grandTotal = Arrays.stream(totals).map(Math::abs).sum();
+    // For a column sum, the profile's families are of the covariate itself and need no other limit.
+    boolean countsRows = measure.covariate().columnIndex() == Covariate.ROW_COUNT;
+    typicalFamilyShare =
+        countsRows
+            ? Math.min(
+                1, sample.getFamilyShare(sample.getSource().getProfile().getTypicalSummary()))
+            : 1;
+    largestFamilyShare =
+        countsRows
+            ? Math.min(
+                LARGE_FAMILY_FACTOR, sample.getFamilyShare(sample.getOrdinaryMissingSummary()))
+            : LARGE_FAMILY_FACTOR;
     int[] rareGroups =
         IntStream.range(0, totals.length)
             .filter(group -> supports[group] <= MAX_RARE_SUPPORT && squares[group] > 0)
@@ -145,9 +166,10 @@ final class TotalEstimator {
       return getUnseenRange(interval);
     }
     double estimate = getEstimate(group);
-    Range margins =
-        allowForLargeFamily(
-            group, interval.computeMargins(weights.ratio(), collectEvidence(group)), interval);
+    Range margins = interval.computeMargins(weights.ratio(), collectEvidence(group));
+    if (lacksLargeFamily(interval)) {
+      margins = allowForLargeFamilies(group, margins, interval);
+    }
     Range bounds = margins.addRange(getAllowance(group)).addOffset(estimate);
     // Only the hard bounds may have no width.
     double resolution = ValueEncoding.getMinimumMargin(estimate);
@@ -173,10 +195,16 @@ final class TotalEstimator {
         hard.low() < 0 && hard.high() > 0
             ? Math.sqrt(supports[group] * squares[group])
             : Math.abs(getScaledTotal(group));
-    return new Range(-absoluteTotal, absoluteTotal)
-        .scaleRange(weights.maxHeavyKeyRatio())
-        .intersectRange(hard)
-        .addOffset(-weights.heavyKeyRatio() * getScaledTotal(group))
+    HeavyKeyShares shares = weights.heavyKeys();
+    double total = getScaledTotal(group);
+    double deviation = shares.measureDeviation(total, outlierTotals[group]);
+    double minRatio = shares.getMinRatio(deviation);
+    Range uncertain =
+        new Range(-absoluteTotal, absoluteTotal)
+            .scaleRange(shares.getMaxRatio(deviation) - minRatio)
+            .intersectRange(hard);
+    return uncertain
+        .addOffset((minRatio - shares.getExpectedRatio()) * total)
         .spanRange(Range.ZERO);
   }
 
@@ -228,27 +256,28 @@ final class TotalEstimator {
 
     // The largest seen contribution, less what the covariate explains.
     double outward = (maxMagnitudes[group] - Math.abs(mean)) * unexplainedShare;
-    double inward = Math.min(Math.abs(mean), 2 * spread) * unexplainedShare;
+    // Values that cannot cross zero are skewed toward it by at most mean − variance / mean.
+    double maxInward =
+        mean == 0 ? 0 : Math.max(0, Math.abs(mean) - rawSpread * rawSpread / Math.abs(mean));
+    double inward = Math.min(maxInward, 2 * spread) * unexplainedShare;
     Range family = profile.typicalFamily();
     Range jumps =
         new Range(-(family.low() < 0 ? outward : inward), family.high() > 0 ? outward : inward);
+    // The largest of many contributions overstates their skewness, and more so the more there are.
+    if (outward > 0) {
+      jumps = jumps.scaleRange(Math.min(1, Math.sqrt(outward / Math.sqrt(residualSquares))));
+    }
     // A few contributions say little about the size of the next, so the manifest supplies a prior.
     jumps = jumps.spanRange(getPrior(group).scaleRange(1 / effectiveCount));
     double step = Math.sqrt(residualSquares / effectiveCount);
     if (residualSquares < NEGLIGIBLE_RESIDUAL_SHARE * squares[group]) {
       // The rare event is then a family that the query leaves out.
-      double omitted = Math.min(family.getMagnitude(), Math.abs(mean));
+      double omitted = Math.min(family.getMagnitude(), typicalFamilyShare * Math.abs(mean));
       jumps = jumps.spanRange(new Range(-omitted, omitted));
       // Half a step is added to each margin, and must hold the largest such family.
-      step =
-          Math.max(
-              step,
-              2
-                  * Math.max(
-                      omitted,
-                      Math.min(
-                          profile.largestFamily().getMagnitude(),
-                          LARGE_FAMILY_FACTOR * Math.abs(mean))));
+      double largestOmitted =
+          Math.min(profile.largestFamily().getMagnitude(), largestFamilyShare * Math.abs(mean));
+      step = Math.max(step, 2 * Math.max(omitted, largestOmitted));
     }
     return new ScoreInterval.Evidence(
         residualSquares, partitionCount - 1, getContributorCount(group), jumps, step);
@@ -263,26 +292,42 @@ final class TotalEstimator {
         : family.intersectRange(new Range(-fallback, fallback));
   }
 
+  /** A group that holds an exceptional family may hold an ordinary large one too. */
+  private Range allowForLargeFamilies(int group, Range margins, ScoreInterval interval) {
+    Range largest =
+        profile
+            .largestFamily()
+            .scaleRange(getFamilyPart(group, profile.largestFamily()))
+            .intersectRange(largestContribution);
+    Range ordinary = profile.typicalFamily().scaleRange(ORDINARY_FAMILY_FACTOR);
+    double probability = weights.getMissingShare();
+    Range ordinaryMargins =
+        largest.getMagnitude() > 2 * ordinary.getMagnitude()
+                && !interval.isRare(probability * probability)
+            ? interval.allowForEvent(margins, ordinary, probability)
+            : margins;
+    return interval.allowForEvent(ordinaryMargins, largest, probability);
+  }
+
+  /** Returns whether a missing family that is no outlier could by itself exceed a margin. */
+  boolean lacksLargeFamily(ScoreInterval interval) {
+    return sample.groupsFamilies()
+        && !interval.isRare(weights.getMissingShare())
+        && profile.largestFamily().getMagnitude()
+            > LARGE_FAMILY_FACTOR * profile.typicalFamily().getMagnitude();
+  }
+
   /**
-   * Widens margins that one missing family could exceed. It counts in full unless many
-   * contributions show that the group takes only a small part of each family.
+   * Returns the part of {@code family} that the group may take: all of it, unless many
+   * contributions to it or to other rare groups show that they take only a small part of each.
    */
-  private Range allowForLargeFamily(int group, Range margins, ScoreInterval interval) {
-    double typical = profile.typicalFamily().getMagnitude();
-    if (!sample.groupsFamilies()
-        || interval.isRare(weights.ratio() / (1 + weights.ratio()))
-        || !(profile.largestFamily().getMagnitude() > LARGE_FAMILY_FACTOR * typical)) {
-      return margins;
-    }
+  double getFamilyPart(int group, Range family) {
     double uncertainty =
         Math.pow(
             Math.max(1, CONCLUSIVE_CONTRIBUTION_COUNT / Math.max(1, getEffectiveCount(group))), 2);
-    Range family =
-        profile
-            .largestFamily()
-            .scaleRange(Math.min(1, uncertainty * maxMagnitudes[group] / typical));
-    // The family adds to the ordinary error, of which one side then needs less than its margin.
-    return margins.spanRange(
-        family.intersectRange(largestContribution).addRange(margins.scaleRange(0.75)));
+    double ownPart = uncertainty * maxMagnitudes[group] / profile.typicalFamily().getMagnitude();
+    double pooledPart = largestContribution.getMagnitude() / family.getMagnitude();
+    // A quotient of zeros or infinities is no evidence.
+    return Math.min(ownPart < 1 ? ownPart : 1, pooledPart < 1 ? pooledPart : 1);
   }
 }

@@ -88,9 +88,8 @@ public final class UnseenRowEstimator {
       ranges.put(call.output(), range);
       ranges.put(createIsNull(call.output()), new Range(0, skipsRows && !isCount ? 1 : 0));
     }
-    smoothExpressions.forEach(
-        expression ->
-            ranges.put(expression, GroupEstimator.findAverageRange(expression, aggregate, source)));
+    KnownFormulas formulas = new KnownFormulas(aggregate, source);
+    smoothExpressions.forEach(expression -> ranges.put(expression, formulas.findRange(expression)));
     smoothExpressions.forEach(expression -> ranges.remove(expression, Range.UNBOUNDED));
     double clusterSize =
         1 + (double) singletonCount / Math.max(1, sample.getRowWeights().partitionCount());

@@ -170,7 +170,7 @@ final class ValueSetEstimator {
         interval.getQuantile(weights.partitionCount() - 1),
         1,
         rows.outlierRange().high(),
-        CUT_OFF_FACTOR * weights.cutOffRatio() + weights.maxHeavyKeyRatio(),
+        CUT_OFF_FACTOR * weights.cutOffRatio() + weights.heavyKeys().getMaxRatio(1),
         getMissingRange(call));
   }
 
@@ -217,7 +217,9 @@ final class ValueSetEstimator {
           double clusterSize =
               1 + novelty * Math.max(0, Math.max(rowSquares[group] / rowCounts[group], prior) - 1);
           double ratio =
-              weights.ratio() + CUT_OFF_FACTOR * weights.cutOffRatio() + weights.maxHeavyKeyRatio();
+              weights.ratio()
+                  + CUT_OFF_FACTOR * weights.cutOffRatio()
+                  + weights.heavyKeys().getMaxRatio(1);
           double high =
               interval.computeCountLimit(singletons[group], ratio, clusterSize)
                   + profile.outlierRange().high();

@@ -122,11 +122,7 @@ final class InProcessWarehouse implements AutoCloseable {
       Path directory, int partitionCount, SkewedSales sales, int batchCount) {
     InProcessWarehouse warehouse =
         new InProcessWarehouse(directory, partitionCount, SkewedSales.getSchemaStatements());
-    for (String table : SkewedSales.TABLE_NAMES) {
-      sales
-          .createBatches(table, batchCount)
-          .forEach(batch -> warehouse.loadBatch(Map.of(table, batch)));
-    }
+    sales.createBatches(batchCount).forEach(warehouse::loadBatch);
     return warehouse;
   }
 

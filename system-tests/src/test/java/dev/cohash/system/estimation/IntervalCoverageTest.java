@@ -141,9 +141,11 @@ final class IntervalCoverageTest {
               .sorted(Comparator.comparingDouble(partition -> -delays[partition]))
               .limit(missingCount)
               .forEach(missing::set);
-          report
-              .getTally("region total", missingCount + " missing")
-              .addAnswer(warehouse.runQuery(sql, Map.of(reason, missing)), truth);
+          report.addAnswer(
+              "region total",
+              missingCount + " missing",
+              warehouse.runQuery(sql, Map.of(reason, missing)),
+              truth);
         }
       }
     }
@@ -163,9 +165,8 @@ final class IntervalCoverageTest {
         for (int draw = 0; draw < drawCount; draw++) {
           Map<MissingReason, BitSet> missing =
               Map.of(MissingReason.DOWN, warehouse.drawMissingPartitions(percent, random));
-          report
-              .getTally(query.name(), String.valueOf(percent))
-              .addAnswer(warehouse.runQuery(sql, missing), truth);
+          report.addAnswer(
+              query.name(), String.valueOf(percent), warehouse.runQuery(sql, missing), truth);
         }
       }
     }
