@@ -1,6 +1,5 @@
 package dev.cohash.bench.check;
 
-import com.google.common.math.Quantiles;
 import com.google.common.primitives.Doubles;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -96,7 +95,9 @@ public final class AnswerCheck {
     if (halfWidths.isEmpty()) {
       return 0;
     }
-    return Quantiles.median().compute(halfWidths);
+    // Sorted, because quickselect takes quadratic time on the equal widths of an exact answer.
+    double[] sorted = halfWidths.stream().mapToDouble(Double::doubleValue).sorted().toArray();
+    return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
   }
 
   private void checkLabels() {
