@@ -79,6 +79,7 @@ final class BatchCommitter {
             new RemovalMeasurement(context, state, staged.stagingId())
                 .subtractRemovedRows(staged.deltas(), staged.removingPartitions());
         context.checkCancellation();
+        long commitStartNanos = System.nanoTime();
         switch (context
             .metadata()
             .commitBatch(
@@ -91,6 +92,10 @@ final class BatchCommitter {
                     routing.splitRows()))) {
           case CommitResult.Committed(long loadVersion) -> {
             openStagingId = null;
+            LOG.info(
+                "Committed load version {}: log and nodes {} ms",
+                loadVersion,
+                (System.nanoTime() - commitStartNanos) / 1_000_000);
             return new LoadResult(loadVersion, false);
           }
           case CommitResult.Duplicate(long loadVersion) -> {

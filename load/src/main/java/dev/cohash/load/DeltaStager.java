@@ -1,6 +1,7 @@
 package dev.cohash.load;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.PartitionDelta;
@@ -17,7 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 
 /**
@@ -33,9 +35,10 @@ final class DeltaStager {
   private final SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
   private final SpoolFile spool;
   private final Map<Integer, List<Integer>> holdersByPartition = new HashMap<>();
-  private final List<DeltaTransfer> transfers = new ArrayList<>();
+  private final Set<DeltaTransfer> transfers = new HashSet<>();
   private final Map<Integer, Long> retryNanosByNode = new HashMap<>();
-  private final Semaphore completions = new Semaphore(0);
+  private final BlockingQueue<DeltaTransfer> completions = new LinkedBlockingQueue<>();
+  private final StragglerDetector stragglers = new StragglerDetector();
   private String lastFailure = "too few nodes are up";
 
   DeltaStager(
@@ -64,7 +67,7 @@ final class DeltaStager {
               partitionIndex ->
                   replicas.put(
                       partitionIndex,
-                      getReplicas(partitionIndex).filter(context.isNodeUp()::test).toList()));
+                      getReplicas(partitionIndex).filter(context.nodes()::isUp).toList()));
       startTransfers(replicas);
       awaitCopies();
     } finally {
@@ -83,9 +86,8 @@ final class DeltaStager {
     long timeoutNanos = context.availabilityTimeout().toNanos();
     long progressNanos = System.nanoTime();
     while (true) {
-      transfers.removeIf(this::consumeCompletion);
-      List<DeltaTransfer> timely =
-          transfers.stream().filter(transfer -> !transfer.isSlow()).toList();
+      Set<DeltaTransfer> timely =
+          transfers.stream().filter(transfer -> !transfer.isSlow(stragglers)).collect(toSet());
       List<Integer> incomplete =
           deltas.keySet().stream()
               .filter(partitionIndex -> getHolders(partitionIndex).size() < requiredCount)
@@ -106,12 +108,12 @@ final class DeltaStager {
                     lastFailure));
       }
       startTransfers(chooseSubstitutes(incomplete, timely, requiredCount));
-      context.awaitCompletion(completions);
+      context.awaitCompletions(completions).forEach(this::consumeCompletion);
     }
   }
 
   private Map<Integer, List<Integer>> chooseSubstitutes(
-      List<Integer> incomplete, List<DeltaTransfer> timely, int requiredCount) {
+      List<Integer> incomplete, Set<DeltaTransfer> timely, int requiredCount) {
     Map<Integer, List<Integer>> expectedHolders = new HashMap<>();
     incomplete.forEach(
         partitionIndex ->
@@ -154,10 +156,11 @@ final class DeltaStager {
             nodeId ->
                 !holders.contains(nodeId)
                     && !slowNodeIds.contains(nodeId)
-                    && context.isNodeUp().test(nodeId))
+                    && context.nodes().isUp(nodeId))
         .filter(nodeId -> nowNanos - retryNanosByNode.getOrDefault(nodeId, nowNanos) >= 0)
         .min(
             Comparator.comparing((Integer nodeId) -> retryNanosByNode.containsKey(nodeId))
+                .thenComparing(nodeId -> !context.nodes().isResponsive(nodeId))
                 .thenComparing(nodeId -> hosts.contains(state.getNode(nodeId).host())));
   }
 
@@ -173,29 +176,28 @@ final class DeltaStager {
     deltasByNode.forEach(
         (nodeId, nodeDeltas) -> {
           DeltaTransfer transfer = new DeltaTransfer(context, stagingId, nodeId, nodeDeltas, spool);
-          var _ = transfer.getCompletion().whenComplete((_, _) -> completions.release());
+          var _ = transfer.getCompletion().whenComplete((_, _) -> completions.add(transfer));
           transfers.add(transfer);
+          stragglers.recordRequest();
         });
   }
 
-  private boolean consumeCompletion(DeltaTransfer transfer) {
-    if (!transfer.getCompletion().isDone()) {
-      return false;
-    }
+  private void consumeCompletion(DeltaTransfer transfer) {
+    transfers.remove(transfer);
     if (transfer.getCompletion().isCompletedExceptionally()) {
       lastFailure =
           "node %d: %s"
               .formatted(
                   transfer.getNodeId(), transfer.getCompletion().exceptionNow().getMessage());
       retryNanosByNode.put(transfer.getNodeId(), System.nanoTime() + RETRY_DELAY_NANOS);
-      return true;
+      return;
     }
+    stragglers.recordResponse(transfer.getElapsedNanos());
     for (int partitionIndex : transfer.getPartitionIndexes()) {
       if (!getHolders(partitionIndex).contains(transfer.getNodeId())) {
         getHolders(partitionIndex).add(transfer.getNodeId());
       }
     }
-    return true;
   }
 
   /** Returns the nodes that serve a partition or are about to. */

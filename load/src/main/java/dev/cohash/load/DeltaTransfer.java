@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Streams the deltas of some partitions to one node, piece by piece, on a virtual thread. */
 final class DeltaTransfer {
@@ -22,6 +23,8 @@ final class DeltaTransfer {
 
   private static final double MIN_BYTES_PER_SECOND = 10e6;
 
+  private record Piece(CompletableFuture<?> response, long startNanos, long timeoutNanos) {}
+
   private final LoadContext context;
   private final long stagingId;
   private final long transferId = ThreadLocalRandom.current().nextLong();
@@ -31,8 +34,8 @@ final class DeltaTransfer {
   private final CompletableFuture<Void> completion;
   private int pieceIndex;
   private long sentBytes;
-  private volatile long slowAfterNanos;
-  private volatile boolean awaitingResponse;
+  private volatile long firstPieceNanos;
+  private volatile @Nullable Piece sentPiece;
   private volatile boolean abandoned;
 
   DeltaTransfer(
@@ -62,10 +65,22 @@ final class DeltaTransfer {
     return completion;
   }
 
+  /** Returns the time since the transfer sent its first piece. */
+  long getElapsedNanos() {
+    return System.nanoTime() - firstPieceNanos;
+  }
+
   /** Returns whether the batch should no longer count on this transfer, which may yet succeed. */
-  boolean isSlow() {
-    return !context.isNodeUp().test(nodeId)
-        || (awaitingResponse && System.nanoTime() - slowAfterNanos > 0);
+  boolean isSlow(StragglerDetector stragglers) {
+    Piece piece = sentPiece;
+    if (piece == null || piece.response().isDone()) {
+      return !context.nodes().isUp(nodeId);
+    }
+    long waitingNanos = System.nanoTime() - piece.startNanos();
+    if (context.nodes().isResponsive(nodeId) && stragglers.isStraggler(waitingNanos)) {
+      context.nodes().addStraggler(nodeId, piece.response());
+    }
+    return !context.nodes().isResponsive(nodeId) || waitingNanos > piece.timeoutNanos();
   }
 
   /** Sends no further piece. */
@@ -109,23 +124,25 @@ final class DeltaTransfer {
               .toList();
       sentBytes += pieceBytes;
       // The last piece also waits for the fsync of all earlier ones.
-      slowAfterNanos =
-          System.nanoTime()
-              + SLOW_PIECE_TIME.toNanos()
+      long timeoutNanos =
+          SLOW_PIECE_TIME.toNanos()
               + (long) (1e9 * (last ? sentBytes : pieceBytes) / MIN_BYTES_PER_SECOND);
-      awaitingResponse = true;
+      long startNanos = System.nanoTime();
+      if (pieceIndex == 0) {
+        firstPieceNanos = startNanos;
+      }
       response =
           context.sendRequest(
               nodeId, new StageDeltas(nodeId, stagingId, transferId, pieceIndex++, last, bytes));
+      sentPiece = new Piece(response, startNanos, timeoutNanos);
       // A stalled node must not keep the budget from its substitutes.
       response
           .handle((_, _) -> true)
-          .completeOnTimeout(false, slowAfterNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+          .completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS)
           .join();
     } finally {
       context.transferKibibytes().release(kibibytes);
     }
     response.join();
-    awaitingResponse = false;
   }
 }

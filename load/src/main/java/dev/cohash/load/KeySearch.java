@@ -90,6 +90,16 @@ final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys.Partit
   }
 
   @Override
+  int countKeys(List<Integer> partitionIndexes) {
+    // Arrays are distinct by identity.
+    return partitionIndexes.stream()
+        .map(partitionIndex -> requireNonNull(keyIndexesByPartition.get(partitionIndex)))
+        .distinct()
+        .mapToInt(keyIndexes -> keyIndexes.length)
+        .sum();
+  }
+
+  @Override
   Map<Integer, FindKeys.PartitionResult> getAnswers(FindKeys.Response response) {
     return Maps.uniqueIndex(response.results(), FindKeys.PartitionResult::partitionIndex);
   }

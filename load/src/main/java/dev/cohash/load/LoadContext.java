@@ -1,6 +1,6 @@
 package dev.cohash.load;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Queues;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.MetadataService;
@@ -10,11 +10,13 @@ import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 
 /**
  * The services that one batch uses.
@@ -26,15 +28,14 @@ import java.util.function.IntPredicate;
 record LoadContext(
     MetadataService metadata,
     Transport transport,
-    IntPredicate isNodeUp,
+    NodeSuspicions nodes,
     Path spoolDirectory,
     Executor cpuExecutor,
     int parallelism,
     Semaphore transferKibibytes,
     Duration availabilityTimeout,
     BooleanSupplier isCancelled) {
-  static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
   /** Sends {@code request} to the latest known address of a node. */
@@ -54,11 +55,13 @@ record LoadContext(
     }
   }
 
-  /** Waits until {@code completions} has a permit, or at most the poll interval. */
-  void awaitCompletion(Semaphore completions) {
+  /** Removes the elements of {@code completions}, waiting at most the poll interval for one. */
+  <T> List<T> awaitCompletions(BlockingQueue<T> completions) {
     checkCancellation();
-    var _ = Uninterruptibles.tryAcquireUninterruptibly(completions, POLL_INTERVAL);
-    completions.drainPermits();
+    List<T> completed = new ArrayList<>();
+    Queues.drainUninterruptibly(completions, completed, 1, POLL_INTERVAL);
+    completions.drainTo(completed);
+    return completed;
   }
 
   static SqlException createRetryableError(String problem) {

@@ -25,7 +25,7 @@ public final class LoadService implements AutoCloseable {
 
   private final MetadataService metadata;
   private final Transport transport;
-  private final IntPredicate isNodeUp;
+  private final NodeSuspicions nodes;
   private final Path spoolDirectory;
   private final int parallelism;
   private final ExecutorService cpuExecutor;
@@ -36,7 +36,7 @@ public final class LoadService implements AutoCloseable {
       throws IOException {
     this.metadata = metadata;
     this.transport = transport;
-    this.isNodeUp = isNodeUp;
+    this.nodes = new NodeSuspicions(isNodeUp);
     this.spoolDirectory = Files.createDirectories(spoolDirectory);
     Runtime runtime = Runtime.getRuntime();
     this.parallelism =
@@ -63,7 +63,7 @@ public final class LoadService implements AutoCloseable {
     return new LoadContext(
         metadata,
         transport,
-        isNodeUp,
+        nodes,
         spoolDirectory,
         cpuExecutor,
         parallelism,

@@ -56,6 +56,11 @@ final class RemovalMeasurement
   }
 
   @Override
+  int countKeys(List<Integer> partitionIndexes) {
+    return 0;
+  }
+
+  @Override
   Map<Integer, PartitionStatistics> getAnswers(MeasureRemovals.Response response) {
     return response.statisticsByPartition();
   }
