@@ -13,6 +13,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.storage.kernel.DecodingWorkload;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
@@ -36,6 +37,8 @@ class RandomPlanTest {
 
   @BeforeAll
   static void loadDatabase(@TempDir Path directory) {
+    // Selections inside the decoder exist only as SIMD kernels.
+    DecodingWorkload.TIERING.skipWarmUp();
     database = new TestDatabase(directory);
     database.loadBatch(0, 1800);
     database.loadBatch(0, 500);

@@ -86,6 +86,11 @@ public final class ColumnReader {
         : new ValueBounds(Long.MIN_VALUE, Long.MAX_VALUE, bounds.mayHaveNulls());
   }
 
+  /** Returns another reader of this column, or null if its values are not long-encoded. */
+  public @Nullable OffsetReader createOffsetReader() {
+    return type.hasLongEncoding() ? new OffsetReader(columnIndex, decoder) : null;
+  }
+
   private boolean hasPackedValues() {
     return type.hasLongEncoding() || type.kind().isText() || type.kind().isFloatingPoint();
   }

@@ -26,7 +26,6 @@ public final class TableSnapshot {
   private final @Nullable TableSnapshot parent;
   private final Map<ColumnDecoder.Key, WeakReference<ColumnDecoder>> decodedColumns =
       new ConcurrentHashMap<>();
-  private volatile @Nullable Boolean childrenContiguous;
 
   TableSnapshot(List<Segment> segments, Bitmap deletedRows, @Nullable TableSnapshot parent) {
     this.segments = segments.toArray(new Segment[0]);
@@ -59,24 +58,6 @@ public final class TableSnapshot {
    */
   public boolean isSortedByParent() {
     return segments.length > 0 && segments[0].getSortColumn() == TableLayout.PARENT_COLUMN;
-  }
-
-  /** Returns whether the rows of each parent are adjacent, with parents in ascending order. */
-  public boolean areChildrenContiguous() {
-    Boolean result = childrenContiguous;
-    if (result == null) {
-      result = isSortedByParent();
-      ParentReader reader = new ParentReader();
-      long previousMax = -1;
-      for (int index = 0; result && segments.length > 1 && index < segments.length; index++) {
-        ValueBounds bounds =
-            reader.readBounds(this, segmentStarts[index], segments[index].getRowCount());
-        result = bounds.min() > previousMax;
-        previousMax = Math.max(previousMax, bounds.max());
-      }
-      childrenContiguous = result;
-    }
-    return result;
   }
 
   public boolean hasDeletedRows() {

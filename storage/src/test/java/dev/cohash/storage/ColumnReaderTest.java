@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
+import dev.cohash.storage.kernel.BitUnpacker;
 import dev.cohash.storage.kernel.DecodingWorkload;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -123,7 +125,6 @@ class ColumnReaderTest {
     TableSnapshot orders = loader.getSnapshot(store, 0).getTable(RetailRows.ORDERS);
     TableSnapshot lines = loader.getSnapshot(store, 0).getTable(RetailRows.LINES);
 
-    assertThat(lines.areChildrenContiguous()).isTrue();
     assertThat(new ColumnReader(2, DataType.DATE).readBounds(orders, 0, 1024).max())
         .isLessThan(RetailRows.DAY_COUNT / 15);
     assertThat(new ParentReader().readBounds(lines, 0, 1024).max()).isLessThan(400);
@@ -155,6 +156,39 @@ class ColumnReaderTest {
     assertThat(readRows(table, types).equals(rows))
         .as("%d rows of %s in partition %d", rowCount, type, partitionIndex)
         .isTrue();
+    assertOffsets(table, type);
     return table;
+  }
+
+  /** Selects and reads random ranges as offsets, where they have that form. */
+  private void assertOffsets(TableSnapshot table, DataType type) {
+    ColumnReader reader = new ColumnReader(1, type);
+    OffsetReader offsetReader = reader.createOffsetReader();
+    for (int round = 0; offsetReader != null && round < 5; round++) {
+      int start = random.nextInt(table.getOrdinalCount());
+      int count =
+          round == 0
+              ? table.getOrdinalCount() - start
+              : 1 + random.nextInt(table.getOrdinalCount() - start);
+      ValueBounds bounds = offsetReader.openRange(table, start, count);
+      if (bounds == null) {
+        continue;
+      }
+      long[] values = ((LongVector) reader.readRange(table, start, count)).values();
+      long low = values[random.nextInt(count)];
+      long high = Math.max(low, values[random.nextInt(count)]);
+      boolean[] flags = new boolean[count];
+      IntStream.range(0, count).forEach(row -> flags[row] = random.nextInt(4) > 0);
+      int[] expected =
+          IntStream.range(0, count)
+              .filter(row -> flags[row] && values[row] >= low && values[row] <= high)
+              .map(row -> (int) (values[row] - bounds.min()))
+              .toArray();
+      int[] offsets = new int[count + BitUnpacker.ARRAY_PADDING];
+
+      assertThat(offsetReader.selectRange(low, high, flags)).isEqualTo(expected.length);
+      offsetReader.readOffsets(flags, offsets);
+      assertThat(Arrays.copyOf(offsets, expected.length)).isEqualTo(expected);
+    }
   }
 }

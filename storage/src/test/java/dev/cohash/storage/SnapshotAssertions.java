@@ -206,10 +206,7 @@ final class SnapshotAssertions {
         assertThat(table.isDeleted(ordinal) || !parent.isDeleted(parents[ordinal])).isTrue();
       }
     }
-    if (table.areChildrenContiguous()) {
-      assertThat(IntStream.of(parents).limit(keys.size()).filter(ordinal -> ordinal >= 0).toArray())
-          .isSorted();
-    }
+
     int[] ordinals = new Random(keys.size()).ints(7, -1, keys.size()).toArray();
     assertThat(new ParentReader().gatherRows(table, ordinals, ordinals.length))
         .startsWith(

@@ -28,10 +28,11 @@ final class BoxedGroups {
   }
 
   void addRows(GroupedRows rows, Vector values, DataType type) {
+    int[] groups = rows.getGroups();
     for (int row = 0; row < rows.rowCount(); row++) {
       Object value = values.getValue(type, row);
       if (value != null) {
-        addValue(rows.groups()[row], value);
+        addValue(groups[row], value);
       }
     }
   }

@@ -38,7 +38,8 @@ final class CollectingAccumulator implements Accumulator {
   @Override
   public void mergeGroups(Accumulator other, GroupedRows mapping) {
     Batch otherTuples = ((CollectingAccumulator) other).tuples.getBatch();
-    adapter.replayTuples(otherTuples, group -> mapping.groups()[group], mapping.groupCount(), this);
+    adapter.replayTuples(
+        otherTuples, group -> mapping.getGroups()[group], mapping.groupCount(), this);
   }
 
   @Override

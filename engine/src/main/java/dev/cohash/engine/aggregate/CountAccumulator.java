@@ -26,7 +26,7 @@ final class CountAccumulator implements Accumulator {
     totalRowCount += rowCount;
     boolean[] nulls = hasArgument ? arguments.getColumn(0).nulls() : null;
     if (nulls == null) {
-      counts.addOnes(rows);
+      counts.addValues(rows, null, 1);
       return;
     }
     long[] values = limits.growArray(increments, rowCount);
@@ -35,14 +35,14 @@ final class CountAccumulator implements Accumulator {
     for (int row = 0; row < rowCount; row++) {
       values[row] ^= 1;
     }
-    counts.addValues(rows, values);
+    counts.addValues(rows, values, 1);
   }
 
   @Override
   public void mergeGroups(Accumulator other, GroupedRows mapping) {
     LongVector partialCounts = (LongVector) other.computeResults(mapping.rowCount());
     totalRowCount += partialCounts.max();
-    counts.addValues(mapping, partialCounts.values());
+    counts.addValues(mapping, partialCounts.values(), partialCounts.max());
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.cohash.engine.aggregate;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.group.GroupTable;
@@ -20,7 +19,7 @@ final class DistinctAccumulator implements Accumulator {
   private final @Nullable LongSupplier epochCounter;
   private final TupleAdapter adapter;
   private final GroupTable tuples;
-  private final int[] tupleIds = new int[Chunks.CHUNK_SIZE];
+
   private long epoch;
 
   DistinctAccumulator(
@@ -40,7 +39,7 @@ final class DistinctAccumulator implements Accumulator {
       epoch = epochCounter.getAsLong();
       flushTuples(rows.groupCount());
     }
-    tuples.insertKeys(adapter.createTuples(rows, arguments), rows.rowCount(), tupleIds);
+    tuples.insertKeys(adapter.createTuples(rows, arguments), rows.rowCount());
   }
 
   @Override
@@ -49,7 +48,7 @@ final class DistinctAccumulator implements Accumulator {
     if (epochCounter == null) {
       Batch otherTuples = source.tuples.getKeys();
       adapter.replayTuples(
-          otherTuples, group -> mapping.groups()[group], mapping.groupCount(), this);
+          otherTuples, group -> mapping.getGroups()[group], mapping.groupCount(), this);
     } else {
       source.flushTuples(mapping.rowCount());
       delegate.mergeGroups(source.delegate, mapping);

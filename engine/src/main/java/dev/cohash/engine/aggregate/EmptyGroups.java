@@ -31,7 +31,7 @@ final class EmptyGroups {
       return;
     }
     boolean[] flags = extendFlags(rows.groupCount());
-    int[] groups = rows.groups();
+    int[] groups = rows.getGroups();
     int rowCount = rows.rowCount();
     if (rows.hasFewGroups()) {
       markFewGroups(rows, nulls, flags);
@@ -57,7 +57,7 @@ final class EmptyGroups {
   }
 
   private void markFewGroups(GroupedRows rows, boolean @Nullable [] nulls, boolean[] flags) {
-    int[] groups = rows.groups();
+    int[] groups = rows.getGroups();
     for (int row = 0; row < rows.rowCount(); row++) {
       if (flags[groups[row]] && (nulls == null || !nulls[row])) {
         flags[groups[row]] = false;

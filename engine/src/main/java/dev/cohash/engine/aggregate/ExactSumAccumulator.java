@@ -97,7 +97,7 @@ final class ExactSumAccumulator implements Accumulator {
       values = nonNullValues;
     }
     if (maxMagnitude < MAX_UNCHECKED_MAGNITUDE) {
-      sums.addValues(rows, values);
+      sums.addValues(rows, values, Math.max(Math.abs(longs.min()), Math.abs(longs.max())));
     } else {
       addChecked(rows, values);
     }
@@ -105,7 +105,7 @@ final class ExactSumAccumulator implements Accumulator {
 
   private void addChecked(GroupedRows rows, long[] values) {
     long[] output = sums.getSums(rows.groupCount());
-    int[] groups = rows.groups();
+    int[] groups = rows.getGroups();
     for (int row = 0; row < rows.rowCount(); row++) {
       long value = values[row];
       int group = groups[row];

@@ -111,7 +111,6 @@ final class ExtremeAccumulator implements Accumulator {
     long[] output = extremes;
     long[] values = input.values();
     boolean[] nulls = input.nulls();
-    int[] groups = rows.groups();
     int rowCount = rows.rowCount();
     if (rows.hasFewGroups()) {
       // Most chunks cannot change any group, as their bounds show.
@@ -119,6 +118,7 @@ final class ExtremeAccumulator implements Accumulator {
       if (chunkExtreme <= Kernels.getCurrent().computeBounds(output, rows.groupCount()).min()) {
         return;
       }
+      int[] groups = rows.getGroups();
       for (int row = 0; row < rowCount; row++) {
         long value = values[row] ^ complement;
         if (value > output[groups[row]] && (nulls == null || !nulls[row])) {
@@ -127,6 +127,7 @@ final class ExtremeAccumulator implements Accumulator {
       }
       return;
     }
+    int[] groups = rows.getGroups();
     for (int row = 0; row < rowCount; row++) {
       long value = nulls != null && nulls[row] ? Long.MIN_VALUE : values[row] ^ complement;
       output[groups[row]] = Math.max(output[groups[row]], value);

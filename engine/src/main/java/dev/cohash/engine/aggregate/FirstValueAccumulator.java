@@ -27,7 +27,7 @@ final class FirstValueAccumulator implements Accumulator {
 
   /** Selects the first row of each group from {@code firstGroup} on, and returns their count. */
   static int selectFirstRows(GroupedRows rows, int firstGroup, int[] selection) {
-    int[] groups = rows.groups();
+    int[] groups = rows.getGroups();
     int selectedCount = 0;
     for (int row = 0; row < rows.rowCount(); row++) {
       selection[selectedCount] = row;

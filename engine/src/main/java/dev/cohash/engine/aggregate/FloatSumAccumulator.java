@@ -29,7 +29,7 @@ final class FloatSumAccumulator implements Accumulator {
     double[] output = sums;
     double[] values = input.values();
     boolean[] nulls = input.nulls();
-    int[] groups = rows.groups();
+    int[] groups = rows.getGroups();
     int rowCount = rows.rowCount();
     if (nulls != null) {
       for (int row = 0; row < rowCount; row++) {

@@ -11,6 +11,7 @@ import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.RowPredicate;
+import dev.cohash.engine.group.GroupRuns;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ final class GroupedCalls {
   private final GatheredColumns selectedColumns;
   private final int[] selection = new int[CHUNK_SIZE];
   private final int[] selectedGroups = new int[CHUNK_SIZE];
-  private final int[] stripes = new int[CHUNK_SIZE];
+  private final ChunkSums sums = new ChunkSums();
   private int groupCount;
 
   GroupedCalls(
@@ -58,15 +59,17 @@ final class GroupedCalls {
   }
 
   /** Adds the current chunk of {@code input}, and may shrink that chunk. */
-  void addRows(GroupedRows rows, Operator input) {
-    unfilteredCalls.addRows(rows.addStripes(stripes), input);
+  void addRows(GroupRuns groups, int rowCount, int totalGroupCount, Operator input) {
+    GroupedRows rows = new GroupedRows(groups::getRowGroups, rowCount, totalGroupCount, true, sums);
+    unfilteredCalls.addRows(rows, input);
+    sums.completeSums(rows, groups);
     for (FilteredCalls filtered : filteredCalls) {
       int selectedCount = filtered.filter().selectRows(input, rows.rowCount(), selection);
       if (selectedCount > 0) {
         selectedColumns.bindRows(input, selection, selectedCount);
-        filtered
-            .calls()
-            .addRows(selectRows(rows, selectedCount).addStripes(stripes), selectedColumns);
+        GroupedRows selectedRows = selectRows(rows, selectedCount).withSums(sums);
+        filtered.calls().addRows(selectedRows, selectedColumns);
+        sums.completeSums(selectedRows, null);
       }
     }
     if (rows.groupCount() > groupCount && !firstRowCalls.isEmpty()) {
@@ -112,7 +115,7 @@ final class GroupedCalls {
   }
 
   private GroupedRows selectRows(GroupedRows rows, int selectedCount) {
-    Chunks.gatherInts(rows.groups(), selection, selectedCount, selectedGroups);
+    Chunks.gatherInts(rows.getGroups(), selection, selectedCount, selectedGroups);
     return new GroupedRows(selectedGroups, selectedCount, rows.groupCount(), false);
   }
 }

@@ -10,6 +10,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.group.GroupRuns;
 import dev.cohash.engine.group.GroupTable;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
@@ -27,7 +28,7 @@ public final class HashAggregation implements Sink<HashAggregation> {
   private final GroupTable table;
   private final GroupedCalls calls;
   private final GatheredColumns mergedKeys;
-  private final int[] groups = new int[CHUNK_SIZE];
+
   private int[] groupMapping = {};
 
   public HashAggregation(
@@ -42,7 +43,7 @@ public final class HashAggregation implements Sink<HashAggregation> {
     int[] keyColumnIndexes = Layouts.getColumnIndexes(aggregate.keys(), layout);
     outputTypes = Layouts.getTypes(aggregate.getOutputs());
     hasKeys = !keyTypes.isEmpty();
-    keys = keyIndex -> input.getColumn(keyColumnIndexes[keyIndex]);
+    keys = input.selectColumns(keyColumnIndexes);
     table = GroupTable.createTable(keyTypes, limits);
     calls = new GroupedCalls(aggregate.calls(), layout, distinctScope, limits);
     mergedKeys = new GatheredColumns(keyTypes);
@@ -64,8 +65,8 @@ public final class HashAggregation implements Sink<HashAggregation> {
     input.openCursor();
     for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
       // Without keys every group id stays 0, and one row suffices to create that group.
-      table.insertKeys(keys, hasKeys ? rowCount : 1, groups);
-      calls.addRows(new GroupedRows(groups, rowCount, table.getGroupCount(), true), input);
+      GroupRuns groups = table.insertKeys(keys, hasKeys ? rowCount : 1);
+      calls.addRows(groups, rowCount, table.getGroupCount(), input);
     }
   }
 
@@ -80,7 +81,7 @@ public final class HashAggregation implements Sink<HashAggregation> {
     for (int start = 0; start < otherGroupCount; start += CHUNK_SIZE) {
       int rowCount = Math.min(CHUNK_SIZE, otherGroupCount - start);
       mergedKeys.bindRange(otherKeys.columns()::get, start, rowCount);
-      table.insertKeys(mergedKeys, rowCount, groups);
+      int[] groups = table.insertKeys(mergedKeys, rowCount).getRowGroups();
       System.arraycopy(groups, 0, groupMapping, start, rowCount);
     }
     calls.mergeGroups(

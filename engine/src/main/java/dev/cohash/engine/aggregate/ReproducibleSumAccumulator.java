@@ -37,7 +37,7 @@ final class ReproducibleSumAccumulator implements Accumulator {
     emptyGroups.markRows(rows, input.nulls());
     for (int row = 0; row < rows.rowCount(); row++) {
       if (!input.isNull(row)) {
-        addValue(rows.groups()[row], input.values()[row]);
+        addValue(rows.getGroups()[row], input.values()[row]);
       }
     }
   }
@@ -52,7 +52,7 @@ final class ReproducibleSumAccumulator implements Accumulator {
     for (int group = 0; group < mapping.rowCount(); group++) {
       Object remainder = source.remainders.getState(group);
       if (remainder != null) {
-        remainders.addValue(mapping.groups()[group], remainder);
+        remainders.addValue(mapping.getGroups()[group], remainder);
       }
     }
   }

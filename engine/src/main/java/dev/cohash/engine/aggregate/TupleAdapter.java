@@ -6,10 +6,14 @@ import com.google.common.collect.ImmutableList;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.GatheredColumns;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.expression.Offsets;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the input of an accumulator to tuples of (group, arguments...), and back. */
 final class TupleAdapter {
@@ -30,11 +34,21 @@ final class TupleAdapter {
 
   /** Returns the tuples of one chunk, valid until the next call. */
   ColumnSource createTuples(GroupedRows rows, ColumnSource arguments) {
-    for (int row = 0; row < rows.rowCount(); row++) {
-      widenedGroups[row] = rows.groups()[row];
-    }
-    LongVector groupColumn = new LongVector(widenedGroups, null, 0, rows.groupCount() - 1L);
-    return columnIndex -> columnIndex == 0 ? groupColumn : arguments.getColumn(columnIndex - 1);
+    return new ColumnSource() {
+      @Override
+      public Vector getColumn(int columnIndex) {
+        if (columnIndex > 0) {
+          return arguments.getColumn(columnIndex - 1);
+        }
+        Kernels.getCurrent().widenInts(rows.getGroups(), 0, rows.rowCount(), widenedGroups);
+        return new LongVector(widenedGroups, null, 0, rows.groupCount() - 1L);
+      }
+
+      @Override
+      public @Nullable Offsets findOffsets(int columnIndex) {
+        return columnIndex > 0 ? null : new Offsets(rows.getGroups(), 0, rows.groupCount() - 1L);
+      }
+    };
   }
 
   /** Adds {@code tuples} to {@code target}, which has {@code groupCount} groups. */

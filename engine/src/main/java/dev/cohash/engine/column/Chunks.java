@@ -1,6 +1,7 @@
 package dev.cohash.engine.column;
 
 import dev.cohash.engine.kernel.Kernels;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** The unit of vectorized work, and kernels over row indexes. */
@@ -17,8 +18,25 @@ public final class Chunks {
 
   /** Sets {@code output[i] = start + i} for at most {@link #CHUNK_SIZE} rows. */
   public static void fillSequence(int start, int rowCount, int[] output) {
+    addToInts(SEQUENCE, start, rowCount, output);
+  }
+
+  public static void addToInts(int[] values, int addend, int rowCount, int[] output) {
     for (int row = 0; row < rowCount; row++) {
-      output[row] = SEQUENCE[row] + start;
+      output[row] = values[row] + addend;
+    }
+  }
+
+  /** Writes for each of {@code rowCount} left rows its right row, or {@link #NO_ROW}. */
+  public static void scatterMatches(
+      int[] leftRows, int[] rightRows, int matchCount, int rowCount, int[] output) {
+    if (matchCount == rowCount) {
+      System.arraycopy(rightRows, 0, output, 0, rowCount);
+      return;
+    }
+    Arrays.fill(output, 0, rowCount, NO_ROW);
+    for (int index = 0; index < matchCount; index++) {
+      output[leftRows[index]] = rightRows[index];
     }
   }
 
@@ -30,13 +48,8 @@ public final class Chunks {
     Kernels.getCurrent().gatherInts(values, indexes, rowCount, output);
   }
 
-  /** Selects the rows whose match is not {@link #NO_ROW}, and returns their count. */
-  public static int selectMatchedRows(int[] matches, int rowCount, int[] selection) {
-    return Kernels.getCurrent().selectBySign(matches, false, rowCount, selection);
-  }
-
   /** Selects the rows whose match is {@link #NO_ROW}, and returns their count. */
   public static int selectUnmatchedRows(int[] matches, int rowCount, int[] selection) {
-    return Kernels.getCurrent().selectBySign(matches, true, rowCount, selection);
+    return Kernels.getCurrent().selectNegative(matches, rowCount, selection);
   }
 }

@@ -5,6 +5,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +59,36 @@ public final class GatherBuffer {
   /** Like {@link #gatherRows}, but reads {@code narrow}, the narrow form of {@code source}. */
   public Vector gatherNarrowRows(Vector source, NarrowColumn narrow, int[] rows, int rowCount) {
     narrow.gatherRows(rows, rowCount, reserveCodes(rowCount));
-    if (source instanceof LongVector vector) {
-      Kernels.getCurrent().widenInts(codes, vector.min(), rowCount, reserveLongs(rowCount));
-      return new LongVector(longs, null, vector.min(), vector.max());
+    return source instanceof LongVector vector
+        ? widenOffsets(new Offsets(codes, vector.min(), vector.max()), rowCount)
+        : new TextVector(codes, null, ((TextVector) source).dictionary());
+  }
+
+  public Offsets gatherOffsets(Offsets source, int[] rows, int rowCount) {
+    Chunks.gatherInts(source.values(), rows, rowCount, reserveCodes(rowCount));
+    return new Offsets(codes, source.min(), source.max());
+  }
+
+  public Vector widenOffsets(Offsets offsets, int rowCount) {
+    Kernels.getCurrent()
+        .widenInts(offsets.values(), offsets.min(), rowCount, reserveLongs(rowCount));
+    return new LongVector(longs, null, offsets.min(), offsets.max());
+  }
+
+  /**
+   * Returns {@code rowCount} rows that are NULL, except that row {@code targetRows[i]} is row
+   * {@code sourceRows[i]} of {@code source}.
+   */
+  public LongVector scatterRows(
+      LongVector source, int[] sourceRows, int[] targetRows, int valueCount, int rowCount) {
+    long[] values = reserveLongs(rowCount);
+    boolean[] output = reserveNulls(rowCount);
+    Arrays.fill(output, 0, rowCount, true);
+    for (int index = 0; index < valueCount; index++) {
+      values[targetRows[index]] = source.values()[sourceRows[index]];
+      output[targetRows[index]] = source.isNull(sourceRows[index]);
     }
-    return new TextVector(codes, null, ((TextVector) source).dictionary());
+    return new LongVector(values, output, source.min(), source.max());
   }
 
   /** Returns rows {@code [start, start + rowCount)} of {@code source}. */

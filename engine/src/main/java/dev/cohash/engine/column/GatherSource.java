@@ -1,10 +1,10 @@
 package dev.cohash.engine.column;
 
-import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.ColumnSource;
+import org.jspecify.annotations.Nullable;
 
-/** Columns that have a faster way to read chosen rows than gathering them from a vector. */
+/** Columns that may have a narrow copy, from which chosen rows are faster to read. */
 public interface GatherSource extends ColumnSource {
-  /** Returns what {@code buffer.gatherRows(getColumn(columnIndex), rows, rowCount)} would. */
-  Vector gatherColumn(int columnIndex, int[] rows, int rowCount, GatherBuffer buffer);
+  /** Returns the copy of a column for a gather of {@code rowCount} rows, if it is worthwhile. */
+  @Nullable NarrowColumn findNarrowColumn(int columnIndex, int rowCount);
 }

@@ -1,9 +1,11 @@
 package dev.cohash.engine.column;
 
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.expression.Offsets;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ public final class GatheredColumns implements ColumnSource {
     RANGE,
     ROWS,
     OPTIONAL_ROWS,
+    SPARSE_ROWS,
     NULLS
   }
 
@@ -24,6 +27,9 @@ public final class GatheredColumns implements ColumnSource {
   private ColumnSource source = this;
   private Mode mode = Mode.NULLS;
   private int[] rows = {};
+  private int[] targetRows = {};
+  private int[] optionalRows = {};
+  private int valueCount;
   private int start;
   private int rowCount;
 
@@ -58,6 +64,25 @@ public final class GatheredColumns implements ColumnSource {
     this.rows = rows;
   }
 
+  /**
+   * Exposes NULLs, except that row {@code targetRows[i]} is row {@code rows[i]} of {@code source}.
+   */
+  public void bindSparseRows(
+      ColumnSource source, int[] targetRows, int[] rows, int valueCount, int rowCount) {
+    bindSource(valueCount == 0 ? Mode.NULLS : Mode.SPARSE_ROWS, source, rowCount);
+    this.targetRows = targetRows;
+    this.rows = rows;
+    this.valueCount = valueCount;
+  }
+
+  /** Not cached: a consumer of offsets requests them once. */
+  @Override
+  public @Nullable Offsets findOffsets(int columnIndex) {
+    Offsets offsets =
+        mode == Mode.ROWS && columns[columnIndex] == null ? source.findOffsets(columnIndex) : null;
+    return offsets == null ? null : buffers[columnIndex].gatherOffsets(offsets, rows, rowCount);
+  }
+
   @Override
   public Vector getColumn(int columnIndex) {
     Vector column = columns[columnIndex];
@@ -66,10 +91,8 @@ public final class GatheredColumns implements ColumnSource {
       column =
           switch (mode) {
             case RANGE -> buffer.copyRange(source.getColumn(columnIndex), start, rowCount);
-            case ROWS ->
-                source instanceof GatherSource gatherSource
-                    ? gatherSource.gatherColumn(columnIndex, rows, rowCount, buffer)
-                    : buffer.gatherRows(source.getColumn(columnIndex), rows, rowCount);
+            case ROWS -> gatherColumn(columnIndex, buffer);
+            case SPARSE_ROWS -> scatterColumn(source.getColumn(columnIndex), buffer);
             case OPTIONAL_ROWS ->
                 buffer.gatherOptionalRows(source.getColumn(columnIndex), rows, rowCount);
             case NULLS -> getNullColumn(columnIndex);
@@ -77,6 +100,30 @@ public final class GatheredColumns implements ColumnSource {
       columns[columnIndex] = column;
     }
     return column;
+  }
+
+  private Vector gatherColumn(int columnIndex, GatherBuffer buffer) {
+    Offsets offsets = findOffsets(columnIndex);
+    if (offsets != null) {
+      return buffer.widenOffsets(offsets, rowCount);
+    }
+    Vector column = source.getColumn(columnIndex);
+    NarrowColumn narrow =
+        source instanceof GatherSource narrowSource
+            ? narrowSource.findNarrowColumn(columnIndex, rowCount)
+            : null;
+    return narrow == null
+        ? buffer.gatherRows(column, rows, rowCount)
+        : buffer.gatherNarrowRows(column, narrow, rows, rowCount);
+  }
+
+  private Vector scatterColumn(Vector column, GatherBuffer buffer) {
+    if (column instanceof LongVector longs) {
+      return buffer.scatterRows(longs, rows, targetRows, valueCount, rowCount);
+    }
+    optionalRows = optionalRows.length == 0 ? new int[Chunks.CHUNK_SIZE] : optionalRows;
+    Chunks.scatterMatches(targetRows, rows, valueCount, rowCount, optionalRows);
+    return buffer.gatherOptionalRows(column, optionalRows, rowCount);
   }
 
   private void bindSource(Mode mode, ColumnSource source, int rowCount) {

@@ -74,9 +74,4 @@ final class BitmapIndex implements SlotIndex {
       ids[row] = ((int) (bits[slot >>> 6] >>> slot) & 1) - 1;
     }
   }
-
-  @Override
-  public boolean isInsertCheap() {
-    return false;
-  }
 }

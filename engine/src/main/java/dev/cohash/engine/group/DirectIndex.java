@@ -2,6 +2,7 @@ package dev.cohash.engine.group;
 
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 
 /** An array with the id of each key, and -1 in the other slots. */
@@ -69,7 +70,7 @@ final class DirectIndex implements SlotIndex {
     }
     if (expectsNewKeys) {
       insertWithoutBranch(slots, rowCount, ids);
-    } else {
+    } else if (Kernels.getCurrent().combineBits(ids, rowCount) < 0) {
       insertMissingRows(slots, rowCount, ids);
     }
     expectsNewKeys = (keys.count - previousCount) * MAX_ROWS_PER_NEW_KEY > rowCount;
@@ -78,11 +79,6 @@ final class DirectIndex implements SlotIndex {
   @Override
   public void findSlots(int[] slots, int rowCount, int[] ids) {
     Chunks.gatherInts(table, slots, rowCount, ids);
-  }
-
-  @Override
-  public boolean isInsertCheap() {
-    return slotCount <= MAX_CACHED_SLOT_COUNT && !expectsNewKeys;
   }
 
   private void insertMissingRows(int[] slots, int rowCount, int[] ids) {

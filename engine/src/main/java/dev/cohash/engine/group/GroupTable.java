@@ -2,6 +2,7 @@ package dev.cohash.engine.group;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
@@ -9,6 +10,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +26,7 @@ public final class GroupTable {
   private final KeyDictionary[] dictionaries;
   private final PackedKeyIndex index;
   private final ChunkEncoder insertEncoder;
+  private final GroupRuns insertedGroups = new GroupRuns();
   private final long[][] unpackedCodes;
   private final boolean[][] unpackedNulls;
   private KeyLayout layout;
@@ -70,19 +73,32 @@ public final class GroupTable {
     }
   }
 
-  /** Writes the group of each row of a chunk to {@code groups}, adding the absent keys. */
-  public void insertKeys(ColumnSource keys, int rowCount, int[] groups) {
+  /**
+   * Adds the absent keys of a chunk, and returns the groups of its rows, valid until the next call.
+   */
+  @CanIgnoreReturnValue
+  public GroupRuns insertKeys(ColumnSource keys, int rowCount) {
+    int[] slots = insertEncoder.buffers.slots();
+    SlotPacker.Outcome outcome = insertEncoder.packSlots(keys, rowCount);
+    if (outcome == SlotPacker.Outcome.ALL_INSIDE
+        || (outcome == SlotPacker.Outcome.MAY_HAVE_OUTLIERS
+            && !SlotPacker.containsOutlier(slots, rowCount, index.getEmptySlot()))) {
+      index.insertSlots(slots, rowCount, insertedGroups);
+      return insertedGroups;
+    }
     LongVector[] codes = insertEncoder.encodeKeys(keys, rowCount);
     KeyLayout extended = layout.extendRanges(codes, rowCount, this::computeStoredBounds);
     if (!extended.equals(layout)) {
       changeLayout(extended);
     }
-    if (layout.isSingleRange() && index.prefersSlots()) {
-      layout.packNarrowKeys(codes[0], rowCount, 0, insertEncoder.buffers.slots());
-      index.insertSlots(insertEncoder.buffers.slots(), rowCount, groups);
-    } else {
-      index.insertKeys(insertEncoder.packKeys(rowCount), rowCount, groups, insertEncoder.buffers);
-    }
+    index.insertKeys(
+        insertEncoder.packKeys(rowCount), rowCount, insertedGroups, insertEncoder.buffers);
+    return insertedGroups;
+  }
+
+  /** Speeds up lookups that mostly miss. No key may be inserted until the table is cleared. */
+  public void prepareLookups() {
+    index.buildFilter();
   }
 
   /** Returns the keys by group, valid until the table changes. */
@@ -96,23 +112,29 @@ public final class GroupTable {
 
   /** Returns a reader for one thread. Several may run at once while no keys are inserted. */
   public KeyFinder createFinder() {
-    ChunkEncoder encoder = new ChunkEncoder(false);
-    return (keys, rowCount, groups) -> {
-      LongVector[] codes = encoder.encodeKeys(keys, rowCount);
-      if (layout.isSingleRange() && index.usesSlots()) {
-        layout.packNarrowKeys(codes[0], rowCount, index.getEmptySlot(), groups);
-        index.findSlots(groups, rowCount, groups);
-      } else {
-        index.findKeys(encoder.packKeys(rowCount), rowCount, groups, encoder.buffers);
-        layout.rejectOutliers(codes, rowCount, groups);
-      }
-    };
+    return new KeyFinder();
   }
 
   /** Looks keys up without adding them. */
-  public interface KeyFinder {
-    /** Writes the group of each row of a chunk to {@code groups}, or -1 if its key is absent. */
-    void findKeys(ColumnSource keys, int rowCount, int[] groups);
+  public final class KeyFinder {
+    private final ChunkEncoder encoder = new ChunkEncoder(false);
+    private boolean expectsMisses = true;
+
+    private KeyFinder() {}
+
+    /** Selects the rows whose key is present, writes their groups, and returns their count. */
+    public int selectKeys(ColumnSource keys, int rowCount, int[] selection, int[] groups) {
+      if (encoder.packSlots(keys, rowCount) != SlotPacker.Outcome.UNSUPPORTED) {
+        int count =
+            index.selectSlots(encoder.buffers.slots(), rowCount, expectsMisses, selection, groups);
+        expectsMisses = 2 * count < rowCount;
+        return count;
+      }
+      LongVector[] codes = encoder.encodeKeys(keys, rowCount);
+      index.findKeys(encoder.packKeys(rowCount), rowCount, groups, encoder.buffers);
+      layout.rejectOutliers(codes, rowCount, groups);
+      return Kernels.getCurrent().compactMatches(groups, rowCount, selection);
+    }
   }
 
   private LongVector unpackKey(int keyIndex) {
@@ -149,9 +171,16 @@ public final class GroupTable {
     private final LongVector[] codes = new LongVector[dictionaries.length];
     private long[][] words = {};
     private final KeyBuffers buffers = new KeyBuffers();
+    private final SlotPacker slotPacker = new SlotPacker(encoders);
 
     ChunkEncoder(boolean insertsAbsent) {
       Arrays.setAll(encoders, keyIndex -> dictionaries[keyIndex].new Encoder(insertsAbsent));
+    }
+
+    SlotPacker.Outcome packSlots(ColumnSource keys, int rowCount) {
+      return index.usesSlots()
+          ? slotPacker.packSlots(layout, keys, rowCount, buffers.slots())
+          : SlotPacker.Outcome.UNSUPPORTED;
     }
 
     LongVector[] encodeKeys(ColumnSource keys, int rowCount) {

@@ -14,6 +14,8 @@ import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.column.TextInterner;
 import dev.cohash.engine.column.TextTranslator;
+import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.expression.ValueOrder;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Map;
@@ -99,7 +101,6 @@ final class KeyDictionary {
       }
       if (codes.length == 0) {
         codes = new long[CHUNK_SIZE];
-        textIds = new int[type.kind().isText() ? CHUNK_SIZE : 0];
       }
       return switch (keys) {
         case DoubleVector doubles -> LongValues.encodeDoubles(doubles, rowCount, codes);
@@ -114,6 +115,26 @@ final class KeyDictionary {
       };
     }
 
+    /** Returns the codes of one chunk in 32 bits, or null unless they come in that form. */
+    @Nullable Offsets findOffsets(ColumnSource keys, int keyIndex, int rowCount) {
+      if (!type.kind().isText()) {
+        Offsets offsets = keys.findOffsets(keyIndex);
+        return offsets == null || offsets.min() <= ABSENT_OBJECT_CODE ? null : offsets;
+      }
+      TextVector text = (TextVector) keys.getColumn(keyIndex);
+      if (text.nulls() != null) {
+        return null;
+      }
+      int[] ids = translator.translateCodes(text, rowCount, reserveTextIds());
+      // An absent string has the id -1, so a lookup declares bounds that no layout contains.
+      return new Offsets(ids, 0, insertsAbsent ? interner.getEntryCount() - 1 : Integer.MAX_VALUE);
+    }
+
+    private int[] reserveTextIds() {
+      textIds = textIds.length == 0 ? new int[CHUNK_SIZE] : textIds;
+      return textIds;
+    }
+
     private boolean usesReservedRange(LongVector keys, int rowCount) {
       return type.kind() == TypeKind.NUMERIC
           && keys.min() <= ABSENT_OBJECT_CODE
@@ -122,7 +143,8 @@ final class KeyDictionary {
 
     private LongVector encodeText(TextVector text, int rowCount) {
       Kernels.getCurrent()
-          .widenInts(translator.translateCodes(text, rowCount, textIds), 0, rowCount, codes);
+          .widenInts(
+              translator.translateCodes(text, rowCount, reserveTextIds()), 0, rowCount, codes);
       long maxId = Math.max(0, interner.getEntryCount() - 1);
       return new LongVector(codes, text.nulls(), insertsAbsent ? 0 : -1, maxId);
     }

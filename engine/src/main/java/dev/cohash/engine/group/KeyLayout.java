@@ -105,25 +105,13 @@ final class KeyLayout {
     }
   }
 
-  /**
-   * Writes the packed key of each row, for a layout of one column without NULL and at most 31 bits;
-   * {@code outlierKey} if this layout cannot hold the row.
-   */
-  void packNarrowKeys(LongVector codes, int rowCount, int outlierKey, int[] output) {
-    Kernels.getCurrent()
-        .computeOffsets(
-            codes.values(),
-            codes.nulls(),
-            ranges[0].min(),
-            ranges[0].max(),
-            outlierKey,
-            rowCount,
-            output);
+  KeyRange getRange(int keyIndex) {
+    return ranges[keyIndex];
   }
 
-  /** Returns whether there is one column, which has values but no NULL. */
-  boolean isSingleRange() {
-    return ranges.length == 1 && !ranges[0].isNullable() && !ranges[0].isEmpty();
+  /** Returns the position of a column's field in its word. */
+  int getShift(int keyIndex) {
+    return valueFields[keyIndex].shift();
   }
 
   /** Sets {@code groups[row]} to -1 for each row that this layout cannot hold. */

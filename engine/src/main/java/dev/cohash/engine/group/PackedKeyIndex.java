@@ -1,7 +1,6 @@
 package dev.cohash.engine.group;
 
-import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
-
+import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.kernel.Kernels;
 
@@ -12,15 +11,19 @@ import dev.cohash.engine.kernel.Kernels;
  */
 final class PackedKeyIndex {
   private static final int MAX_SLOT_BIT_COUNT = 30;
-  private static final int RUN_SAMPLE_SIZE = 32;
+
+  /** A direct index of fewer slots fits the L1 cache, as a bitmap of more would. */
+  private static final int MIN_FILTERED_SLOT_COUNT = 1 << 13;
 
   private final ExecutionLimits limits;
   private final PackedKeys keys;
   private final SlotIndex slotIndex;
   private final HashIndex hashIndex;
-  private final boolean assignsIds;
-  private int[] runIndexes = {};
-  private int[] runIds = {};
+
+  /** The set of keys. If ids are assigned, it is built only for lookups. */
+  private final BitmapIndex bitmap;
+
+  private boolean hasFilter;
   private int bitCount;
   private long insertedRowCount;
   private boolean usesSlots = true;
@@ -29,10 +32,10 @@ final class PackedKeyIndex {
    * Unless it {@code assignsIds}, an insert writes no meaningful id, and a lookup only its sign.
    */
   PackedKeyIndex(boolean assignsIds, ExecutionLimits limits) {
-    this.assignsIds = assignsIds;
     this.limits = limits;
     keys = new PackedKeys(limits);
-    slotIndex = assignsIds ? new DirectIndex(keys, limits) : new BitmapIndex(keys, limits);
+    bitmap = new BitmapIndex(keys, limits);
+    slotIndex = assignsIds ? new DirectIndex(keys, limits) : bitmap;
     hashIndex = new HashIndex(keys, limits);
     slotIndex.buildIndex(1);
   }
@@ -45,14 +48,9 @@ final class PackedKeyIndex {
     return keys.words;
   }
 
-  /** Returns whether {@link #findSlots} applies. */
+  /** Returns whether {@link #insertSlots} and {@link #selectSlots} apply. */
   boolean usesSlots() {
     return usesSlots;
-  }
-
-  /** Returns whether {@link #insertSlots} applies, and is the best way to insert. */
-  boolean prefersSlots() {
-    return usesSlots && slotIndex.isInsertCheap();
   }
 
   /** Returns the slot after those of all keys. */
@@ -75,65 +73,83 @@ final class PackedKeyIndex {
     buildIndex(0);
   }
 
-  /** Writes the id of each row's key to {@code ids}, adding the absent keys in row order. */
-  void insertKeys(long[][] words, int rowCount, int[] ids, KeyBuffers buffers) {
-    if (keys.wordCount > 1 || prefersSlots() || !hasRuns(words[0], rowCount)) {
-      insertRows(words, rowCount, ids, buffers);
-      return;
-    }
-    // A key that comes from a parent row is looked up once, not once per child.
-    runIndexes = limits.growArray(runIndexes, CHUNK_SIZE);
-    runIds = limits.growArray(runIds, CHUNK_SIZE);
-    Kernels kernels = Kernels.getCurrent();
-    int runCount = kernels.findRuns(words[0], rowCount, buffers.longs(), runIndexes);
-    insertRows(new long[][] {buffers.longs()}, runCount, runIds, buffers);
-    if (assignsIds) {
-      kernels.gatherInts(runIds, runIndexes, rowCount, ids);
-    }
-  }
-
-  /** Like {@link #insertKeys}, for keys that are already ints. */
-  void insertSlots(int[] slots, int rowCount, int[] ids) {
-    insertedRowCount += rowCount;
-    keys.reserveKeys(rowCount);
-    slotIndex.insertSlots(slots, rowCount, ids);
-  }
-
-  /** Writes the id of each row's key to {@code ids}, or -1 if it is absent. */
-  void findKeys(long[][] words, int rowCount, int[] ids, KeyBuffers buffers) {
-    if (usesSlots) {
-      findSlots(narrowKeys(words[0], rowCount, ids), rowCount, ids);
-    } else {
-      hashIndex.findKeys(words, rowCount, ids, buffers);
-    }
-  }
-
-  /** Like {@link #findKeys}, for keys that are already ints. */
-  void findSlots(int[] slots, int rowCount, int[] ids) {
-    slotIndex.findSlots(slots, rowCount, ids);
-  }
-
-  private static boolean hasRuns(long[] words, int rowCount) {
-    int sampleEnd = Math.min(rowCount, RUN_SAMPLE_SIZE);
-    int repeatCount = 0;
-    for (int row = 1; row < sampleEnd; row++) {
-      repeatCount += words[row] == words[row - 1] ? 1 : 0;
-    }
-    return repeatCount > RUN_SAMPLE_SIZE / 4;
-  }
-
-  private void insertRows(long[][] words, int rowCount, int[] ids, KeyBuffers buffers) {
+  /** Writes the id of each row's key to {@code groups}, adding the absent keys in row order. */
+  void insertKeys(long[][] words, int rowCount, GroupRuns groups, KeyBuffers buffers) {
     if (!usesSlots && !hashIndex.hasRoom(rowCount)) {
       clearIndex();
       buildIndex(rowCount);
     }
     if (usesSlots) {
-      insertSlots(narrowKeys(words[0], rowCount, buffers.slots()), rowCount, ids);
-    } else {
-      insertedRowCount += rowCount;
-      keys.reserveKeys(rowCount);
-      hashIndex.insertKeys(words, rowCount, ids, buffers);
+      insertSlots(narrowKeys(words[0], rowCount, buffers.slots()), rowCount, groups);
+      return;
     }
+    reserveKeys(rowCount);
+    if (keys.wordCount == 1
+        && groups.findRuns(numberRuns(words[0], rowCount, buffers.slots()), rowCount)) {
+      Kernels.getCurrent()
+          .gatherLongs(words[0], groups.getRunStarts(), groups.getRunCount(), buffers.longs());
+      hashIndex.insertKeys(
+          new long[][] {buffers.longs()}, groups.getRunCount(), groups.getRunGroups(), buffers);
+    } else {
+      hashIndex.insertKeys(words, rowCount, groups.openRowGroups(), buffers);
+    }
+  }
+
+  /** Like {@link #insertKeys}, for keys that are already ints. Overwrites {@code slots}. */
+  void insertSlots(int[] slots, int rowCount, GroupRuns groups) {
+    reserveKeys(rowCount);
+    if (groups.findRuns(slots, rowCount)) {
+      Chunks.gatherInts(slots, groups.getRunStarts(), groups.getRunCount(), slots);
+      slotIndex.insertSlots(slots, groups.getRunCount(), groups.getRunGroups());
+    } else {
+      slotIndex.insertSlots(slots, rowCount, groups.openRowGroups());
+    }
+  }
+
+  void buildFilter() {
+    hasFilter =
+        usesSlots && slotIndex instanceof DirectIndex && getEmptySlot() >= MIN_FILTERED_SLOT_COUNT;
+    if (hasFilter) {
+      bitmap.buildIndex(getEmptySlot());
+    }
+  }
+
+  /** Writes the id of each row's key to {@code ids}, or -1 if it is absent. */
+  void findKeys(long[][] words, int rowCount, int[] ids, KeyBuffers buffers) {
+    if (usesSlots) {
+      slotIndex.findSlots(narrowKeys(words[0], rowCount, ids), rowCount, ids);
+    } else {
+      hashIndex.findKeys(words, rowCount, ids, buffers);
+    }
+  }
+
+  /** Selects the rows whose slot has a key, writes their ids, and returns their count. */
+  int selectSlots(int[] slots, int rowCount, boolean expectsMisses, int[] selection, int[] ids) {
+    boolean usesFilter = hasFilter && expectsMisses;
+    (usesFilter ? bitmap : slotIndex).findSlots(slots, rowCount, ids);
+    int selectedCount = Kernels.getCurrent().compactMatches(ids, rowCount, selection);
+    if (usesFilter) {
+      Chunks.gatherInts(slots, selection, selectedCount, ids);
+      slotIndex.findSlots(ids, selectedCount, ids);
+    }
+    return selectedCount;
+  }
+
+  private void reserveKeys(int rowCount) {
+    insertedRowCount += rowCount;
+    keys.reserveKeys(rowCount);
+  }
+
+  /** Returns numbers that change from row to row exactly where {@code words} do. */
+  private static int[] numberRuns(long[] words, int rowCount, int[] output) {
+    int runIndex = 0;
+    output[0] = 0;
+    for (int row = 1; row < rowCount; row++) {
+      long difference = words[row] ^ words[row - 1];
+      runIndex += (int) ((difference | -difference) >>> 63);
+      output[row] = runIndex;
+    }
+    return output;
   }
 
   private int[] narrowKeys(long[] words, int rowCount, int[] slots) {
@@ -143,6 +159,10 @@ final class PackedKeyIndex {
   }
 
   private void clearIndex() {
+    if (hasFilter) {
+      bitmap.clearIndex();
+      hasFilter = false;
+    }
     if (usesSlots) {
       slotIndex.clearIndex();
     } else {

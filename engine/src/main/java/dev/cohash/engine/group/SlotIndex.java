@@ -24,7 +24,4 @@ sealed interface SlotIndex permits DirectIndex, BitmapIndex {
 
   /** Writes each row's id, or -1 if its key is absent. {@code ids} may be {@code slots}. */
   void findSlots(int[] slots, int rowCount, int[] ids);
-
-  /** Returns whether an insert is so cheap that it does not pay to collapse runs of equal keys. */
-  boolean isInsertCheap();
 }

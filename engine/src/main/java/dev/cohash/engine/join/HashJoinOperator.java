@@ -3,8 +3,8 @@ package dev.cohash.engine.join;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.operator.ForwardingOperator;
 import dev.cohash.engine.operator.Operator;
 import java.util.function.Supplier;
 
@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * Builds its table when the first left chunk arrives, so a pruned left input costs no build, and
  * then chooses between the join for unique keys and the general one.
  */
-public final class HashJoinOperator implements Operator {
+public final class HashJoinOperator extends ForwardingOperator {
   private final JoinType type;
   private final JoinTable table;
   private final Runnable tableBuilder;
@@ -62,17 +62,12 @@ public final class HashJoinOperator implements Operator {
   }
 
   @Override
-  public Vector getColumn(int columnIndex) {
-    return delegate.getColumn(columnIndex);
-  }
-
-  @Override
-  public void retainRows(int[] selection, int rowCount) {
-    delegate.retainRows(selection, rowCount);
+  protected Operator getDelegate() {
+    return delegate;
   }
 
   /** An input that is already open, and whose first chunk has been read ahead. */
-  private static final class PeekedInput implements Operator {
+  private static final class PeekedInput extends ForwardingOperator {
     private static final int NOT_PEEKED = -1;
 
     private final Operator input;
@@ -98,13 +93,8 @@ public final class HashJoinOperator implements Operator {
     }
 
     @Override
-    public Vector getColumn(int columnIndex) {
-      return input.getColumn(columnIndex);
-    }
-
-    @Override
-    public void retainRows(int[] selection, int rowCount) {
-      input.retainRows(selection, rowCount);
+    protected Operator getDelegate() {
+      return input;
     }
   }
 }

@@ -1,18 +1,21 @@
 package dev.cohash.engine.join;
 
+import static dev.cohash.engine.column.Chunks.NO_ROW;
+
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
-import dev.cohash.engine.column.GatherBuffer;
 import dev.cohash.engine.column.GatherSource;
 import dev.cohash.engine.column.NarrowColumn;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.group.GroupTable;
 import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Layouts;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Probes a {@link JoinTable} from one thread. A match is a group of the table. */
 final class HashLookup implements RowLookup, GatherSource {
@@ -36,49 +39,63 @@ final class HashLookup implements RowLookup, GatherSource {
   }
 
   @Override
-  public boolean findMatches(ColumnSource left, int rowCount, int[] matches) {
+  public int selectMatches(ColumnSource left, int rowCount, int[] leftRows, int[] rightRows) {
     Kernels.Bounds range = table.getConsecutiveKeys();
     if (range != null) {
-      LongVector column = (LongVector) left.getColumn(keyColumnIndexes[0]);
-      Kernels.getCurrent()
-          .computeOffsets(
-              column.values(),
-              column.nulls(),
-              range.min(),
-              range.max(),
-              Chunks.NO_ROW,
-              rowCount,
-              matches);
-      return true;
+      return selectConsecutiveKeys(range, left, rowCount, leftRows, rightRows);
     }
-    finder.findKeys(keyIndex -> left.getColumn(keyColumnIndexes[keyIndex]), rowCount, matches);
+    int matchCount =
+        finder.selectKeys(left.selectColumns(keyColumnIndexes), rowCount, leftRows, rightRows);
     for (int keyIndex = 0; keyIndex < keyColumnIndexes.length; keyIndex++) {
-      boolean[] nulls = left.getColumn(keyColumnIndexes[keyIndex]).nulls();
-      if (nulls != null && !keys.get(keyIndex).nullsEqual() && table.mayHaveNulls(keyIndex)) {
-        for (int row = 0; row < rowCount; row++) {
-          matches[row] = nulls[row] ? Chunks.NO_ROW : matches[row];
+      if (!keys.get(keyIndex).nullsEqual() && table.mayHaveNulls(keyIndex)) {
+        if (matchCount == rowCount) {
+          Chunks.fillSequence(0, rowCount, leftRows);
         }
+        matchCount =
+            removeNullKeys(
+                left.getColumn(keyColumnIndexes[keyIndex]), matchCount, leftRows, rightRows);
       }
     }
-    return true;
+    return matchCount;
   }
 
   @Override
-  public Vector gatherColumn(int columnIndex, int[] rows, int rowCount, GatherBuffer buffer) {
-    Vector column = getColumn(columnIndex);
+  public @Nullable NarrowColumn findNarrowColumn(int columnIndex, int rowCount) {
     gatheredRowCount += rowCount;
     // A narrow copy costs a pass over the table, which few probes do not repay.
-    NarrowColumn narrow =
-        gatheredRowCount > 4L * table.getRows().rowCount()
-            ? table.findNarrowColumn(columnIndex).orElse(null)
-            : null;
-    return narrow == null
-        ? buffer.gatherRows(column, rows, rowCount)
-        : buffer.gatherNarrowRows(column, narrow, rows, rowCount);
+    return gatheredRowCount > 4L * table.getRows().rowCount()
+        ? table.findNarrowColumn(columnIndex).orElse(null)
+        : null;
   }
 
   @Override
   public Vector getColumn(int columnIndex) {
     return table.getRows().columns().get(columnIndex);
+  }
+
+  private int selectConsecutiveKeys(
+      Kernels.Bounds range, ColumnSource left, int rowCount, int[] leftRows, int[] rightRows) {
+    Offsets offsets = left.findOffsets(keyColumnIndexes[0]);
+    if (offsets != null && offsets.min() >= range.min() && offsets.max() <= range.max()) {
+      Chunks.addToInts(offsets.values(), (int) (offsets.min() - range.min()), rowCount, rightRows);
+      return rowCount;
+    }
+    LongVector column = (LongVector) left.getColumn(keyColumnIndexes[0]);
+    Kernels kernels = Kernels.getCurrent();
+    kernels.computeOffsets(
+        column.values(), column.nulls(), range.min(), range.max(), NO_ROW, rowCount, rightRows);
+    return column.nulls() == null && column.min() >= range.min() && column.max() <= range.max()
+        ? rowCount
+        : kernels.compactMatches(rightRows, rowCount, leftRows);
+  }
+
+  private static int removeNullKeys(Vector key, int matchCount, int[] leftRows, int[] rightRows) {
+    int retainedCount = 0;
+    for (int index = 0; index < matchCount; index++) {
+      leftRows[retainedCount] = leftRows[index];
+      rightRows[retainedCount] = rightRows[index];
+      retainedCount += key.isNull(leftRows[index]) ? 0 : 1;
+    }
+    return retainedCount;
   }
 }

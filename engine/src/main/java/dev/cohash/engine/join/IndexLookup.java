@@ -5,12 +5,15 @@ import static dev.cohash.engine.column.Chunks.NO_ROW;
 
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.scan.IndexScan;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds rows by ordinal. For each left chunk it points a scan at the referenced rows and runs the
@@ -25,7 +28,6 @@ public final class IndexLookup implements RowLookup {
   private final Operator right;
   private final AcceptedRows acceptedRows;
   private final int[] ordinals = new int[CHUNK_SIZE];
-  private final int[] leftRows = new int[CHUNK_SIZE];
 
   /** By position in the scan's chunk: the index of that row in the right output. */
   private final int[] outputRows = new int[CHUNK_SIZE];
@@ -45,18 +47,25 @@ public final class IndexLookup implements RowLookup {
   }
 
   @Override
-  public boolean findMatches(ColumnSource left, int rowCount, int[] matches) {
-    LongVector column = (LongVector) left.getColumn(ordinalColumnIndex);
-    long span = column.max() - column.min();
-    boolean isDenseRange =
-        column.nulls() == null
-            && span >= 0
-            && span < Math.min(CHUNK_SIZE, rowCount * MAX_RANGE_ROWS_PER_LEFT_ROW)
-            && column.min() >= 0
-            && column.max() < scan.getTable().getOrdinalCount();
-    return isDenseRange
-        ? findInRange(column, rowCount, matches)
-        : findScattered(column, rowCount, matches);
+  public int selectMatches(ColumnSource left, int rowCount, int[] leftRows, int[] rightRows) {
+    Offsets offsets = left.findOffsets(ordinalColumnIndex);
+    if (offsets == null) {
+      LongVector column = (LongVector) left.getColumn(ordinalColumnIndex);
+      boolean isDense =
+          column.nulls() == null && isDenseRange(column.min(), column.max(), rowCount);
+      long min = isDense ? column.min() : 0;
+      long max = isDense ? column.max() : Integer.MAX_VALUE;
+      Kernels.getCurrent()
+          .computeOffsets(column.values(), column.nulls(), min, max, NO_ROW, rowCount, ordinals);
+      return isDense
+          ? selectInRange(new Offsets(ordinals, min, max), rowCount, leftRows, rightRows)
+          : selectScattered(rowCount, leftRows, rightRows);
+    }
+    if (isDenseRange(offsets.min(), offsets.max(), rowCount)) {
+      return selectInRange(offsets, rowCount, leftRows, rightRows);
+    }
+    Chunks.addToInts(offsets.values(), (int) offsets.min(), rowCount, ordinals);
+    return selectScattered(rowCount, leftRows, rightRows);
   }
 
   @Override
@@ -64,47 +73,54 @@ public final class IndexLookup implements RowLookup {
     return right.getColumn(columnIndex);
   }
 
-  private boolean findInRange(LongVector column, int rowCount, int[] matches) {
-    int positionCount = (int) (column.max() - column.min()) + 1;
-    scan.seekRange((int) column.min(), positionCount);
-    int survivorCount = right.nextChunk();
-    if (survivorCount == 0) {
-      return false;
-    }
-    Kernels kernels = Kernels.getCurrent();
-    kernels.computeOffsets(
-        column.values(), null, column.min(), column.max(), NO_ROW, rowCount, matches);
-    if (survivorCount < positionCount) {
-      Arrays.fill(outputRows, 0, positionCount, NO_ROW);
-      int[] positions = scan.getRetainedPositions();
-      for (int row = 0; row < survivorCount; row++) {
-        outputRows[positions[row]] = row;
-      }
-      kernels.gatherInts(outputRows, matches, rowCount, matches);
-    }
-    return true;
+  @Override
+  public @Nullable Offsets findOffsets(int columnIndex) {
+    return right.findOffsets(columnIndex);
   }
 
-  private boolean findScattered(LongVector column, int rowCount, int[] matches) {
-    Kernels kernels = Kernels.getCurrent();
-    kernels.computeOffsets(
-        column.values(), column.nulls(), 0, Integer.MAX_VALUE, NO_ROW, rowCount, ordinals);
-    acceptedRows.rejectOrdinals(ordinals, rowCount);
-    int soughtCount = kernels.selectBySign(ordinals, false, rowCount, leftRows);
-    if (soughtCount == 0) {
-      return false;
+  private boolean isDenseRange(long min, long max, int rowCount) {
+    return min >= 0
+        && max >= min
+        && max < scan.getTable().getOrdinalCount()
+        && max - min < Math.min(CHUNK_SIZE, rowCount * MAX_RANGE_ROWS_PER_LEFT_ROW);
+  }
+
+  private int selectInRange(Offsets offsets, int rowCount, int[] leftRows, int[] rightRows) {
+    int positionCount = (int) (offsets.max() - offsets.min()) + 1;
+    scan.seekRange((int) offsets.min(), positionCount);
+    int survivorCount = right.nextChunk();
+    if (survivorCount == 0) {
+      return 0;
     }
-    kernels.gatherInts(ordinals, leftRows, soughtCount, ordinals);
+    if (survivorCount == positionCount) {
+      System.arraycopy(offsets.values(), 0, rightRows, 0, rowCount);
+      return rowCount;
+    }
+    Arrays.fill(outputRows, 0, positionCount, NO_ROW);
+    int[] positions = scan.getRetainedPositions();
+    for (int row = 0; row < survivorCount; row++) {
+      outputRows[positions[row]] = row;
+    }
+    Kernels kernels = Kernels.getCurrent();
+    kernels.gatherInts(outputRows, offsets.values(), rowCount, rightRows);
+    return kernels.compactMatches(rightRows, rowCount, leftRows);
+  }
+
+  /** Looks up {@link #ordinals}, of which the negative ones match nothing. */
+  private int selectScattered(int rowCount, int[] leftRows, int[] rightRows) {
+    Kernels kernels = Kernels.getCurrent();
+    acceptedRows.rejectOrdinals(ordinals, rowCount);
+    int soughtCount = kernels.compactMatches(ordinals, rowCount, leftRows);
+    if (soughtCount == 0) {
+      return 0;
+    }
     scan.seekRows(ordinals, soughtCount);
     int survivorCount = right.nextChunk();
     acceptedRows.countRejectedRows(soughtCount - survivorCount);
     if (survivorCount < soughtCount) {
       kernels.gatherInts(leftRows, scan.getRetainedPositions(), survivorCount, leftRows);
     }
-    Arrays.fill(matches, 0, rowCount, NO_ROW);
-    for (int row = 0; row < survivorCount; row++) {
-      matches[leftRows[row]] = row;
-    }
-    return survivorCount > 0;
+    Chunks.fillSequence(0, survivorCount, rightRows);
+    return survivorCount;
   }
 }

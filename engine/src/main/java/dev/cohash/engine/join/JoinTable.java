@@ -13,6 +13,7 @@ import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.NarrowColumn;
 import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.group.GroupRuns;
 import dev.cohash.engine.group.GroupTable;
 import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Layouts;
@@ -34,7 +35,7 @@ public final class JoinTable {
   private final GroupTable keys;
   private final RowAppender appender;
   private final boolean needsRows;
-  private final int[] chunkGroups = new int[CHUNK_SIZE];
+
   private Batch rows;
   private boolean isUnique;
   private List<Supplier<Optional<NarrowColumn>>> narrowColumns = List.of();
@@ -75,21 +76,22 @@ public final class JoinTable {
     appender.clearRows();
     isUnique = true;
     consecutiveKeys = null;
-    ColumnSource keyColumns = keyIndex -> input.getColumn(keyColumnIndexes[keyIndex]);
+    ColumnSource keyColumns = input.selectColumns(keyColumnIndexes);
     input.openCursor();
     for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
       if (!hasIntegerKey
           || keys.getGroupCount() > 0
           || !extendConsecutiveKeys((LongVector) keyColumns.getColumn(0), rowCount)) {
         insertConsecutiveKeys();
-        keys.insertKeys(keyColumns, rowCount, chunkGroups);
+        GroupRuns groups = keys.insertKeys(keyColumns, rowCount);
         if (needsRows) {
-          recordGroups(appender.getRowCount(), rowCount);
+          recordGroups(groups, appender.getRowCount(), rowCount);
         }
       }
       appender.appendRows(input, rowCount);
     }
     rows = appender.getBatch();
+    keys.prepareLookups();
     if (!isUnique) {
       sortRowsByGroup();
     }
@@ -175,12 +177,12 @@ public final class JoinTable {
       long first = range.min() + offset;
       long[] values = new long[(int) Math.min(CHUNK_SIZE, range.max() - first + 1)];
       Arrays.setAll(values, row -> first + row);
-      keys.insertKeys(_ -> new LongVector(values, null), values.length, chunkGroups);
+      keys.insertKeys(_ -> new LongVector(values, null), values.length);
     }
   }
 
   /** From the first duplicate key on, keeps the group of each row. */
-  private void recordGroups(int offset, int rowCount) {
+  private void recordGroups(GroupRuns groups, int offset, int rowCount) {
     if (isUnique && keys.getGroupCount() == offset + rowCount) {
       return;
     }
@@ -189,7 +191,7 @@ public final class JoinTable {
       groupsByRow[row] = row;
     }
     isUnique = false;
-    System.arraycopy(chunkGroups, 0, groupsByRow, offset, rowCount);
+    System.arraycopy(groups.getRowGroups(), 0, groupsByRow, offset, rowCount);
   }
 
   /** A counting sort. Unlike following a chain per key, reading its result misses no cache. */

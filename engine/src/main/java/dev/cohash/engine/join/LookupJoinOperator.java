@@ -7,9 +7,9 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +23,16 @@ public final class LookupJoinOperator implements Operator {
   private final RowLookup lookup;
   private final @Nullable JoinCondition condition;
   private final GatheredColumns rightColumns;
-  private final int[] matches = new int[CHUNK_SIZE];
-  private final int[] selection = new int[CHUNK_SIZE];
-  private final int[] candidateLeftRows;
-  private final int[] candidateRightRows;
+
+  /** The matching pairs. {@code leftRows} is undefined while every left row has one. */
+  private final int[] leftRows = new int[CHUNK_SIZE];
+
+  private final int[] rightRows = new int[CHUNK_SIZE];
+
+  /** Holds the pairs that a condition accepts, and then the match of each left row. */
+  private final int[] buffer;
+
+  private boolean hasUnmatchedRows;
 
   public LookupJoinOperator(PlanNode.Join join, Operator left, RowLookup lookup) {
     this.left = left;
@@ -35,8 +41,8 @@ public final class LookupJoinOperator implements Operator {
     leftColumnCount = join.left().getOutputs().size();
     condition = JoinCondition.isPresent(join) ? new JoinCondition(join) : null;
     rightColumns = new GatheredColumns(Layouts.getTypes(join.right().getOutputs()));
-    candidateLeftRows = new int[condition == null ? 0 : CHUNK_SIZE];
-    candidateRightRows = new int[candidateLeftRows.length];
+    boolean keepsUnmatchedRows = type == JoinType.LEFT || type == JoinType.ANTI;
+    buffer = new int[condition != null || keepsUnmatchedRows ? CHUNK_SIZE : 0];
   }
 
   @Override
@@ -47,30 +53,10 @@ public final class LookupJoinOperator implements Operator {
 
   @Override
   public int nextChunk() {
-
     for (int rowCount = left.nextChunk(); rowCount > 0; rowCount = left.nextChunk()) {
-      if (!lookup.findMatches(left, rowCount, matches)) {
-        if (requiresMatch()) {
-          continue;
-        }
-        Arrays.fill(matches, 0, rowCount, Chunks.NO_ROW);
-      }
-      if (condition != null) {
-        rejectMatches(condition, rowCount);
-      }
-      int selectedCount =
-          type == JoinType.LEFT
-              ? rowCount
-              : requiresMatch()
-                  ? Chunks.selectMatchedRows(matches, rowCount, selection)
-                  : Chunks.selectUnmatchedRows(matches, rowCount, selection);
-      if (selectedCount == rowCount) {
-        bindRightColumns(rowCount);
-        return rowCount;
-      }
-      if (selectedCount > 0) {
-        retainRows(selection, selectedCount);
-        return selectedCount;
+      int outputCount = bindMatches(selectMatches(rowCount), rowCount);
+      if (outputCount > 0) {
+        return outputCount;
       }
     }
     return 0;
@@ -84,35 +70,56 @@ public final class LookupJoinOperator implements Operator {
   }
 
   @Override
+  public @Nullable Offsets findOffsets(int columnIndex) {
+    return columnIndex < leftColumnCount
+        ? left.findOffsets(columnIndex)
+        : rightColumns.findOffsets(columnIndex - leftColumnCount);
+  }
+
+  @Override
   public void retainRows(int[] selection, int rowCount) {
     left.retainRows(selection, rowCount);
-    if (type == JoinType.INNER || type == JoinType.LEFT) {
-      Chunks.gatherInts(matches, selection, rowCount, matches);
-      bindRightColumns(rowCount);
+    if (hasUnmatchedRows) {
+      Chunks.gatherInts(buffer, selection, rowCount, buffer);
+      rightColumns.bindOptionalRows(lookup, buffer, rowCount);
+    } else if (type == JoinType.INNER || type == JoinType.LEFT) {
+      Chunks.gatherInts(rightRows, selection, rowCount, rightRows);
+      rightColumns.bindRows(lookup, rightRows, rowCount);
     }
   }
 
-  private boolean requiresMatch() {
-    return type == JoinType.INNER || type == JoinType.SEMI;
-  }
-
-  private void bindRightColumns(int rowCount) {
-    if (type == JoinType.LEFT) {
-      rightColumns.bindOptionalRows(lookup, matches, rowCount);
-    } else {
-      rightColumns.bindRows(lookup, matches, rowCount);
+  private int selectMatches(int rowCount) {
+    int matchCount = lookup.selectMatches(left, rowCount, leftRows, rightRows);
+    if (condition == null) {
+      return matchCount;
     }
-  }
-
-  private void rejectMatches(JoinCondition condition, int rowCount) {
-    int candidateCount = Chunks.selectMatchedRows(matches, rowCount, candidateLeftRows);
-    Chunks.gatherInts(matches, candidateLeftRows, candidateCount, candidateRightRows);
+    if (matchCount == rowCount) {
+      Chunks.fillSequence(0, rowCount, leftRows);
+    }
     int acceptedCount =
-        condition.selectPairs(
-            left, candidateLeftRows, lookup, candidateRightRows, candidateCount, selection);
-    Arrays.fill(matches, 0, rowCount, Chunks.NO_ROW);
-    for (int index = 0; index < acceptedCount; index++) {
-      matches[candidateLeftRows[selection[index]]] = candidateRightRows[selection[index]];
+        condition.selectPairs(left, leftRows, lookup, rightRows, matchCount, buffer);
+    Chunks.gatherInts(leftRows, buffer, acceptedCount, leftRows);
+    Chunks.gatherInts(rightRows, buffer, acceptedCount, rightRows);
+    return acceptedCount;
+  }
+
+  /** Shrinks the left chunk to the rows that the join outputs, and returns their count. */
+  private int bindMatches(int matchCount, int rowCount) {
+    hasUnmatchedRows = type == JoinType.LEFT && matchCount < rowCount;
+    if (hasUnmatchedRows) {
+      Chunks.scatterMatches(leftRows, rightRows, matchCount, rowCount, buffer);
+      rightColumns.bindSparseRows(lookup, leftRows, rightRows, matchCount, rowCount);
+      return rowCount;
     }
+    int outputCount = type == JoinType.ANTI ? rowCount - matchCount : matchCount;
+    if (outputCount > 0 && outputCount < rowCount) {
+      if (type == JoinType.ANTI) {
+        Chunks.scatterMatches(leftRows, rightRows, matchCount, rowCount, buffer);
+        Chunks.selectUnmatchedRows(buffer, rowCount, leftRows);
+      }
+      left.retainRows(leftRows, outputCount);
+    }
+    rightColumns.bindRows(lookup, rightRows, outputCount);
+    return outputCount;
   }
 }

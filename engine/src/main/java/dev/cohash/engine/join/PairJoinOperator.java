@@ -127,7 +127,8 @@ final class PairJoinOperator implements Operator {
       state = type == JoinType.FULL ? State.HAS_UNMATCHED_RIGHT_ROWS : State.FINISHED;
       return;
     }
-    lookup.findMatches(left, leftRowCount, pendingStarts);
+    int matchCount = lookup.selectMatches(left, leftRowCount, leftRows, rightRows);
+    Chunks.scatterMatches(leftRows, rightRows, matchCount, leftRowCount, pendingStarts);
     for (int row = 0; row < leftRowCount; row++) {
       int group = pendingStarts[row];
       pendingStarts[row] = table.getGroupStart(Math.max(group, 0));

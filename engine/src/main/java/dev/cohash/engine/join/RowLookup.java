@@ -1,6 +1,5 @@
 package dev.cohash.engine.join;
 
-import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.expression.ColumnSource;
 
 /** The right side of a join, as a function from a left row to at most one right row. */
@@ -9,9 +8,9 @@ public interface RowLookup extends ColumnSource {
   default void openLookup() {}
 
   /**
-   * Writes for each left row the index of its match in the columns of this lookup, or {@link
-   * Chunks#NO_ROW}. The indexes are valid until the next call. May instead return false, and write
-   * nothing, if no row has a match.
+   * Returns how many left rows have a match. Writes those rows to {@code leftRows}, unless they are
+   * all, and the index of each one's match in the columns of this lookup to {@code rightRows}. The
+   * indexes are valid until the next call.
    */
-  boolean findMatches(ColumnSource left, int rowCount, int[] matches);
+  int selectMatches(ColumnSource left, int rowCount, int[] leftRows, int[] rightRows);
 }

@@ -14,6 +14,7 @@ final class KernelWorkload {
   private final int[] ints;
   private final int[] indexes = new int[MAX_ROW_COUNT];
   private final boolean[] flags = new boolean[MAX_ROW_COUNT];
+  private final int[] scratch = new int[MAX_ROW_COUNT];
   private final boolean hasNulls;
   private final long[] longTable;
 
@@ -45,8 +46,15 @@ final class KernelWorkload {
     boolean[] nulls = hasNulls ? flags : null;
     int count = kernels.selectRange(longs, min, max, rowCount, intOutput);
     observer.observeResult(count, intOutput, count, longOutput, 0);
-    count = kernels.selectBySign(ints, hasNulls, Math.min(rowCount, ints.length), intOutput);
+    int intCount = Math.min(rowCount, ints.length);
+    count = kernels.selectNegative(ints, intCount, intOutput);
     observer.observeResult(count, intOutput, count, longOutput, 0);
+    count = kernels.selectFlags(flags, rowCount, intOutput);
+    observer.observeResult(kernels.combineBits(indexes, rowCount), intOutput, count, longOutput, 0);
+    System.arraycopy(ints, 0, scratch, 0, intCount);
+    count = kernels.compactMatches(scratch, intCount, intOutput);
+    observer.observeResult(count, intOutput, count, longOutput, 0);
+    observer.observeResult(count, scratch, count, longOutput, 0);
     kernels.gatherInts(ints, indexes, rowCount, intOutput);
     kernels.gatherLongs(longTable, indexes, rowCount, longOutput);
     observer.observeResult(
@@ -58,7 +66,7 @@ final class KernelWorkload {
     kernels.computeOffsets(longs, nulls, min, max, -1, rowCount, intOutput);
     kernels.packField(longs, nulls, min, 9, 1 << 8, 0xF, rowCount, longOutput);
     observer.observeResult(bounds.max(), intOutput, rowCount, longOutput, rowCount);
-    count = kernels.findRuns(longs, rowCount, longOutput, intOutput);
-    observer.observeResult(count, intOutput, rowCount, longOutput, count);
+    count = kernels.selectRunStarts(indexes, rowCount, intOutput);
+    observer.observeResult(count, intOutput, count, longOutput, 0);
   }
 }

@@ -1,5 +1,6 @@
 package dev.cohash.engine.kernel;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,21 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
   /** Selects the rows in {@code [min, max]}, which is not empty, and returns their count. */
   int selectRange(long[] values, long min, long max, int rowCount, int[] selection);
 
-  /** Selects the negative rows or the others, and returns their count. */
-  int selectBySign(int[] values, boolean isNegative, int rowCount, int[] selection);
+  /** Selects the negative rows, and returns their count. */
+  int selectNegative(int[] values, int rowCount, int[] selection);
+
+  /** Selects the flagged rows, and returns their count. */
+  @CanIgnoreReturnValue
+  int selectFlags(boolean[] flags, int rowCount, int[] selection);
+
+  /**
+   * Selects the rows that are not negative, moves their values to the front, and returns their
+   * count.
+   */
+  int compactMatches(int[] values, int rowCount, int[] selection);
+
+  /** Returns the bitwise OR of the values. */
+  int combineBits(int[] values, int rowCount);
 
   /**
    * Sets {@code output[i] = values[indexes[i]]}. {@code output} may be {@code indexes}, or {@code
@@ -68,8 +82,8 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
       long[] output);
 
   /**
-   * Collapses adjacent equal values of at least one row: writes the value of each run, and the run
-   * index of each row. Returns the run count.
+   * Selects the first row, which must exist, and each row that differs from its predecessor.
+   * Returns their count.
    */
-  int findRuns(long[] values, int rowCount, long[] runValues, int[] runIndexes);
+  int selectRunStarts(int[] values, int rowCount, int[] selection);
 }

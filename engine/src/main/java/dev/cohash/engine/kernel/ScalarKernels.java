@@ -20,18 +20,60 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
-  public int selectBySign(int[] values, boolean isNegative, int rowCount, int[] selection) {
-    return selectBySign(values, isNegative ? 0 : -1, 0, rowCount, selection, 0);
+  public int selectNegative(int[] values, int rowCount, int[] selection) {
+    return selectNegative(values, 0, rowCount, selection, 0);
   }
 
-  static int selectBySign(
-      int[] values, int complement, int start, int end, int[] selection, int initialCount) {
+  static int selectNegative(int[] values, int start, int end, int[] selection, int initialCount) {
     int selectedCount = initialCount;
     for (int row = start; row < end; row++) {
       selection[selectedCount] = row;
-      selectedCount += (values[row] ^ complement) >>> 31;
+      selectedCount += values[row] >>> 31;
     }
     return selectedCount;
+  }
+
+  @Override
+  public int selectFlags(boolean[] flags, int rowCount, int[] selection) {
+    return selectFlags(flags, 0, rowCount, selection, 0);
+  }
+
+  static int selectFlags(boolean[] flags, int start, int end, int[] selection, int initialCount) {
+    int selectedCount = initialCount;
+    for (int row = start; row < end; row++) {
+      selection[selectedCount] = row;
+      selectedCount += readFlag(flags, row);
+    }
+    return selectedCount;
+  }
+
+  @Override
+  public int compactMatches(int[] values, int rowCount, int[] selection) {
+    return compactMatches(values, 0, rowCount, selection, 0);
+  }
+
+  static int compactMatches(int[] values, int start, int end, int[] selection, int initialCount) {
+    int selectedCount = initialCount;
+    for (int row = start; row < end; row++) {
+      int value = values[row];
+      selection[selectedCount] = row;
+      values[selectedCount] = value;
+      selectedCount += ~value >>> 31;
+    }
+    return selectedCount;
+  }
+
+  @Override
+  public int combineBits(int[] values, int rowCount) {
+    return combineBits(values, 0, rowCount);
+  }
+
+  static int combineBits(int[] values, int start, int end) {
+    int bits = 0;
+    for (int row = start; row < end; row++) {
+      bits |= values[row];
+    }
+    return bits;
   }
 
   @Override
@@ -171,22 +213,19 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
-  public int findRuns(long[] values, int rowCount, long[] runValues, int[] runIndexes) {
-    runValues[0] = values[0];
-    runIndexes[0] = 0;
-    return continueRuns(values, 1, rowCount, runValues, runIndexes, 1);
+  public int selectRunStarts(int[] values, int rowCount, int[] selection) {
+    selection[0] = 0;
+    return selectRunStarts(values, 1, rowCount, selection, 1);
   }
 
-  static int continueRuns(
-      long[] values, int start, int end, long[] runValues, int[] runIndexes, int initialCount) {
-    int runCount = initialCount;
+  static int selectRunStarts(int[] values, int start, int end, int[] selection, int initialCount) {
+    int selectedCount = initialCount;
     for (int row = start; row < end; row++) {
-      long difference = values[row] ^ values[row - 1];
-      runValues[runCount] = values[row];
-      runCount += (int) ((difference | -difference) >>> 63);
-      runIndexes[row] = runCount - 1;
+      int difference = values[row] ^ values[row - 1];
+      selection[selectedCount] = row;
+      selectedCount += (difference | -difference) >>> 31;
     }
-    return runCount;
+    return selectedCount;
   }
 
   /** Returns 1 if {@code offset} exceeds {@code span} as an unsigned number, without a branch. */

@@ -1,7 +1,6 @@
 package dev.cohash.engine.kernel;
 
 import static jdk.incubator.vector.VectorOperators.ADD;
-import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.I2L;
 import static jdk.incubator.vector.VectorOperators.L2I;
 import static jdk.incubator.vector.VectorOperators.LSHL;
@@ -11,11 +10,11 @@ import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.UGE;
 import static jdk.incubator.vector.VectorOperators.UGT;
 import static jdk.incubator.vector.VectorOperators.ULE;
-import static jdk.incubator.vector.VectorOperators.XOR;
 
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +38,6 @@ final class SimdKernels implements Kernels {
 
   private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
 
-  /** Lane {@code i} has bits 0 to {@code i}. */
-  private static final IntVector PREFIX_MASKS =
-      IntVector.broadcast(INTS, 2).lanewise(LSHL, LANE_INDEXES).sub(1);
-
   @Override
   public int selectRange(long[] values, long min, long max, int rowCount, int[] selection) {
     int selectedCount = 0;
@@ -63,17 +58,51 @@ final class SimdKernels implements Kernels {
   }
 
   @Override
-  public int selectBySign(int[] values, boolean isNegative, int rowCount, int[] selection) {
-    int complement = isNegative ? 0 : -1;
+  public int selectNegative(int[] values, int rowCount, int[] selection) {
     int selectedCount = 0;
     int row = 0;
     for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
-      VectorMask<Integer> mask =
-          IntVector.fromArray(INTS, values, row).lanewise(XOR, complement).lt(0);
+      VectorMask<Integer> mask = IntVector.fromArray(INTS, values, row).lt(0);
       LANE_INDEXES.add(row).compress(mask).intoArray(selection, selectedCount);
       selectedCount += mask.trueCount();
     }
-    return ScalarKernels.selectBySign(values, complement, row, rowCount, selection, selectedCount);
+    return ScalarKernels.selectNegative(values, row, rowCount, selection, selectedCount);
+  }
+
+  @Override
+  public int selectFlags(boolean[] flags, int rowCount, int[] selection) {
+    int selectedCount = 0;
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      VectorMask<Integer> mask = VectorMask.fromArray(INTS, flags, row);
+      LANE_INDEXES.add(row).compress(mask).intoArray(selection, selectedCount);
+      selectedCount += mask.trueCount();
+    }
+    return ScalarKernels.selectFlags(flags, row, rowCount, selection, selectedCount);
+  }
+
+  @Override
+  public int compactMatches(int[] values, int rowCount, int[] selection) {
+    int selectedCount = 0;
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      IntVector vector = IntVector.fromArray(INTS, values, row);
+      VectorMask<Integer> mask = vector.compare(VectorOperators.GE, 0);
+      LANE_INDEXES.add(row).compress(mask).intoArray(selection, selectedCount);
+      vector.compress(mask).intoArray(values, selectedCount);
+      selectedCount += mask.trueCount();
+    }
+    return ScalarKernels.compactMatches(values, row, rowCount, selection, selectedCount);
+  }
+
+  @Override
+  public int combineBits(int[] values, int rowCount) {
+    IntVector bits = IntVector.zero(INTS);
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      bits = bits.or(IntVector.fromArray(INTS, values, row));
+    }
+    return bits.reduceLanes(VectorOperators.OR) | ScalarKernels.combineBits(values, row, rowCount);
   }
 
   /**
@@ -198,13 +227,13 @@ final class SimdKernels implements Kernels {
       int rowCount,
       int[] output) {
     int row = 0;
-    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+    for (; row < INTS.loopBound(rowCount); row += LONGS.length()) {
       LongVector offsets = LongVector.fromArray(LONGS, values, row).sub(min);
       storeInts(offsets.blend(outlierOffset, offsets.compare(UGT, max - min)), output, row);
     }
-    for (int nullRow = 0; nulls != null && nullRow < row; nullRow += LONGS.length()) {
-      IntVector.fromArray(HALF_INTS, output, nullRow)
-          .blend(outlierOffset, VectorMask.fromArray(HALF_INTS, nulls, nullRow))
+    for (int nullRow = 0; nulls != null && nullRow < row; nullRow += INTS.length()) {
+      IntVector.fromArray(INTS, output, nullRow)
+          .blend(outlierOffset, VectorMask.fromArray(INTS, nulls, nullRow))
           .intoArray(output, nullRow);
     }
     ScalarKernels.computeOffsets(values, nulls, min, max, outlierOffset, row, rowCount, output);
@@ -240,29 +269,18 @@ final class SimdKernels implements Kernels {
   }
 
   @Override
-  public int findRuns(long[] values, int rowCount, long[] runValues, int[] runIndexes) {
-    runValues[0] = values[0];
-    runIndexes[0] = 0;
-    int runCount = 1;
+  public int selectRunStarts(int[] values, int rowCount, int[] selection) {
+    selection[0] = 0;
+    int selectedCount = 1;
     int row = 1;
     for (; row <= rowCount - INTS.length(); row += INTS.length()) {
-      int lowBits = appendRunValues(values, row, runValues, runCount);
-      int highBits =
-          appendRunValues(
-              values, row + LONGS.length(), runValues, runCount + Integer.bitCount(lowBits));
-      int bits = lowBits | highBits << LONGS.length();
-      PREFIX_MASKS.and(bits).lanewise(BIT_COUNT).add(runCount - 1).intoArray(runIndexes, row);
-      runCount += Integer.bitCount(bits);
+      VectorMask<Integer> mask =
+          IntVector.fromArray(INTS, values, row)
+              .compare(NE, IntVector.fromArray(INTS, values, row - 1));
+      LANE_INDEXES.add(row).compress(mask).intoArray(selection, selectedCount);
+      selectedCount += mask.trueCount();
     }
-    return ScalarKernels.continueRuns(values, row, rowCount, runValues, runIndexes, runCount);
-  }
-
-  /** Appends the values of one vector that start a run, and returns a bit for each of them. */
-  private static int appendRunValues(long[] values, int row, long[] runValues, int runCount) {
-    LongVector vector = LongVector.fromArray(LONGS, values, row);
-    VectorMask<Long> startsRun = vector.compare(NE, LongVector.fromArray(LONGS, values, row - 1));
-    vector.compress(startsRun).intoArray(runValues, runCount);
-    return (int) startsRun.toLong();
+    return ScalarKernels.selectRunStarts(values, row, rowCount, selection, selectedCount);
   }
 
   private static LongVector loadInts(int[] values, int row) {

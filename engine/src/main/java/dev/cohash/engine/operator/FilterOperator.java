@@ -2,14 +2,13 @@ package dev.cohash.engine.operator;
 
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
-import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.RowPredicate;
 import java.util.List;
 
 /** Applies conjuncts in order; each reads only the rows that the earlier ones accepted. */
-public final class FilterOperator implements Operator {
+public final class FilterOperator extends ForwardingOperator {
   private final Operator input;
   private final RowPredicate[] predicates;
   private final int[] selection = new int[Chunks.CHUNK_SIZE];
@@ -39,13 +38,8 @@ public final class FilterOperator implements Operator {
   }
 
   @Override
-  public Vector getColumn(int columnIndex) {
-    return input.getColumn(columnIndex);
-  }
-
-  @Override
-  public void retainRows(int[] selection, int rowCount) {
-    input.retainRows(selection, rowCount);
+  protected Operator getDelegate() {
+    return input;
   }
 
   private int filterChunk(int inputRowCount) {

@@ -1,11 +1,10 @@
 package dev.cohash.engine.operator;
 
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 
 /** Skips an offset, and stops reading its input after a count of rows. */
-public final class LimitOperator implements Operator {
+public final class LimitOperator extends ForwardingOperator {
   private final Operator input;
   private final long offset;
   private final long count;
@@ -49,12 +48,7 @@ public final class LimitOperator implements Operator {
   }
 
   @Override
-  public Vector getColumn(int columnIndex) {
-    return input.getColumn(columnIndex);
-  }
-
-  @Override
-  public void retainRows(int[] selection, int rowCount) {
-    input.retainRows(selection, rowCount);
+  protected Operator getDelegate() {
+    return input;
   }
 }

@@ -4,16 +4,25 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.ExpressionCompiler;
+import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.expression.Projection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Computes expressions over its input. */
 public final class ProjectOperator implements Operator {
   private final Operator input;
   private final Projection projection;
 
+  /** The input column that each output repeats, or -1. */
+  private final int[] inputColumnIndexes;
+
   public ProjectOperator(Operator input, List<Variable> layout, List<Expression> expressions) {
     this.input = input;
+    inputColumnIndexes =
+        expressions.stream()
+            .mapToInt(item -> item instanceof Variable variable ? layout.indexOf(variable) : -1)
+            .toArray();
     projection = ExpressionCompiler.compileProjection(expressions, layout);
   }
 
@@ -32,6 +41,12 @@ public final class ProjectOperator implements Operator {
   @Override
   public Vector getColumn(int columnIndex) {
     return projection.evaluateColumn(columnIndex);
+  }
+
+  @Override
+  public @Nullable Offsets findOffsets(int columnIndex) {
+    int inputIndex = inputColumnIndexes[columnIndex];
+    return inputIndex < 0 ? null : input.findOffsets(inputIndex);
   }
 
   @Override

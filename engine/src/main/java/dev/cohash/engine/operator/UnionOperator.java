@@ -1,10 +1,9 @@
 package dev.cohash.engine.operator;
 
-import dev.cohash.common.vector.Vector;
 import java.util.List;
 
 /** Returns the rows of each input in turn. */
-public final class UnionOperator implements Operator {
+public final class UnionOperator extends ForwardingOperator {
   private final List<Operator> inputs;
   private int inputIndex;
 
@@ -30,12 +29,7 @@ public final class UnionOperator implements Operator {
   }
 
   @Override
-  public Vector getColumn(int columnIndex) {
-    return inputs.get(inputIndex).getColumn(columnIndex);
-  }
-
-  @Override
-  public void retainRows(int[] selection, int rowCount) {
-    inputs.get(inputIndex).retainRows(selection, rowCount);
+  protected Operator getDelegate() {
+    return inputs.get(inputIndex);
   }
 }

@@ -1,10 +1,10 @@
 package dev.cohash.engine.scan;
 
-import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.operator.ForwardingOperator;
 import dev.cohash.engine.operator.Operator;
 
 /** Reopens its input for each morsel of a queue that is its own. */
-public final class MorselLoopOperator implements Operator {
+public final class MorselLoopOperator extends ForwardingOperator {
   private final Operator input;
   private final MorselCursor cursor;
 
@@ -34,12 +34,7 @@ public final class MorselLoopOperator implements Operator {
   }
 
   @Override
-  public Vector getColumn(int columnIndex) {
-    return input.getColumn(columnIndex);
-  }
-
-  @Override
-  public void retainRows(int[] selection, int rowCount) {
-    input.retainRows(selection, rowCount);
+  protected Operator getDelegate() {
+    return input;
   }
 }

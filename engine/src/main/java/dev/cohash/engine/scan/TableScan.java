@@ -1,10 +1,12 @@
 package dev.cohash.engine.scan;
 
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.storage.PartitionSnapshot;
 import dev.cohash.storage.TableSnapshot;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a table that lie in the ranges of a {@link ScanFilter}. */
 public abstract sealed class TableScan implements Operator permits SequentialScan, IndexScan {
@@ -18,9 +20,9 @@ public abstract sealed class TableScan implements Operator permits SequentialSca
   TableScan(ScanFilter filter, Supplier<PartitionSnapshot> partitions) {
     this.partitions = partitions;
     tableId = filter.scan().tableId();
-    chunk = new ScanChunk(filter);
     partition = PartitionSnapshot.createEmpty(0);
     table = partition.getTable(tableId);
+    chunk = new ScanChunk(filter, table);
   }
 
   @Override
@@ -31,7 +33,12 @@ public abstract sealed class TableScan implements Operator permits SequentialSca
 
   @Override
   public final Vector getColumn(int columnIndex) {
-    return chunk.getColumn(table, columnIndex);
+    return chunk.getColumn(columnIndex);
+  }
+
+  @Override
+  public final @Nullable Offsets findOffsets(int columnIndex) {
+    return chunk.findOffsets(columnIndex);
   }
 
   @Override

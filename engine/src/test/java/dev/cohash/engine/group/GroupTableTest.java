@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 
 class GroupTableTest {
   private final ExecutionLimits limits = new ExecutionLimits(() -> false, 1L << 40);
-  private final int[] groups = new int[Chunks.CHUNK_SIZE];
 
   /** Key ranges widen from chunk to chunk, through every layout and both kinds of index. */
   @Test
@@ -32,11 +31,15 @@ class GroupTableTest {
       Map<List<@Nullable Object>, Integer> expected = new LinkedHashMap<>();
       for (int bitCount = 0; bitCount <= Long.SIZE; bitCount += random.nextInt(7)) {
         Batch chunk = createChunk(random, types, origin, bitCount);
-        finder.findKeys(chunk.columns()::get, chunk.rowCount(), groups);
-        assertGroups(seed, chunk, expected);
-        table.insertKeys(chunk.columns()::get, chunk.rowCount(), groups);
+        int[] rows = new int[Chunks.CHUNK_SIZE];
+        int[] matches = new int[Chunks.CHUNK_SIZE];
+        int matchCount = finder.selectKeys(chunk.columns()::get, chunk.rowCount(), rows, matches);
+        int[] groups = new int[Chunks.CHUNK_SIZE];
+        Chunks.scatterMatches(rows, matches, matchCount, chunk.rowCount(), groups);
+        assertGroups(groups, seed, chunk, expected);
+        groups = table.insertKeys(chunk.columns()::get, chunk.rowCount()).getRowGroups();
         chunk.toRows().forEach(key -> expected.putIfAbsent(key, expected.size()));
-        assertGroups(seed, chunk, expected);
+        assertGroups(groups, seed, chunk, expected);
         if (random.nextInt(8) == 0) {
           assertThat(table.getKeys().toRows()).isEqualTo(List.copyOf(expected.keySet()));
           table.clearGroups();
@@ -53,11 +56,15 @@ class GroupTableTest {
         Batch.fromRows(
             List.of(DataType.DOUBLE),
             List.of(List.of(0.0), List.of(Double.NaN), List.of(-0.0), List.of(otherNan)));
-    GroupTable.createTable(chunk.types(), limits).insertKeys(chunk.columns()::get, 4, groups);
+    int[] groups =
+        GroupTable.createTable(chunk.types(), limits)
+            .insertKeys(chunk.columns()::get, 4)
+            .getRowGroups();
     assertThat(groups).startsWith(0, 1, 0, 1);
   }
 
-  private void assertGroups(int seed, Batch chunk, Map<List<@Nullable Object>, Integer> expected) {
+  private static void assertGroups(
+      int[] groups, int seed, Batch chunk, Map<List<@Nullable Object>, Integer> expected) {
     assertThat(Arrays.copyOf(groups, chunk.rowCount()))
         .as("seed %d", seed)
         .isEqualTo(
@@ -66,14 +73,15 @@ class GroupTableTest {
 
   private static Batch createChunk(Random random, List<DataType> types, long origin, int bitCount) {
     boolean hasNulls = random.nextInt(6) == 0;
+    int runLength = random.nextBoolean() ? 1 : 4;
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (int rowCount = 1 + random.nextInt(1000); rowCount > 0; rowCount--) {
+    for (int rowCount = 1 + random.nextInt(1000 / runLength); rowCount > 0; rowCount--) {
       List<@Nullable Object> row = new ArrayList<>();
       while (row.size() < types.size()) {
         long offset = bitCount == 0 ? 0 : random.nextLong() >>> -(1 + random.nextInt(bitCount));
         row.add(hasNulls && random.nextInt(5) == 0 ? null : origin + offset);
       }
-      rows.add(row);
+      rows.addAll(Collections.nCopies(runLength, row));
     }
     return Batch.fromRows(types, rows);
   }

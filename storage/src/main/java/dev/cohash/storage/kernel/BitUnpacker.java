@@ -69,7 +69,7 @@ public final class BitUnpacker {
       int count,
       int[] values,
       int target) {
-    if (TIERING.chooseSimd() && width <= SimdKernels.MAX_INT_LANE_WIDTH) {
+    if (TIERING.chooseSimd() && width <= PackedValues.MAX_WIDTH) {
       SimdKernels.unpackInts(memory, bitOffset, width, base, count, values, target);
       return;
     }
@@ -88,6 +88,20 @@ public final class BitUnpacker {
       long bits = extractBits(words, bit);
       values[target] = base + (int) (bits & mask);
       values[target + 1] = base + (int) (bits >>> width & mask);
+    }
+  }
+
+  /**
+   * Sets {@code flags[target + i]}, which is clear, for each set bit {@code i} in {@code [start,
+   * end)}.
+   */
+  public static void markBits(long bits, int start, int end, boolean[] flags, int target) {
+    if (end - start == Long.SIZE && TIERING.chooseSimd()) {
+      SimdKernels.expandBits(bits, flags, target);
+      return;
+    }
+    for (bits &= -1L << start & -1L >>> -end; bits != 0; bits &= bits - 1) {
+      flags[target + Long.numberOfTrailingZeros(bits)] = true;
     }
   }
 

@@ -48,15 +48,9 @@ public final class DecodingWorkload implements SimdTiering.Workload {
     for (int round = 0; round < ROUND_COUNT; round++) {
       int count = round % 10 == 0 ? 1 + round / 10 : ROW_COUNT - round % 3;
       if (usesSimd) {
-        runSimd(
-            round % SimdKernels.MAX_INT_LANE_WIDTH,
-            count,
-            translations[round % translations.length]);
+        runSimd(round % PackedValues.MAX_WIDTH, count, translations[round % translations.length]);
       } else {
-        runScalar(
-            round % SimdKernels.MAX_INT_LANE_WIDTH,
-            count,
-            translations[round % translations.length]);
+        runScalar(round % PackedValues.MAX_WIDTH, count, translations[round % translations.length]);
       }
     }
   }
@@ -71,6 +65,12 @@ public final class DecodingWorkload implements SimdTiering.Workload {
     SimdKernels.pickInts(ints, 0, ordinals, count, pickedInts);
     SimdKernels.markNullOrdinals(ordinals, count, nulls);
     SimdKernels.clearNullOrdinals(pickedInts, count, nulls);
+    SimdKernels.expandBits(0x9E3779B97F4A7C15L * count, nulls, 0);
+    if (SimdKernels.SUPPORTS_SELECTIONS) {
+      PackedValues values = new PackedValues(memory, width, width, 1, count);
+      SimdKernels.selectRange(values, 0, 1, nulls, 0);
+      SimdKernels.unpackSelected(values, nulls, 0, pickedInts, 0);
+    }
   }
 
   private void runScalar(int width, int count, int[] translation) {
@@ -83,5 +83,8 @@ public final class DecodingWorkload implements SimdTiering.Workload {
     RowPicker.pickInts(ints, 0, span, ordinals, count, pickedInts);
     RowPicker.markNullOrdinals(ordinals, count, nulls);
     RowPicker.clearNullOrdinals(pickedInts, count, nulls);
+    BitUnpacker.markBits(0x9E3779B97F4A7C15L * count, 0, Long.SIZE, nulls, 0);
+    // Without SIMD, a selection costs at least a further unpacking.
+    BitUnpacker.unpackInts(memory, width, width, 1, count, pickedInts, 0);
   }
 }

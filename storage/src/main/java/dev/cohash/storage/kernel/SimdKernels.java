@@ -12,6 +12,7 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -19,8 +20,6 @@ import jdk.incubator.vector.VectorSpecies;
  * returns an index leaves the rows from there to its scalar form.
  */
 final class SimdKernels {
-  /** A value of this width, at any bit of a byte, fits in 32 bits. */
-  static final int MAX_INT_LANE_WIDTH = 25;
 
   private static final VectorSpecies<Long> LONGS =
       LongVector.SPECIES_PREFERRED.length() > Byte.SIZE
@@ -31,6 +30,9 @@ final class SimdKernels {
   private static final LongVector LONG_INDEXES = LongVector.zero(LONGS).addIndex(1);
   private static final IntVector INT_INDEXES = IntVector.zero(INTS).addIndex(1);
   private static final int INT_GROUP_SIZE = Math.max(Byte.SIZE, INTS.length());
+
+  /** Eight values fill whole bytes, so narrower vectors cannot take them in order. */
+  static final boolean SUPPORTS_SELECTIONS = INTS.length() >= Byte.SIZE;
 
   /** Adding a small integer to the bits of this double adds it to the double. */
   private static final double CONVERSION_BIAS = 0x1.8p52;
@@ -89,8 +91,7 @@ final class SimdKernels {
     for (int lane = 0; lane < INT_GROUP_SIZE; lane += INTS.length()) {
       long firstBit = bitOffset + (long) lane * width;
       IntVector bits = INT_INDEXES.mul(width).add((int) firstBit & 7);
-      ByteVector permutation =
-          bits.lanewise(LSHR, 3).mul(0x01010101).add(0x03020100).reinterpretAsBytes();
+      ByteVector permutation = createIntPermutation(bits);
       IntVector shifts = bits.and(7);
       long offset = firstBit >>> 3;
       for (int index = lane; index < count; index += INT_GROUP_SIZE, offset += groupByteCount) {
@@ -102,6 +103,73 @@ final class SimdKernels {
             .add(base)
             .intoArray(values, target + index);
       }
+    }
+  }
+
+  /** Covers the whole vectors of {@code values}; {@code low} is relative to their base. */
+  static int selectRange(PackedValues values, int low, int span, boolean[] flags, int firstFlag) {
+    int width = values.width();
+    int mask = (1 << width) - 1;
+    IntVector bits = INT_INDEXES.mul(width).add((int) values.bitOffset() & 7);
+    ByteVector permutation = createIntPermutation(bits);
+    IntVector shifts = bits.and(7);
+    MemorySegment memory = values.memory();
+    long offset = values.bitOffset() >>> 3;
+    int selectedCount = 0;
+    int end = firstFlag + INTS.loopBound(values.count());
+    for (int index = firstFlag; index < end; index += INTS.length()) {
+      VectorMask<Integer> selected =
+          permutation
+              .selectFrom(ByteVector.fromMemorySegment(BYTES, memory, offset, LITTLE_ENDIAN))
+              .reinterpretAsInts()
+              .lanewise(LSHR, shifts)
+              .and(mask)
+              .sub(low)
+              .compare(VectorOperators.ULE, span)
+              .and(VectorMask.fromArray(INTS, flags, index));
+      selected.intoArray(flags, index);
+      selectedCount += selected.trueCount();
+      offset += INTS.length() / Byte.SIZE * width;
+    }
+    return selectedCount;
+  }
+
+  /** Covers the whole vectors of {@code values}, and returns the end of its output. */
+  static int unpackSelected(
+      PackedValues values, boolean[] flags, int firstFlag, int[] output, int target) {
+    int width = values.width();
+    int mask = (1 << width) - 1;
+    int base = values.base();
+    IntVector bits = INT_INDEXES.mul(width).add((int) values.bitOffset() & 7);
+    ByteVector permutation = createIntPermutation(bits);
+    IntVector shifts = bits.and(7);
+    MemorySegment memory = values.memory();
+    long offset = values.bitOffset() >>> 3;
+    int end = firstFlag + INTS.loopBound(values.count());
+    for (int index = firstFlag; index < end; index += INTS.length()) {
+      VectorMask<Integer> selected = VectorMask.fromArray(INTS, flags, index);
+      permutation
+          .selectFrom(ByteVector.fromMemorySegment(BYTES, memory, offset, LITTLE_ENDIAN))
+          .reinterpretAsInts()
+          .lanewise(LSHR, shifts)
+          .and(mask)
+          .add(base)
+          .compress(selected)
+          .intoArray(output, target);
+      target += selected.trueCount();
+      offset += INTS.length() / Byte.SIZE * width;
+    }
+    return target;
+  }
+
+  /** Moves to each lane the four bytes from the one that holds its bit of {@code bits}. */
+  private static ByteVector createIntPermutation(IntVector bits) {
+    return bits.lanewise(LSHR, 3).mul(0x01010101).add(0x03020100).reinterpretAsBytes();
+  }
+
+  static void expandBits(long bits, boolean[] flags, int target) {
+    for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+      VectorMask.fromLong(INTS, bits >>> lane).intoArray(flags, target + lane);
     }
   }
 

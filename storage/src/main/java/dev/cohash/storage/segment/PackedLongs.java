@@ -3,7 +3,9 @@ package dev.cohash.storage.segment;
 import static dev.cohash.storage.file.Bytes.LONG;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.kernel.BitUnpacker;
+import dev.cohash.storage.kernel.PackedValues;
 import java.lang.foreign.MemorySegment;
 
 /** Reads a verified sequence that {@link PackedLongsWriter} wrote. */
@@ -14,6 +16,9 @@ public final class PackedLongs {
   static final int CODING_SHIFT = 9;
 
   private static final int BLOCK_SHIFT = 10;
+  private static final int CACHE_LINE_SIZE = 64;
+  private static final int MIN_PREFETCHED_ROW_COUNT = 256;
+  private static final int MAX_PREFETCHED_ROW_COUNT = 32 * BLOCK_ROW_COUNT;
   private static final int HEADER_SIZE = 3 * Long.BYTES;
   private static final int MAX_OFFSET = Long.BYTES;
   private static final int DESCRIPTOR_OFFSET = 2 * Long.BYTES;
@@ -59,6 +64,7 @@ public final class PackedLongs {
    * BitUnpacker#ARRAY_PADDING}, and widens {@code bounds} by the blocks that it reads.
    */
   public void decodeLongs(int start, int count, long[] values, int offset, BoundsBuilder bounds) {
+    prefetchRange(start, count);
     for (int index = start, length; index < start + count; index += length) {
       length = getLengthInBlock(index, start + count);
       int target = offset + index - start;
@@ -76,8 +82,31 @@ public final class PackedLongs {
     }
   }
 
+  /**
+   * Loads the cache lines of {@code [start, start + count)}. Java has no prefetch instruction, but
+   * a loop that only loads overlaps several times as many cache misses as one that also unpacks.
+   */
+  public void prefetchRange(int start, int count) {
+    if (count < MIN_PREFETCHED_ROW_COUNT || count > MAX_PREFETCHED_ROW_COUNT) {
+      return;
+    }
+    int last = start + count - 1;
+    long first =
+        getBitOffset(run.get(LONG, getHeaderOffset(start) + DESCRIPTOR_OFFSET), start) >>> 3;
+    long end = getBitOffset(run.get(LONG, getHeaderOffset(last) + DESCRIPTOR_OFFSET), last) >>> 3;
+    long bits = 0;
+    for (long offset = first; offset < end; offset += CACHE_LINE_SIZE) {
+      bits += run.get(Bytes.BYTE, offset);
+    }
+    if (bits == Long.MIN_VALUE) {
+      // Unreachable, but the compiler cannot tell, and so keeps the loads.
+      throw new AssertionError(bits);
+    }
+  }
+
   /** As {@link #decodeLongs}, for codes and ordinals. */
   public void decodeInts(int start, int count, int[] values, int offset, BoundsBuilder bounds) {
+    prefetchRange(start, count);
     for (int index = start, length; index < start + count; index += length) {
       length = getLengthInBlock(index, start + count);
       long header = getHeaderOffset(index);
@@ -91,6 +120,21 @@ public final class PackedLongs {
           values,
           offset + index - start);
     }
+  }
+
+  /**
+   * Returns the values from {@code start} to {@code end} or to the end of its block, as differences
+   * from {@code origin}, which must fit {@link PackedValues#MAX_WIDTH} bits.
+   */
+  public PackedValues getBlockValues(int start, int end, long origin) {
+    long header = getHeaderOffset(start);
+    long descriptor = run.get(LONG, header + DESCRIPTOR_OFFSET);
+    return new PackedValues(
+        run,
+        getBitOffset(descriptor, start),
+        getWidth(descriptor),
+        (int) (run.get(LONG, header) - origin),
+        getLengthInBlock(start, end));
   }
 
   /**
@@ -159,14 +203,14 @@ public final class PackedLongs {
     return descriptor;
   }
 
-  /** Visits only the set bits, since NULLs are usually few. */
   private void markBlockNulls(long descriptor, int start, int end, boolean[] nulls, int offset) {
     for (int first = start & -Long.SIZE; first < end; first += Long.SIZE) {
-      long bits = readNullWord(descriptor, first) & -1L << Math.max(start - first, 0);
-      bits &= -1L >>> Math.max(first + Long.SIZE - end, 0);
-      for (; bits != 0; bits &= bits - 1) {
-        nulls[offset + first + Long.numberOfTrailingZeros(bits)] = true;
-      }
+      BitUnpacker.markBits(
+          readNullWord(descriptor, first),
+          Math.max(start - first, 0),
+          Math.min(end - first, Long.SIZE),
+          nulls,
+          offset + first);
     }
   }
 

@@ -1,0 +1,91 @@
+package dev.cohash.engine.group;
+
+import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
+
+import dev.cohash.engine.kernel.Kernels;
+import java.util.Arrays;
+
+/**
+ * The groups of a chunk's rows. Where adjacent rows often have the same key, as the children of one
+ * parent do, only the group of each run is looked up, and rows get theirs if they are requested.
+ */
+public final class GroupRuns {
+  private static final int SAMPLE_SIZE = 64;
+
+  /** Runs pay from a mean length of about three rows. */
+  private static final int MAX_SAMPLED_RUN_COUNT = 24;
+
+  private final int[] rowGroups = new int[CHUNK_SIZE];
+
+  private int[] runStarts = {};
+  private int[] runGroups = {};
+
+  private int runCount;
+  private boolean hasRowGroups;
+
+  /** Returns the group of each row. */
+  public int[] getRowGroups() {
+    if (!hasRowGroups && runCount > 0) {
+      expandRuns();
+      hasRowGroups = true;
+    }
+    return rowGroups;
+  }
+
+  /** Returns 0 if the rows were not collapsed into runs. */
+  public int getRunCount() {
+    return runCount;
+  }
+
+  /** Returns the first row of each run, followed by the row count. */
+  public int[] getRunStarts() {
+    return runStarts;
+  }
+
+  public int[] getRunGroups() {
+    return runGroups;
+  }
+
+  /** Discards the runs, and returns the array that receives the group of each row. */
+  int[] openRowGroups() {
+    runCount = 0;
+    return rowGroups;
+  }
+
+  /** Collapses the rows if a sample of {@code keys} has runs, and returns whether it did. */
+  boolean findRuns(int[] keys, int count) {
+    if (count < SAMPLE_SIZE) {
+      return false;
+    }
+    int sampledRunCount = 1;
+    for (int row = 1; row < SAMPLE_SIZE; row++) {
+      int difference = keys[row] ^ keys[row - 1];
+      sampledRunCount += (difference | -difference) >>> 31;
+    }
+    if (sampledRunCount > MAX_SAMPLED_RUN_COUNT) {
+      return false;
+    }
+    if (runGroups.length == 0) {
+      runStarts = new int[CHUNK_SIZE + 1];
+      runGroups = new int[CHUNK_SIZE];
+    }
+
+    runCount = Kernels.getCurrent().selectRunStarts(keys, count, runStarts);
+    runStarts[runCount] = count;
+    hasRowGroups = false;
+    return true;
+  }
+
+  /** Writes each change of group, then sums them; a loop per run would mispredict its end. */
+  private void expandRuns() {
+    int rowCount = runStarts[runCount];
+    Arrays.fill(rowGroups, 0, rowCount, 0);
+    for (int run = 0, previous = 0; run < runCount; previous = runGroups[run++]) {
+      rowGroups[runStarts[run]] = runGroups[run] - previous;
+    }
+    for (int row = 0, group = 0; row < rowCount; row++) {
+      group += rowGroups[row];
+      rowGroups[row] = group;
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.cohash.engine.operator;
+
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.expression.Offsets;
+import org.jspecify.annotations.Nullable;
+
+/** An operator whose chunks are those of its input, or subsets of them. */
+public abstract class ForwardingOperator implements Operator {
+  /** Returns the operator that holds the current chunk. */
+  protected abstract Operator getDelegate();
+
+  @Override
+  public final Vector getColumn(int columnIndex) {
+    return getDelegate().getColumn(columnIndex);
+  }
+
+  @Override
+  public final @Nullable Offsets findOffsets(int columnIndex) {
+    return getDelegate().findOffsets(columnIndex);
+  }
+
+  @Override
+  public final void retainRows(int[] selection, int rowCount) {
+    getDelegate().retainRows(selection, rowCount);
+  }
+}
