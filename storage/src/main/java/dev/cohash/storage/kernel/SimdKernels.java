@@ -129,7 +129,7 @@ final class SimdKernels {
               .and(VectorMask.fromArray(INTS, flags, index));
       selected.intoArray(flags, index);
       selectedCount += selected.trueCount();
-      offset += INTS.length() / Byte.SIZE * width;
+      offset += (long) width * INTS.length() / Byte.SIZE;
     }
     return selectedCount;
   }
@@ -157,7 +157,7 @@ final class SimdKernels {
           .compress(selected)
           .intoArray(output, target);
       target += selected.trueCount();
-      offset += INTS.length() / Byte.SIZE * width;
+      offset += (long) width * INTS.length() / Byte.SIZE;
     }
     return target;
   }
