@@ -29,11 +29,12 @@ import org.postgresql.PGConnection;
 
 /**
  * Tables on which textbook intervals fail. Customers have a log-normal number of sales. {@code
- * even_sales} has columns with heavy tails, five enormous rows and five enormous returns. In {@code
- * heavy_sales}, five customers have 3% of the rows each and pay half price. {@code split_sales} has
- * the same rows under a root table, so that the loader splits those five keys. In {@code
- * large_key_sales}, two 0.2% segments each have a customer whose total is just too small to count
- * as an outlier: one with many sales, and one with fewer but expensive ones.
+ * even_sales} has columns with heavy tails, five enormous rows, five enormous returns, and five
+ * rows of which only the product of two columns is enormous. In {@code heavy_sales}, five customers
+ * have 3% of the rows each and pay half price. {@code split_sales} has the same rows under a root
+ * table, so that the loader splits those five keys. In {@code large_key_sales}, two 0.2% segments
+ * each have a customer whose total is just too small to count as an outlier: one with many sales,
+ * and one with fewer but expensive ones.
  */
 public final class SkewedSales {
   private static final List<String> SALES_TABLE_NAMES =
@@ -45,6 +46,8 @@ public final class SkewedSales {
   private static final double ENORMOUS_ROW_SHARE = 0.01;
   private static final int LARGE_KEY_FACTOR = 18;
   private static final int EXPENSIVE_KEY_FACTOR = 5;
+  private static final int MAX_QUANTITY = 5;
+  private static final int MAX_PRICE = 20;
   private static final double MEAN_AMOUNT = Math.exp(4);
 
   /** The queries on {@code even_sales}, by name, for which a textbook width is computed. */
@@ -85,7 +88,7 @@ public final class SkewedSales {
     String columns = "customer_id bigint NOT NULL, region integer NOT NULL, amount numeric(14,2)";
     String evenColumns =
         ", store integer, product integer, flag integer, signed_amount numeric(14,2), pareto_amount numeric(14,2),"
-            + " spiked_amount numeric(14,2), returned_amount numeric(14,2)";
+            + " spiked_amount numeric(14,2), returned_amount numeric(14,2), quantity integer, price integer";
     String flatTable = "CREATE TABLE %s (%s) DISTRIBUTED BY (customer_id)";
     return List.of(
         flatTable.formatted("even_sales", columns + evenColumns),
@@ -203,7 +206,11 @@ public final class SkewedSales {
         formatAmount(random.nextBoolean() ? amount : -amount),
         formatAmount(10 * Math.pow(1 - random.nextDouble(), -1 / 1.3)),
         formatAmount(isEnormous ? enormous : amount),
-        formatAmount(isEnormous ? -enormous : amount));
+        formatAmount(isEnormous ? -enormous : amount),
+        String.valueOf(
+            isEnormous ? LARGE_KEY_FACTOR * MAX_QUANTITY : random.nextInt(1, MAX_QUANTITY + 1)),
+        String.valueOf(
+            isEnormous ? LARGE_KEY_FACTOR * MAX_PRICE : random.nextInt(1, MAX_PRICE + 1)));
   }
 
   private double computeTypicalLargestFamily() {

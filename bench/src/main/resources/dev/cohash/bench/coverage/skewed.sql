@@ -55,6 +55,9 @@ SELECT sum(spiked_amount) AS total, avg(spiked_amount) AS mean FROM even_sales W
 -- name: enormous_expression
 SELECT sum(spiked_amount * (1 - 0.5 * flag) + 1) AS total FROM even_sales WHERE region = 0;
 
+-- name: enormous_product
+SELECT sum(quantity * price) AS total FROM even_sales WHERE region = 0;
+
 -- name: enormous_returns
 SELECT sum(returned_amount) AS total FROM even_sales WHERE region = 0;
 

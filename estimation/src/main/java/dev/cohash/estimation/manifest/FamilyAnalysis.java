@@ -2,8 +2,10 @@ package dev.cohash.estimation.manifest;
 
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
@@ -16,17 +18,18 @@ import java.util.Set;
 
 /** Tells which families can dominate the result of a per-partition plan, and how. */
 public final class FamilyAnalysis {
+  private final RowSource source;
   private final PlanNode plan;
   private final PlanFacts facts;
   private final RowCountBounds rowCounts;
   private final ManifestProfile profile;
 
-  FamilyAnalysis(
-      PlanNode plan, PlanFacts facts, RowCountBounds rowCounts, ManifestProfile profile) {
+  FamilyAnalysis(RowSource source, PlanNode plan, RowCountBounds rowCounts) {
+    this.source = source;
     this.plan = plan;
-    this.facts = facts;
     this.rowCounts = rowCounts;
-    this.profile = profile;
+    facts = source.getFacts();
+    profile = source.getProfile();
   }
 
   /**
@@ -63,10 +66,47 @@ public final class FamilyAnalysis {
       outliers.or(profile.getDistribution(covariate).outliers());
       largeFamilies.or(profile.getDistribution(covariate).largeFamilies());
     }
+    arguments.forEach(argument -> markEnormousResults(argument, outliers));
     oversized.andNot(outliers);
     outliers.or(oversized);
     largeFamilies.andNot(outliers);
     return new OutlierPartitions(outliers, oversized, largeFamilies, groupsFamilies);
+  }
+
+  /** Adds the partitions in which {@code argument} may be enormous although no column is. */
+  private void markEnormousResults(Expression argument, BitSet outliers) {
+    Expression expression = facts.inlineProjections(argument);
+    boolean divides = containsCall(expression, ScalarFunction.DIVIDE);
+    if (!divides
+        && !containsCall(expression, ScalarFunction.MULTIPLY)
+        && !containsCall(expression, ScalarFunction.POWER)) {
+      return;
+    }
+    Set<Covariate> columns = new HashSet<>();
+    collectCovariates(expression, columns);
+    columns.removeIf(column -> column.columnIndex() == Covariate.ROW_COUNT);
+    BitSet candidates = new BitSet();
+    for (Covariate column : columns) {
+      candidates.or(profile.getExtremePartitions(column, false));
+      if (divides) {
+        candidates.or(profile.getExtremePartitions(column, true));
+      }
+    }
+    candidates.andNot(outliers);
+    if (candidates.isEmpty()) {
+      return;
+    }
+    double typical = source.getRange(argument, profile.getTypicalSummary()).getMagnitude();
+    for (int partition : candidates.stream().toArray()) {
+      double factor =
+          source.getRange(argument, profile.getSummary(partition)).getMagnitude() / typical;
+      outliers.set(partition, factor > ManifestProfile.OUTLIER_FACTOR && Double.isFinite(factor));
+    }
+  }
+
+  private static boolean containsCall(Expression expression, ScalarFunction function) {
+    return Expressions.containsMatch(
+        expression, operand -> operand instanceof Call call && call.function() == function);
   }
 
   /**

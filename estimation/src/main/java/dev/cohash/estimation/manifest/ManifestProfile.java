@@ -44,6 +44,12 @@ public final class ManifestProfile {
 
   private static final int LARGE_FAMILY_COUNT = 8;
 
+  /** A product of three values is an outlier only if one is this many times the typical largest. */
+  private static final double EXTREME_FACTOR = Math.cbrt(OUTLIER_FACTOR);
+
+  /** Bounds the time that a query spends on evaluating its expressions over the manifest. */
+  private static final int MAX_EXTREME_COUNT = 32;
+
   // Weak keys compare by identity. A value must not refer to its key, so the partitions are copied.
   private static final LoadingCache<Manifest, ManifestProfile> CACHE =
       CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(ManifestProfile::new));
@@ -67,6 +73,8 @@ public final class ManifestProfile {
   private final Map<Covariate, Distribution> distributions = new ConcurrentHashMap<>();
   private final Map<Integer, TableStatistics> typicalTables = new ConcurrentHashMap<>();
   private final Map<Integer, BitSet> oversizedPartitions = new ConcurrentHashMap<>();
+  private final Map<Covariate, BitSet> largeValues = new ConcurrentHashMap<>();
+  private final Map<Covariate, BitSet> smallValues = new ConcurrentHashMap<>();
   private final Map<Integer, Double> familyInflations = new ConcurrentHashMap<>();
 
   private ManifestProfile(Manifest manifest) {
@@ -83,6 +91,11 @@ public final class ManifestProfile {
   /** Returns the combined statistics of the partitions in {@code indexes}. */
   public PartitionSummary summarizePartitions(BitSet indexes) {
     return new CombinedSummary(this::getTables, indexes);
+  }
+
+  public PartitionSummary getSummary(int partitionIndex) {
+    return PartitionSummary.describePartition(
+        partitions.get(partitionIndex).statistics()::getTable);
   }
 
   public PartitionSummary getOverallSummary() {
@@ -131,13 +144,7 @@ public final class ManifestProfile {
     } else {
       values = collectValues(tableId, table -> table.getColumn(index).sum());
       families = collectValues(tableId, table -> table.getColumn(index).maxFamilyAbsoluteSum());
-      markOutliers(
-          collectValues(
-              tableId,
-              table ->
-                  new Range(table.getColumn(index).min(), table.getColumn(index).max())
-                      .getMagnitude()),
-          outliers);
+      markOutliers(collectMagnitudes(covariate), outliers);
     }
     markOutliers(families, outliers);
     boolean isNonNegative =
@@ -152,6 +159,39 @@ public final class ManifestProfile {
         isNonNegative,
         outliers,
         findLargest(families, partition -> !outliers.get(partition), LARGE_FAMILY_COUNT));
+  }
+
+  /**
+   * Returns the partitions whose values of a column are large enough, or small enough as a divisor,
+   * to make an expression enormous together with those of other columns.
+   */
+  BitSet getExtremePartitions(Covariate column, boolean isDivisor) {
+    return (isDivisor ? smallValues : largeValues)
+        .computeIfAbsent(
+            column,
+            _ -> {
+              double[] magnitudes =
+                  isDivisor
+                      ? collectValues(
+                          column.tableId(),
+                          table -> 1 / table.getColumn(column.columnIndex()).min())
+                      : collectMagnitudes(column);
+              double threshold = EXTREME_FACTOR * computePositiveMedian(magnitudes);
+              return findLargest(
+                  magnitudes,
+                  partition ->
+                      magnitudes[partition] > threshold && Double.isFinite(magnitudes[partition]),
+                  MAX_EXTREME_COUNT);
+            });
+  }
+
+  private double[] collectMagnitudes(Covariate column) {
+    return collectValues(
+        column.tableId(),
+        table -> {
+          ColumnStatistics statistics = table.getColumn(column.columnIndex());
+          return new Range(statistics.min(), statistics.max()).getMagnitude();
+        });
   }
 
   /**

@@ -166,7 +166,7 @@ public final class RowSource {
   }
 
   public FamilyAnalysis analyzeFamilies() {
-    return new FamilyAnalysis(plan, facts, rowCounts, profile);
+    return new FamilyAnalysis(this, plan, rowCounts);
   }
 
   /** Returns the range of the non-NULL values of {@code expression}. */

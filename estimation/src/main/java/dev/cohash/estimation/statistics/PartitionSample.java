@@ -285,8 +285,7 @@ public final class PartitionSample {
   }
 
   private PartitionSummary getSummary(int partition) {
-    return PartitionSummary.describePartition(
-        source.getManifest().getEntry(partition).statistics()::getTable);
+    return source.getProfile().getSummary(partition);
   }
 
   private static BitSet subtractSets(BitSet set, BitSet removed) {
