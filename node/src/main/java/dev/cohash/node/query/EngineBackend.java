@@ -36,6 +36,8 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   /** Up to this many partitions, their rows are smaller than the moments of those rows. */
   private static final int MAX_DEFERRED_PARTITION_COUNT = 4;
 
+  private static final int MAX_SMALL_MERGE_BYTES = 1 << 20;
+
   private final ReplicaStore store;
   private final LongFunction<CompletableFuture<?>> versionWaiter;
   private final int workerCount = Runtime.getRuntime().availableProcessors();
@@ -47,6 +49,10 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
       Executors.newFixedThreadPool(workerCount, createThreads("morsel-"));
   private final ExecutorService mergeWorkers =
       Executors.newFixedThreadPool(Math.min(workerCount, 2), createThreads("merge-"));
+
+  /** Keeps the merges of most queries from waiting for those of a large one. */
+  private final ExecutorService smallMergeWorker =
+      Executors.newSingleThreadExecutor(createThreads("small-merge-"));
 
   private final LoadingCache<Task, OptimizedFragment> fragments =
       CacheBuilder.newBuilder()
@@ -89,13 +95,14 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
   @Override
   public CompletableFuture<byte[]> mergeResults(Task task, List<byte[]> results) {
+    long byteCount = results.stream().mapToLong(Batch::getDecodedByteCount).sum();
     return computeBatch(
         () ->
             Engine.mergeResults(
                 fragments.getUnchecked(task).decodeMergeFragment(),
                 results.stream().map(Batch::fromBytes).toList(),
                 ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)),
-        mergeWorkers);
+        byteCount < MAX_SMALL_MERGE_BYTES ? smallMergeWorker : mergeWorkers);
   }
 
   @Override
@@ -105,7 +112,8 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
   @Override
   public void close() {
-    List.of(workers, morselWorkers, mergeWorkers).forEach(ExecutorService::shutdown);
+    List.of(workers, morselWorkers, mergeWorkers, smallMergeWorker)
+        .forEach(ExecutorService::shutdown);
   }
 
   private static CompletableFuture<byte[]> computeBatch(
