@@ -9,6 +9,7 @@ import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.BatchBuilder;
+import dev.cohash.load.copy.CopyBlock;
 import dev.cohash.load.copy.CopyParser;
 import dev.cohash.metadata.BatchIdentity;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -60,28 +62,29 @@ public final class LoadBatch implements AutoCloseable {
       DateOrder dateOrder)
       throws IOException {
     flushInserts();
-    try (TaskWindow<SpooledChunk> tasks =
-        new TaskWindow<>(context.cpuExecutor(), context.parallelism(), chunks::add)) {
-      long rowCount =
-          CopyParser.parseInput(
-              input,
-              table,
-              columnIndexes,
-              options,
-              fields -> {
-                context.checkCancellation();
-                tasks.submitTask(
-                    () ->
-                        spoolChunk(
-                            new RowChunk(
-                                table,
-                                onConflict,
-                                fields.convertFields(timeZone, dateOrder),
-                                fields.lineNumbers())));
-              });
+    long earlierRowCount = getRowCount();
+    try (TaskWindow<Optional<SpooledChunk>> tasks =
+        new TaskWindow<>(
+            context.cpuExecutor(),
+            context.getWindowSize(),
+            chunk -> chunk.ifPresent(chunks::add))) {
+      CopyParser.cutInput(
+          input,
+          table,
+          columnIndexes,
+          options,
+          block -> {
+            context.checkCancellation();
+            tasks.submitTask(
+                () -> {
+                  CopyBlock.ParsedRows parsed = block.parseRows(timeZone, dateOrder);
+                  return spoolChunk(
+                      new RowChunk(table, onConflict, parsed.rows(), parsed.lineNumbers()));
+                });
+          });
       tasks.finishTasks();
-      return rowCount;
     }
+    return getRowCount() - earlierRowCount;
   }
 
   /** Adds {@code rows}, which have all columns of {@code table}. Errors call row n line n. */
@@ -209,9 +212,11 @@ public final class LoadBatch implements AutoCloseable {
     }
   }
 
-  private SpooledChunk spoolChunk(RowChunk chunk) {
+  private Optional<SpooledChunk> spoolChunk(RowChunk chunk) {
     chunk.checkNotNullConstraints();
     digest.addRows(chunk);
-    return new SpooledChunk(chunk, spool);
+    return chunk.rows().rowCount() == 0
+        ? Optional.empty()
+        : Optional.of(new SpooledChunk(chunk, spool));
   }
 }

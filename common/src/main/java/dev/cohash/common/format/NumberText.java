@@ -2,7 +2,6 @@ package dev.cohash.common.format;
 
 import static dev.cohash.common.format.TextFormat.NOT_CANONICAL;
 
-import com.google.common.math.LongMath;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
@@ -27,30 +26,31 @@ final class NumberText {
   private NumberText() {}
 
   /** Returns the unscaled value of a plain decimal that needs no rounding and fits in a long. */
-  static long parseCanonical(String text, int scale) {
-    int length = text.length();
-    int start = length > 0 && text.charAt(0) == '-' ? 1 : 0;
-    int pointIndex = length;
+  static long parseCanonical(char[] text, int start, int end, int scale) {
+    int digitStart = start < end && text[start] == '-' ? start + 1 : start;
+    int pointIndex = end;
     long magnitude = 0;
-    for (int index = start; index < length; index++) {
-      int digit = text.charAt(index) - '0';
+    for (int index = digitStart; index < end; index++) {
+      int digit = text[index] - '0';
       if (digit >= 0 && digit <= 9) {
         magnitude = magnitude * 10 + digit;
-      } else if (text.charAt(index) == '.' && pointIndex == length && scale > 0) {
+      } else if (text[index] == '.' && pointIndex == end && scale > 0) {
         pointIndex = index;
       } else {
         return NOT_CANONICAL;
       }
     }
-    int fractionDigits = Math.max(0, length - pointIndex - 1);
-    int integerDigits = pointIndex - start;
+    int fractionDigits = Math.max(0, end - pointIndex - 1);
+    int integerDigits = pointIndex - digitStart;
     if (integerDigits == 0
         || fractionDigits > scale
         || integerDigits + scale > TypeLimits.MAX_LONG_DIGITS) {
       return NOT_CANONICAL;
     }
-    magnitude *= LongMath.pow(10, scale - fractionDigits);
-    return start == 0 ? magnitude : -magnitude;
+    for (int digitCount = fractionDigits; digitCount < scale; digitCount++) {
+      magnitude *= 10;
+    }
+    return digitStart == start ? magnitude : -magnitude;
   }
 
   static long parseInteger(DataType type, String text) {

@@ -101,7 +101,7 @@ public final class TextFormat {
     if (type.kind().isTemporal()) {
       return DateTimeText.parseCanonical(type.kind(), text, zone);
     }
-    long encoded = NumberText.parseCanonical(text, type.scale());
+    long encoded = NumberText.parseCanonical(text.toCharArray(), 0, text.length(), type.scale());
     return encoded >= TypeLimits.getMinEncoded(type) && encoded <= TypeLimits.getMaxEncoded(type)
         ? encoded
         : NOT_CANONICAL;

@@ -210,7 +210,8 @@ public final class VectorBuilder {
     }
   }
 
-  private void reserveRows(int addedRowCount) {
+  /** Makes room for {@code addedRowCount} further rows. */
+  public void reserveRows(int addedRowCount) {
     if (rowCount + addedRowCount <= capacity) {
       return;
     }

@@ -9,6 +9,7 @@ import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
 import dev.cohash.pgwire.StatementResult.Command;
 import dev.cohash.sql.Statement;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Executes the statements that change temporary tables. Every role may run them. */
@@ -58,16 +59,21 @@ record TemporaryTableWriter(
   StatementResult copyRows(Statement.CopyFrom copy) {
     return new StatementResult.CopyIn(
         copy.columnIndexes().size(),
-        input ->
-            CopyParser.parseInput(
-                input,
-                copy.table(),
-                copy.columnIndexes(),
-                copy.options(),
-                fields ->
-                    tables.appendRows(
-                        copy.table().name(),
-                        fields.convertFields(settings.getTimeZone(), settings.getDateOrder()))));
+        input -> {
+          LongAdder rowCount = new LongAdder();
+          CopyParser.cutInput(
+              input,
+              copy.table(),
+              copy.columnIndexes(),
+              copy.options(),
+              block -> {
+                Batch rows =
+                    block.parseRows(settings.getTimeZone(), settings.getDateOrder()).rows();
+                tables.appendRows(copy.table().name(), rows);
+                rowCount.add(rows.rowCount());
+              });
+          return rowCount.sum();
+        });
   }
 
   private void skipOrFail(boolean skip, SqlState sqlState, String message) {

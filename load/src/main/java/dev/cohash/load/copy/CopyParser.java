@@ -7,19 +7,20 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.CopyOptions;
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
+import java.io.SequenceInputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Splits the UTF-8 input of COPY FROM into chunks of fields. */
+/** Reads the UTF-8 input of COPY FROM, and CSV files. */
 public final class CopyParser {
   static final int MAX_FIELD_CHARS = 1 << 20;
 
@@ -27,38 +28,56 @@ public final class CopyParser {
   static final String END_MARKER = "\\.";
 
   private static final char BYTE_ORDER_MARK = '\uFEFF';
+  private static final byte[] BYTE_ORDER_MARK_BYTES =
+      String.valueOf(BYTE_ORDER_MARK).getBytes(UTF_8);
+
+  /**
+   * More than {@link FileHeader} examines and its reader reads ahead, at three bytes a character.
+   */
+  private static final int HEADER_SEARCH_BYTES = 1 << 18;
+
+  private static final int MAX_BLOCK_VALUE_COUNT = 1 << 18;
 
   private CopyParser() {}
 
-  /** Passes the records of {@code input} to {@code chunkConsumer}, and returns their count. */
-  public static long parseInput(
+  /** Passes the records of {@code input} to {@code blockConsumer}, not yet parsed. */
+  public static void cutInput(
       InputStream input,
       Table table,
       List<Integer> columnIndexes,
       CopyOptions options,
-      Consumer<FieldChunk> chunkConsumer)
+      Consumer<CopyBlock> blockConsumer)
       throws IOException {
-    RecordBuffer records =
-        new RecordBuffer(
-            table,
-            columnIndexes,
-            chunkConsumer,
-            error -> {
-              throw error;
-            });
-    try {
-      BufferedReader reader = openReader(input, UTF_8);
-      FileHeader header = FileHeader.findHeader(reader, options, records.getColumnNames());
-      switch (options.format()) {
-        case CSV -> new CsvSplitter(options, header, records, true).splitRecords(reader);
-        case TEXT -> new TextSplitter(options.nullString(), header, records).splitRecords(reader);
-      }
-    } catch (UncheckedIOException e) {
-      throw explainFailure(table, Objects.requireNonNull(e.getCause()));
-    } catch (IOException e) {
-      throw explainFailure(table, e);
+    if (options.format() == CopyOptions.Format.CSV && options.escape() != options.quote()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY with an ESCAPE other than the QUOTE character is not supported");
     }
-    return records.finishInput();
+    byte[] prefix = input.readNBytes(HEADER_SEARCH_BYTES);
+    FileHeader header;
+    try {
+      header =
+          FileHeader.findHeader(
+              openReader(new ByteArrayInputStream(prefix), UTF_8),
+              options,
+              columnIndexes.stream().map(index -> table.columns().get(index).name()).toList());
+    } catch (CharacterCodingException e) {
+      throw createEncodingError(table, e);
+    }
+    int markLength = BYTE_ORDER_MARK_BYTES.length;
+    int start =
+        Arrays.equals(Arrays.copyOf(prefix, markLength), BYTE_ORDER_MARK_BYTES) ? markLength : 0;
+    BlockCutter cutter =
+        new BlockCutter(
+            new SequenceInputStream(
+                new ByteArrayInputStream(prefix, start, prefix.length - start), input),
+            options,
+            header.delimiter(),
+            Math.ceilDiv(MAX_BLOCK_VALUE_COUNT, table.columns().size()));
+    CopyBlock.Layout layout = new CopyBlock.Layout(table, columnIndexes, options, header);
+    for (BlockCutter.Block block = cutter.readBlock(); block != null; block = cutter.readBlock()) {
+      blockConsumer.accept(new CopyBlock(layout, block));
+    }
   }
 
   /**
@@ -86,8 +105,8 @@ public final class CopyParser {
             '"',
             Set.of(),
             Set.of());
-    new CsvSplitter(options, header, records, false).splitRecords(reader);
-    records.finishInput();
+    new CsvSplitter(options, header, records, 1).splitRecords(reader);
+    records.flushChunk();
   }
 
   /** Returns a reader that skips a byte order mark, and fails on malformed input. */
@@ -107,14 +126,11 @@ public final class CopyParser {
         "Look for a quote that is never closed.");
   }
 
-  private static IOException explainFailure(Table table, IOException failure) {
-    if (failure instanceof CharacterCodingException) {
-      throw new SqlException(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "the data for table \"%s\" is not valid UTF-8".formatted(table.name()),
-          "Save the file with the UTF-8 encoding.",
-          failure);
-    }
-    return failure;
+  static SqlException createEncodingError(Table table, IOException cause) {
+    return new SqlException(
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+        "the data for table \"%s\" is not valid UTF-8".formatted(table.name()),
+        "Save the file with the UTF-8 encoding.",
+        cause);
   }
 }

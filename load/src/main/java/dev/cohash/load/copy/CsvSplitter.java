@@ -10,23 +10,26 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.CopyOptions;
 import java.io.Reader;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Splits CSV into fields. As in PostgreSQL, the NULL string is NULL only without quotes. */
 final class CsvSplitter extends CsvCallbackHandler<Boolean> {
+  /** FastCSV counts lines from the start of the block. */
+  private static final Pattern RELATIVE_LINE =
+      Pattern.compile(" \\(record starting at line \\d+\\)");
+
   private final CopyOptions options;
   private final FileHeader header;
   private final RecordBuffer records;
-  private final boolean acceptsEndMarker;
+  private final long firstLineNumber;
   private final boolean[] forceNull;
   private final boolean[] forceNotNull;
   private long lineNumber;
-  private boolean endMarker;
 
-  CsvSplitter(
-      CopyOptions options, FileHeader header, RecordBuffer records, boolean acceptsEndMarker) {
+  CsvSplitter(CopyOptions options, FileHeader header, RecordBuffer records, long firstLineNumber) {
     List<String> columnNames = records.getColumnNames();
-    this.acceptsEndMarker = acceptsEndMarker;
+    this.firstLineNumber = firstLineNumber;
     this.options = options;
     this.header = header;
     this.records = records;
@@ -39,11 +42,6 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
   }
 
   void splitRecords(Reader reader) {
-    if (options.escape() != options.quote()) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "COPY with an ESCAPE other than the QUOTE character is not supported");
-    }
     CsvReader<Boolean> csv =
         CsvReader.builder()
             .fieldSeparator(header.delimiter())
@@ -55,7 +53,7 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
             .maxBufferSize(CopyParser.MAX_FIELD_CHARS)
             .build(this, reader);
     try {
-      var _ = csv.iterator().hasNext(); // Runs to the end marker or the end of the input.
+      var _ = csv.iterator().hasNext(); // Runs to the end of the input.
     } catch (CsvParseException e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
       if (cause instanceof RuntimeException failure && !(cause instanceof CsvParseException)) {
@@ -67,7 +65,10 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
       }
       throw new SqlException(
           SqlState.BAD_COPY_FILE_FORMAT,
-          "malformed CSV in the record at line %d: %s".formatted(lineNumber, cause.getMessage()),
+          "malformed CSV in the record at line %d: %s"
+              .formatted(
+                  lineNumber,
+                  RELATIVE_LINE.matcher(String.valueOf(cause.getMessage())).replaceAll("")),
           null,
           e);
     }
@@ -75,7 +76,7 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
 
   @Override
   protected void beginRecord(long startingLineNumber) {
-    lineNumber = startingLineNumber;
+    lineNumber = firstLineNumber - 1 + startingLineNumber;
   }
 
   @Override
@@ -84,11 +85,6 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
       return;
     }
     int fieldIndex = records.getFieldCount();
-    endMarker =
-        acceptsEndMarker
-            && fieldIndex == 0
-            && !quoted
-            && matchesText(buffer, offset, length, CopyParser.END_MARKER);
     boolean nullable =
         fieldIndex < forceNull.length
             && (quoted ? forceNull[fieldIndex] : !forceNotNull[fieldIndex]);
@@ -118,12 +114,9 @@ final class CsvSplitter extends CsvCallbackHandler<Boolean> {
     throw new IllegalStateException("comments are disabled");
   }
 
-  /** Returns null, which makes the reader continue, for every record but the end marker. */
+  /** Returns null, which makes the reader continue, for every record. */
   @Override
   protected @Nullable Boolean buildRecord() {
-    if (endMarker) {
-      return true;
-    }
     if (lineNumber > header.lineCount()) {
       records.finishRecord(lineNumber);
     }

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the fields of successive records, and passes them on in chunks of bounded size. */
 final class RecordBuffer {
-  private static final int MAX_CHUNK_FIELDS = 1 << 18;
-  private static final int MAX_CHUNK_CHARS = 4 << 20;
+  /** A chunk stays in the processor's cache until it is converted. */
+  private static final int MAX_CHUNK_FIELDS = 1 << 12;
+
+  private static final int MAX_CHUNK_CHARS = 1 << 16;
 
   private final Table table;
   private final List<Integer> columnIndexes;
@@ -28,7 +30,6 @@ final class RecordBuffer {
   private int nonEmptyFieldCount;
   private boolean hasExtraData;
   private int recordStart;
-  private long totalRowCount;
 
   RecordBuffer(
       Table table,
@@ -58,7 +59,6 @@ final class RecordBuffer {
     addField(characters, 0, characters.length, field == null, blank);
   }
 
-  /** Only copies the field, since one thread splits the input and many convert it. */
   void addField(char[] buffer, int offset, int length, boolean isNull, boolean blank) {
     if (fieldCount >= columnIndexes.size()) {
       hasExtraData = true;
@@ -84,7 +84,6 @@ final class RecordBuffer {
       errorListener.accept(error);
     } else if (!skipped) {
       lineNumbers[rowCount++] = lineNumber;
-      totalRowCount++;
       recordStart = charCount;
     }
     charCount = recordStart;
@@ -99,23 +98,14 @@ final class RecordBuffer {
     }
   }
 
-  /** Passes on the remaining rows, and returns the number of all rows. */
-  long finishInput() {
-    flushChunk();
-    return totalRowCount;
-  }
-
-  private void flushChunk() {
+  /** Passes on the finished records. */
+  void flushChunk() {
     if (rowCount == 0) {
       return;
     }
     chunkConsumer.accept(
         new FieldChunk(
-            table,
-            columnIndexes,
-            Arrays.copyOf(text, charCount),
-            Arrays.copyOf(fieldEnds, rowCount * columnIndexes.size()),
-            Arrays.copyOf(lineNumbers, rowCount)));
+            columnIndexes.size(), text, fieldEnds, Arrays.copyOf(lineNumbers, rowCount)));
     recordStart = 0;
     rowCount = 0;
     charCount = 0;

@@ -23,9 +23,10 @@ final class TextSplitter {
   private final FileHeader header;
   private final RecordBuffer records;
   private final StringBuilder field = new StringBuilder();
-  private long lineNumber = 1;
+  private long lineNumber;
 
-  TextSplitter(String nullString, FileHeader header, RecordBuffer records) {
+  TextSplitter(String nullString, FileHeader header, RecordBuffer records, long firstLineNumber) {
+    this.lineNumber = firstLineNumber;
     this.nullString = nullString;
     this.header = header;
     this.records = records;
@@ -43,8 +44,8 @@ final class TextSplitter {
           field.append(character);
         } else if (character == header.delimiter()) {
           finishField();
-        } else if (!(afterCarriageReturn && character == '\n') && !finishLine()) {
-          return;
+        } else if (!(afterCarriageReturn && character == '\n')) {
+          finishLine();
         }
         afterCarriageReturn = !escaped && character == '\r';
         escaped = !escaped && character == '\\';
@@ -58,17 +59,12 @@ final class TextSplitter {
     }
   }
 
-  /** Returns false at the end marker. */
-  private boolean finishLine() throws CharacterCodingException {
-    if (records.getFieldCount() == 0 && CopyParser.END_MARKER.contentEquals(field)) {
-      return false;
-    }
+  private void finishLine() throws CharacterCodingException {
     finishField();
     if (lineNumber > header.lineCount()) {
       records.finishRecord(lineNumber);
     }
     lineNumber++;
-    return true;
   }
 
   private void finishField() throws CharacterCodingException {

@@ -18,10 +18,13 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -90,6 +93,38 @@ class CopyParserTest {
     assertThat(parseRows(text.getBytes(UTF_8), options)).isEqualTo(rows);
   }
 
+  /** Any text is split into the same records and lines whether or not it is cut at each record. */
+  @ParameterizedTest
+  @EnumSource(Format.class)
+  void cutsWhereTheSplittersEndRecords(Format format) throws IOException {
+    List<String> tokens =
+        List.of(
+            "1", "7,", "7\t", "\"", "\"\"", ",\"", "\\", "\r", "\n", "\r\n", "ö", "\n7,", "\n7\t");
+    CopyOptions options = createOptions(format, Header.ABSENT);
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 5_000; iteration++) {
+      String text =
+          random
+              .ints(random.nextInt(12), 0, tokens.size())
+              .mapToObj(tokens::get)
+              .collect(Collectors.joining());
+      BlockCutter cutter =
+          new BlockCutter(
+              new ByteArrayInputStream(text.getBytes(UTF_8)), options, options.delimiter(), 1);
+      List<String> actual = new ArrayList<>();
+      for (BlockCutter.Block block = cutter.readBlock();
+          block != null && !actual.contains("malformed");
+          block = cutter.readBlock()) {
+        List<String> records =
+            splitRecords(new String(block.bytes(), UTF_8), block.firstLineNumber(), options);
+        assertThat(records).as(text).hasSizeLessThanOrEqualTo(1);
+        actual.addAll(records);
+      }
+
+      assertThat(actual).as(text).isEqualTo(splitRecords(text, 1, options));
+    }
+  }
+
   @Test
   void decodesByteEscapes() throws IOException {
     assertThat(
@@ -124,7 +159,53 @@ class CopyParserTest {
         SqlState.CHARACTER_NOT_IN_REPERTOIRE,
         "not valid UTF-8");
     assertRejected(
+        "product_id,name\r\n" + "1,\"two\r\nlines\"\r\n".repeat(200_000) + "x1,jam\r\n",
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        "line 400002, column");
+    assertRejected(
+        "product_id,name\n1,\"" + "a".repeat(65 << 20), SqlState.PROGRAM_LIMIT_EXCEEDED, "line 2");
+    assertRejected(
         "product_id,name\n1," + "a".repeat(3 << 20), SqlState.PROGRAM_LIMIT_EXCEEDED, "line 2");
+  }
+
+  /** Describes each record, or its error, up to the first that is malformed. */
+  private static List<String> splitRecords(String text, long firstLineNumber, CopyOptions options)
+      throws IOException {
+    List<String> descriptions = new ArrayList<>();
+    RecordBuffer records =
+        new RecordBuffer(
+            TABLE,
+            List.of(0, 1),
+            chunk -> {
+              for (int rowIndex = 0; rowIndex < chunk.lineNumbers().length; rowIndex++) {
+                descriptions.add(
+                    "%d %s %s"
+                        .formatted(
+                            chunk.lineNumbers()[rowIndex],
+                            chunk.getField(rowIndex, 0),
+                            chunk.getField(rowIndex, 1)));
+              }
+            },
+            error -> descriptions.add(error.getMessage()));
+    FileHeader header = new FileHeader(0, options.delimiter());
+    boolean isMalformed = false;
+    try {
+      switch (options.format()) {
+        case CSV ->
+            new CsvSplitter(options, header, records, firstLineNumber)
+                .splitRecords(new StringReader(text));
+        case TEXT ->
+            new TextSplitter(options.nullString(), header, records, firstLineNumber)
+                .splitRecords(new StringReader(text));
+      }
+    } catch (SqlException | CharacterCodingException _) {
+      isMalformed = true;
+    }
+    records.flushChunk();
+    if (isMalformed) {
+      descriptions.add("malformed");
+    }
+    return descriptions;
   }
 
   private static void assertRejected(String text, SqlState expectedState, String expectedMessage) {
@@ -145,15 +226,13 @@ class CopyParserTest {
   private static List<List<Object>> parseRows(byte[] bytes, CopyOptions options)
       throws IOException {
     List<List<Object>> rows = new ArrayList<>();
-    long rowCount =
-        CopyParser.parseInput(
-            new ByteArrayInputStream(bytes),
-            TABLE,
-            List.of(0, 1),
-            options,
-            chunk ->
-                rows.addAll(chunk.convertFields(ZoneOffset.UTC, DateOrder.UNSPECIFIED).toRows()));
-    assertThat(rowCount).isEqualTo(rows.size());
+    CopyParser.cutInput(
+        new ByteArrayInputStream(bytes),
+        TABLE,
+        List.of(0, 1),
+        options,
+        block ->
+            rows.addAll(block.parseRows(ZoneOffset.UTC, DateOrder.UNSPECIFIED).rows().toRows()));
     return rows;
   }
 }
