@@ -131,7 +131,8 @@ public final class FamilyAnalysis {
     boolean followsHierarchy =
         node instanceof PlanNode.Join join
             && (join.type() == JoinType.INNER || join.type() == JoinType.LEFT)
-            && rowCounts.properties().getProperties(join.right()).isPartitioned();
+            && rowCounts.properties().getProperties(join.right()).isPartitioned()
+            && !rowCounts.pairsRows(join);
     if (followsHierarchy) {
       Plans.getExpressions(node)
           .forEach(expression -> Expressions.collectVariables(expression, variables));

@@ -95,13 +95,18 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
     return tableIds;
   }
 
-  private void collectPairedTables(PlanNode node, Set<Integer> tableIds) {
-    List<PlanNode> inputs = node.getInputs().stream().filter(this::isPartitioned).toList();
-    if (node instanceof PlanNode.Join join
-        && inputs.size() == 2
+  /** Returns whether {@code join} may match many rows of a family with many. */
+  boolean pairsRows(PlanNode.Join join) {
+    return isPartitioned(join.left())
+        && isPartitioned(join.right())
         && !filtersLeft(join)
         && !isLeftUnique(join)
-        && !isRightUnique(join)) {
+        && !isRightUnique(join);
+  }
+
+  private void collectPairedTables(PlanNode node, Set<Integer> tableIds) {
+    List<PlanNode> inputs = node.getInputs().stream().filter(this::isPartitioned).toList();
+    if (node instanceof PlanNode.Join join && pairsRows(join)) {
       inputs.forEach(input -> tableIds.add(getGrainTable(input)));
     }
     inputs.forEach(input -> collectPairedTables(input, tableIds));

@@ -278,6 +278,33 @@ final class ApproximateAnswerTest {
         .isEqualByComparingTo("20");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT corr(amount, customer_id) AS n FROM orders",
+        "SELECT regr_slope(order_id, amount) AS n FROM orders",
+        "SELECT var_samp(amount) AS n FROM orders",
+        "SELECT count(*) AS n FROM (SELECT count(*) AS size FROM orders GROUP BY customer_id) sizes WHERE size = 5 GROUP BY size"
+      })
+  void smallestSampleHasClosedBounds(String sql) {
+    BitSet missing = createSet(IntStream.range(2, PARTITION_COUNT).toArray());
+    assertContainsTruth(
+        warehouse.runQuery(sql, Map.of(MissingReason.DOWN, missing)).table(),
+        0,
+        "n",
+        requireNonNull(warehouse.computeTruth(sql).getValue(0, "n")));
+  }
+
+  @Test
+  void formulaThatOnlyResemblesAVarianceMayBeNegative() {
+    String sql =
+        "SELECT (count(customer_id) * sum(amount * amount) - sum(amount) * sum(amount)) / (count(customer_id) * count(customer_id)) AS n"
+            + " FROM orders WHERE product_id = 1";
+    String truth = requireNonNull(warehouse.computeTruth(sql).getValue(0, "n"));
+    assertThat(new BigDecimal(truth)).isNegative();
+    assertContainsTruth(runQuery(sql), 0, "n", truth);
+  }
+
   @Test
   void explainShowsRoundsAndTreatments() {
     List<String> lines =
