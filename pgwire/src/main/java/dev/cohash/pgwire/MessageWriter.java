@@ -129,9 +129,12 @@ final class MessageWriter {
     writeCopyResponse('H', columnCount);
   }
 
+  /** Bypasses the body buffer, which would keep the size of the longest line while idle. */
   void writeCopyData(String line) throws IOException {
-    body.write(line.getBytes(UTF_8));
-    finishMessage('d');
+    byte[] bytes = line.getBytes(UTF_8);
+    output.writeByte('d');
+    output.writeInt(Integer.BYTES + bytes.length);
+    output.write(bytes);
   }
 
   /** {@code severity} is ERROR, or FATAL if the connection then closes. */

@@ -301,7 +301,7 @@ public final class NettyTransport implements Transport {
     if (route == null) {
       acceptHello(connection, frame);
     } else if (route.isBulk() && !bulkGroup.next().inEventLoop()) {
-      bulkLoop.execute(() -> receiveFrame(connection, frame));
+      bulkLoop.execute(() -> receiveBulkFrame(connection, frame));
     } else if (frame.kind() == Kind.MESSAGE || frame.kind() == Kind.REQUEST) {
       receiveCall(connection, route.destination(), frame);
     } else {
@@ -309,6 +309,15 @@ public final class NettyTransport implements Transport {
       if (pending != null && pending.connection() == connection) {
         receiveResponse(pending, frame);
       }
+    }
+  }
+
+  /** Closes the connection of an undecodable frame, as its own thread would. */
+  private void receiveBulkFrame(Connection connection, Frame frame) {
+    try {
+      receiveFrame(connection, frame);
+    } catch (RuntimeException | StackOverflowError e) {
+      connection.getChannel().pipeline().fireExceptionCaught(e);
     }
   }
 
