@@ -191,7 +191,7 @@ public enum ScalarFunction {
   ARRAY_REMOVE,
   /** (array, text delimiter[, text nullText]) -> text; omits NULL elements without nullText. */
   ARRAY_TO_STRING,
-  /** (text, text delimiter) -> text[]. */
+  /** (text, text delimiter) -> text[]; a NULL delimiter separates every character. */
   STRING_TO_ARRAY,
 
   /** (bigint rowCount, value) -> value, also for a NULL count; SQLSTATE 21000 if it exceeds 1. */

@@ -200,6 +200,7 @@ string : STRING | ESCAPE_STRING | DOLLAR_STRING;
 typeName : baseType ('[' ']')?;
 baseType
     : DOUBLE PRECISION
+    | INTERVAL intervalUnit // Refused. Without this alternative, the unit would become an alias.
     | (CHARACTER | CHAR) VARYING? typeModifiers?
     | (TIMESTAMP | TIME) typeModifiers? ((WITH | WITHOUT) TIME ZONE)?
     | (name '.')? name typeModifiers?

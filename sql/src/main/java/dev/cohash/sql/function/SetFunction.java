@@ -156,10 +156,10 @@ public record SetFunction(Expression rowCount, UnaryOperator<Expression> valueAt
     while (Integer.signum(time.toInstant().compareTo((Instant) values.get(1))) != direction) {
       series.add(local ? time.toLocalDateTime() : time.toInstant());
       Limits.CONSTANT_SERIES_LENGTH.checkCount(series.size());
-      time =
-          time.plusMonths(step.months())
-              .plusDays(step.days())
-              .plus(step.micros(), ChronoUnit.MICROS);
+      if (step.months() != 0 || step.days() != 0) {
+        time = time.plusMonths(step.months()).plusDays(step.days()).withLaterOffsetAtOverlap();
+      }
+      time = time.plus(step.micros(), ChronoUnit.MICROS);
     }
     return unnestArray(new Literal(DataType.createArray(type), List.copyOf(series)));
   }

@@ -92,6 +92,11 @@ public final class Tokens {
   }
 
   static TypeName readBaseType(SqlGrammar.BaseTypeContext type) {
+    if (type.intervalUnit() != null) {
+      throw createUnsupportedError(
+          "a unit after the type interval",
+          "Write the unit inside the quotes, as in '3 days'::interval.");
+    }
     List<Integer> modifiers =
         type.typeModifiers() == null
             ? List.of()

@@ -29,7 +29,6 @@ final class ArrayFunctions {
               : (long) arguments.getArray(0).size();
       case CARDINALITY -> (long) arguments.getArray(0).size();
       case ARRAY_TO_STRING -> joinElements(arguments);
-      case STRING_TO_ARRAY -> splitText(arguments.getText(0), arguments.getText(1));
       default -> throw arguments.createSignatureError();
     };
   }
@@ -64,9 +63,10 @@ final class ArrayFunctions {
     return array.stream().filter(element -> compareValues(element, value) != 0).toList();
   }
 
-  static List<String> splitText(String text, String delimiter) {
-    if (text.isEmpty()) {
-      return List.of();
+  /** A null {@code delimiter} separates every character. */
+  static List<String> splitText(String text, @Nullable String delimiter) {
+    if (text.isEmpty() || delimiter == null) {
+      return text.codePoints().mapToObj(Character::toString).toList();
     }
     return delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
   }

@@ -85,6 +85,10 @@ public final class ScalarFunctions {
           arguments.getNullable(0) instanceof List<?> array
               ? ArrayFunctions.removeElements(array, arguments.getNullable(1))
               : null;
+      case STRING_TO_ARRAY ->
+          arguments.getNullable(0) instanceof String text
+              ? ArrayFunctions.splitText(text, (String) arguments.getNullable(1))
+              : null;
       default -> arguments.hasNull() ? null : applyToNonNullArguments(arguments);
     };
   }
@@ -116,7 +120,7 @@ public final class ScalarFunctions {
       case TO_CHAR, TO_DATE, TO_TIMESTAMP, DATE_TRUNC, EXTRACT, AGE, AT_TIME_ZONE ->
           DateTimeFunctions.applyFunction(arguments);
       case MAKE_DATE, MAKE_TIMESTAMP, MAKE_INTERVAL -> DateTimeFunctions.constructValue(arguments);
-      case ARRAY_SUBSCRIPT, ARRAY_LENGTH, CARDINALITY, ARRAY_TO_STRING, STRING_TO_ARRAY ->
+      case ARRAY_SUBSCRIPT, ARRAY_LENGTH, CARDINALITY, ARRAY_TO_STRING ->
           ArrayFunctions.applyFunction(arguments);
       default -> TextFunctions.applyFunction(arguments);
     };
