@@ -4,6 +4,7 @@ import dev.cohash.bench.coverage.CoverageCommand;
 import dev.cohash.bench.depth.DepthCommand;
 import dev.cohash.bench.depth.ScaleCommand;
 import dev.cohash.bench.load.LoadBenchCommand;
+import dev.cohash.bench.peak.CapacityCommand;
 import dev.cohash.bench.peak.LocalTarget;
 import dev.cohash.bench.peak.PeakOptions;
 import dev.cohash.bench.peak.PeakReport;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Spec;
       CoverageCommand.class,
       LoadBenchCommand.class,
       DepthCommand.class,
+      CapacityCommand.class,
       ScaleCommand.class
     },
     description = "Runs the peak scenario on a new local cluster, and checks every answer.")

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntSupplier;
 
 /** Sends the pricing mix open-loop: arrivals follow the schedule, whatever earlier queries do. */
@@ -48,6 +49,28 @@ final class QueryDriver implements AutoCloseable {
               Thread::startVirtualThread));
     }
     return records.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Keeps {@code clientCount} queries running, and returns how many finished per second. */
+  double runClosedLoop(Duration duration, int clientCount, SplittableRandom random) {
+    Semaphore permits = new Semaphore(clientCount);
+    long startNanos = System.nanoTime();
+    int queryCount = 0;
+    for (; System.nanoTime() - startNanos < duration.toNanos(); queryCount++) {
+      PricingQuery query = queries.get(queryCount % queries.size());
+      String sql = query.createSql(spec, random);
+      permits.acquireUninterruptibly();
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              sendQuery(query.name(), sql, System.nanoTime(), () -> 0);
+            } finally {
+              permits.release();
+            }
+          });
+    }
+    permits.acquireUninterruptibly(clientCount);
+    return queryCount * 1e9 / (System.nanoTime() - startNanos);
   }
 
   @Override
