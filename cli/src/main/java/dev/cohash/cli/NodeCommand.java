@@ -1,5 +1,6 @@
 package dev.cohash.cli;
 
+import dev.cohash.launcher.YoungGenerationResizer;
 import dev.cohash.node.DataNode;
 import dev.cohash.node.NodeConfig;
 import dev.cohash.rpc.Address;
@@ -30,6 +31,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     ChannelSecurity security = server.createChannelSecurity(host);
+    YoungGenerationResizer.startThread();
     return server.runServer(
         () ->
             DataNode.start(

@@ -36,7 +36,10 @@ public final class JvmOptions {
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
-                "-XX:-UsePerfData"));
+                "-XX:-UsePerfData",
+                // The next option exists only on Linux.
+                "-XX:+IgnoreUnrecognizedVMOptions",
+                "-XX:+UseTransparentHugePages"));
     options.addAll(
         switch (role) {
           case COORDINATOR -> getCoordinatorOptions(processCount);
@@ -60,15 +63,17 @@ public final class JvmOptions {
         new ArrayList<>(
             List.of(
                 "-XX:+UseSerialGC",
-                // Smaller survivor spaces promote each query's state, and the heap grows to its
-                // limit.
-                "-XX:NewSize=32m",
-                "-XX:SurvivorRatio=4",
-                "-Xms64m",
+                "-Xms16m",
                 formatMaxHeap(2 * nodeCount, MIN_NODE_HEAP_MIB),
-                // The next option exists only on Linux.
-                "-XX:+IgnoreUnrecognizedVMOptions",
-                "-XX:+UseTransparentHugePages",
+                // After a full collection the young generation is 7 times the live data.
+                "-XX:NewSize=8m",
+                "-XX:NewRatio=3",
+                "-XX:MinHeapFreeRatio=95",
+                "-XX:MaxHeapFreeRatio=99",
+                // Smaller survivor spaces promote each query's state.
+                "-XX:SurvivorRatio=4",
+                // The default causes a full collection during start-up.
+                "-XX:MetaspaceSize=96m",
                 "-XX:ActiveProcessorCount="
                     + Math.clamp(2L * coreCount / nodeCount, 2, Math.max(2, coreCount))));
     if (nodeCount > MAX_C2_NODES_PER_CORE * coreCount) {
