@@ -29,7 +29,9 @@ final class Pipelines {
   /** Returns whether {@code node} continues the pipeline of its first input. */
   static boolean isStreaming(PlanNode node) {
     return switch (node) {
-      case PlanNode.Filter _, PlanNode.Project _ -> ScanFilter.matchScan(node).isEmpty();
+      case PlanNode.Project _ -> true;
+      case PlanNode.Filter(PlanNode input, _) ->
+          input instanceof PlanNode.Filter ? isStreaming(input) : !(input instanceof PlanNode.Scan);
       case PlanNode.Join join -> join.type() != JoinType.FULL;
       default -> false;
     };

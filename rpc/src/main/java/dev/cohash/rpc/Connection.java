@@ -97,7 +97,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       scheduleCheck();
     }
     long queueCost = getQueueCost(frame);
-    channel.writeAndFlush(frame.toBuffer()).addListener(_ -> queuedBytes.addAndGet(-queueCost));
+    channel
+        .writeAndFlush(frame.toBuffer(channel.alloc()))
+        .addListener(_ -> queuedBytes.addAndGet(-queueCost));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

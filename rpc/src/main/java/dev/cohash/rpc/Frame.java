@@ -4,6 +4,7 @@ import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -35,6 +36,10 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
   static final int PROTOCOL_VERSION = 2;
   static final int HEADER_BYTES = 17;
   static final Frame KEEPALIVE = new Frame(Kind.KEEPALIVE, 0, 0, new byte[0]);
+
+  /** Up to one TLS record, a copy costs less than a composite buffer. */
+  private static final int MAX_COPIED_BYTES = 16_000;
+
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   static Frame encodeFrame(Kind kind, long requestId, Object value) {
@@ -64,13 +69,17 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
   }
 
   @SuppressWarnings("EnumOrdinal") // PROTOCOL_VERSION covers the order of Kind.
-  ByteBuf toBuffer() {
+  ByteBuf toBuffer(ByteBufAllocator allocator) {
+    boolean isCopied = payload.length <= MAX_COPIED_BYTES;
     ByteBuf header =
-        Unpooled.buffer(Integer.BYTES + HEADER_BYTES)
+        allocator
+            .ioBuffer(Integer.BYTES + HEADER_BYTES + (isCopied ? payload.length : 0))
             .writeInt(HEADER_BYTES + payload.length)
             .writeByte(kind.ordinal())
             .writeLong(typeId)
             .writeLong(requestId);
-    return Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(payload));
+    return isCopied
+        ? header.writeBytes(payload)
+        : Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(payload));
   }
 }

@@ -5,7 +5,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.Batch;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,20 +91,18 @@ public sealed interface PlanNode {
       case Expand expand -> expand.outputs();
       case UnionAll union -> union.outputs();
       case Filter _, Sort _, Limit _, Gather _, Broadcast _ -> getInputs().getFirst().getOutputs();
-      case Project project -> project.assignments().stream().map(Assignment::output).toList();
+      case Project project -> appendOutputs(List.of(), project.assignments(), Assignment::output);
       case Join join ->
           join.type() == JoinType.SEMI || join.type() == JoinType.ANTI
               ? join.left().getOutputs()
-              : appendOutputs(join.left().getOutputs(), join.right().getOutputs().stream());
+              : appendOutputs(
+                  join.left().getOutputs(), join.right().getOutputs(), output -> output);
       case Aggregate aggregate ->
-          appendOutputs(aggregate.keys(), aggregate.calls().stream().map(AggregateCall::output));
+          appendOutputs(aggregate.keys(), aggregate.calls(), AggregateCall::output);
       case Window window ->
-          appendOutputs(
-              window.input().getOutputs(), window.calls().stream().map(WindowCall::output));
+          appendOutputs(window.input().getOutputs(), window.calls(), WindowCall::output);
       case ForEachPartition loop ->
-          appendOutputs(
-              loop.input().getOutputs(),
-              loop.attributes().stream().map(PartitionAttribute::output));
+          appendOutputs(loop.input().getOutputs(), loop.attributes(), PartitionAttribute::output);
     };
   }
 
@@ -148,7 +146,13 @@ public sealed interface PlanNode {
     };
   }
 
-  private static List<Variable> appendOutputs(List<Variable> first, Stream<Variable> second) {
-    return Stream.concat(first.stream(), second).toList();
+  /** Uses no stream, because every node calls this many times per query, often without C2. */
+  private static <T> List<Variable> appendOutputs(
+      List<Variable> first, List<T> items, Function<T, Variable> getOutput) {
+    Variable[] outputs = first.toArray(new Variable[first.size() + items.size()]);
+    for (int index = 0; index < items.size(); index++) {
+      outputs[first.size() + index] = getOutput.apply(items.get(index));
+    }
+    return List.of(outputs);
   }
 }

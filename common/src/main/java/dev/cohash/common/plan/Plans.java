@@ -67,8 +67,15 @@ public final class Plans {
 
   /** Returns whether {@code matcher} accepts {@code node} or a node below it. */
   public static boolean containsMatch(PlanNode node, Predicate<PlanNode> matcher) {
-    return matcher.test(node)
-        || node.getInputs().stream().anyMatch(input -> containsMatch(input, matcher));
+    if (matcher.test(node)) {
+      return true;
+    }
+    for (PlanNode input : node.getInputs()) {
+      if (containsMatch(input, matcher)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
