@@ -1,18 +1,30 @@
 package dev.cohash.storage;
 
+import com.google.common.base.Throwables;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Scratch;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies one committed batch to many partitions, writing one data file. */
+/**
+ * Applies one committed batch to many partitions. A small batch becomes one data file; a large one
+ * is divided among threads, each of which writes a file.
+ */
 record BatchApplier(
     ReplicaSet replicas,
     StagingArea stagingArea,
@@ -21,26 +33,78 @@ record BatchApplier(
     long loadVersion) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchApplier.class);
 
+  private static final long MIN_DELTA_BYTES_PER_THREAD = 4 << 20;
+
+  /** What one thread writes. */
+  private record Share(
+      DataFileWriter writer,
+      Map<Integer, ApplyOutcome> outcomes,
+      Map<PartitionVersion, PartitionSnapshot> basesByVersion) {}
+
   /** Publishes the new versions; call it inside {@link ReplicaSet#updateReplicas}. */
   Map<Integer, ApplyOutcome> applyBatch(Map<Integer, Long> contentIds) {
     Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
-    Map<PartitionVersion, PartitionSnapshot> basesByVersion = new LinkedHashMap<>();
-    try (StagingArea.BatchReader batch = stagingArea.openBatch(stagingId);
-        DataFileWriter writer = replicas.createFile()) {
-      new TreeMap<>(contentIds)
-          .forEach(
-              (partitionIndex, contentId) ->
-                  outcomes.put(
-                      partitionIndex,
-                      writeVersion(
-                          replicas.getCurrent(partitionIndex),
-                          contentId,
-                          batch,
-                          writer,
-                          basesByVersion)));
-      if (!basesByVersion.isEmpty()) {
-        replicas.publishVersions(writer, basesByVersion);
+    List<Share> shares = new ArrayList<>();
+    try {
+      for (int threadCount = chooseThreadCount(contentIds.size()); shares.size() < threadCount; ) {
+        shares.add(new Share(replicas.createFile(), new HashMap<>(), new LinkedHashMap<>()));
       }
+      writeShares(shares, new ConcurrentLinkedQueue<>(new TreeMap<>(contentIds).entrySet()));
+      shares.forEach(share -> publishShare(share, outcomes));
+    } finally {
+      shares.forEach(share -> share.writer().close());
+    }
+    return outcomes;
+  }
+
+  private int chooseThreadCount(int partitionCount) {
+    int maxThreadCount = Math.min(partitionCount, Runtime.getRuntime().availableProcessors());
+    return (int)
+        Math.max(
+            1,
+            Math.min(
+                maxThreadCount, stagingArea.getByteCount(stagingId) / MIN_DELTA_BYTES_PER_THREAD));
+  }
+
+  private void writeShares(List<Share> shares, Queue<Map.Entry<Integer, Long>> contentIds) {
+    List<Future<?>> helpers = new ArrayList<>();
+    try (ExecutorService executor =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("apply-", 1).factory())) {
+      for (Share share : shares.subList(1, shares.size())) {
+        helpers.add(executor.submit(() -> writeShare(share, contentIds)));
+      }
+      writeShare(shares.getFirst(), contentIds);
+    }
+    for (Future<?> helper : helpers) {
+      if (helper.state() != Future.State.SUCCESS) {
+        Throwables.throwIfUnchecked(helper.exceptionNow());
+        throw new IllegalStateException(helper.exceptionNow());
+      }
+    }
+  }
+
+  private void writeShare(Share share, Queue<Map.Entry<Integer, Long>> contentIds) {
+    try (StagingArea.BatchReader batch = stagingArea.openBatch(stagingId)) {
+      for (var entry = contentIds.poll(); entry != null; entry = contentIds.poll()) {
+        share
+            .outcomes()
+            .put(
+                entry.getKey(),
+                writeVersion(
+                    replicas.getCurrent(entry.getKey()),
+                    entry.getValue(),
+                    batch,
+                    share.writer(),
+                    share.basesByVersion()));
+      }
+    }
+  }
+
+  private void publishShare(Share share, Map<Integer, ApplyOutcome> outcomes) {
+    Map<PartitionVersion, PartitionSnapshot> basesByVersion = share.basesByVersion();
+    outcomes.putAll(share.outcomes());
+    if (!basesByVersion.isEmpty()) {
+      replicas.publishVersions(share.writer(), basesByVersion);
     }
     basesByVersion.keySet().stream()
         .filter(
@@ -48,7 +112,6 @@ record BatchApplier(
                 replicas.getCurrent(version.partitionIndex()).getContentId()
                     != version.state().contentId())
         .forEach(version -> outcomes.put(version.partitionIndex(), ApplyOutcome.BASE_MISMATCH));
-    return outcomes;
   }
 
   private ApplyOutcome writeVersion(

@@ -27,7 +27,7 @@ final class StagingArea {
   private static final String SUFFIX = ".deltas";
 
   /** {@code partitionIndexes} has the partition of each usable delta of a file. */
-  private record Entry(Path path, Multiset<Integer> partitionIndexes) {}
+  private record Entry(Path path, Multiset<Integer> partitionIndexes, long byteCount) {}
 
   private final Disk disk;
   private final Path directory;
@@ -76,6 +76,10 @@ final class StagingArea {
     return findEntry(stagingId, partitionIndex)
         .map(entry -> entry.partitionIndexes.count(partitionIndex))
         .orElse(0);
+  }
+
+  synchronized long getByteCount(long stagingId) {
+    return entries.getOrDefault(stagingId, List.of()).stream().mapToLong(Entry::byteCount).sum();
   }
 
   void dropBatch(long stagingId) {
@@ -178,10 +182,15 @@ final class StagingArea {
       Multiset<Integer> partitionIndexes = HashMultiset.create();
       file.deltas()
           .forEach((partitionIndex, deltas) -> partitionIndexes.add(partitionIndex, deltas.size()));
+      long byteCount =
+          file.deltas().values().stream()
+              .flatMap(List::stream)
+              .mapToLong(MemorySegment::byteSize)
+              .sum();
       synchronized (this) {
         entries
             .computeIfAbsent(file.stagingId(), _ -> new ArrayList<>())
-            .add(new Entry(path, partitionIndexes));
+            .add(new Entry(path, partitionIndexes, byteCount));
       }
     }
   }
