@@ -22,7 +22,11 @@ public final class SimdTiering {
   /** Roughly 50 million scanned rows. */
   private static final int WARM_UP_CALL_COUNT = 500_000;
 
-  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofMinutes(10);
+
+  /** After this time the compiler is evidently busy, and the rounds back off. */
+  private static final Duration UNTHROTTLED_TIME = Duration.ofSeconds(3);
+
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(2);
 
   private final Supplier<Workload> workloadFactory;
@@ -61,11 +65,17 @@ public final class SimdTiering {
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < WARM_UP_TIMEOUT.toNanos()) {
       bestScalarNanos = Math.min(bestScalarNanos, measureRound(workload, false));
-      if (measureRound(workload, true) < bestScalarNanos) {
+      long simdNanos = measureRound(workload, true);
+      if (simdNanos < bestScalarNanos) {
         usesSimd = true;
         return;
       }
-      LockSupport.parkNanos(ROUND_INTERVAL.toNanos());
+      long elapsedNanos = System.nanoTime() - startNanos;
+      // At most a tenth of a core, and about a hundred further rounds.
+      LockSupport.parkNanos(
+          elapsedNanos < UNTHROTTLED_TIME.toNanos()
+              ? ROUND_INTERVAL.toNanos()
+              : Math.max(9 * simdNanos, elapsedNanos / 20));
     }
   }
 

@@ -16,25 +16,34 @@ import java.util.function.BooleanSupplier;
  *     that has not started, so the executor may be busy, and may be the one that runs the caller.
  * @param parallelism the maximum number of workers of one call, including the calling thread
  * @param minRowsPerWorker a scan gets a further worker for each such number of rows
+ * @param sliceBytes a partition whose state by root key is estimated above this runs in slices
  */
 public record ExecutionContext(
     BooleanSupplier cancellation,
     long memoryLimitBytes,
     Executor executor,
     int parallelism,
-    int minRowsPerWorker) {
+    int minRowsPerWorker,
+    long sliceBytes) {
   /** About 20 ms of work, against the few that a worker's own tables and their merging cost. */
   private static final int DEFAULT_MIN_ROWS_PER_WORKER = 4 << 20;
 
   public ExecutionContext(
       BooleanSupplier cancellation, long memoryLimitBytes, Executor executor, int parallelism) {
-    this(cancellation, memoryLimitBytes, executor, parallelism, DEFAULT_MIN_ROWS_PER_WORKER);
+    this(
+        cancellation,
+        memoryLimitBytes,
+        executor,
+        parallelism,
+        DEFAULT_MIN_ROWS_PER_WORKER,
+        Math.ceilDiv(memoryLimitBytes, 2));
   }
 
   public ExecutionContext {
     checkArgument(memoryLimitBytes > 0, "memoryLimitBytes is %s", memoryLimitBytes);
     checkArgument(parallelism > 0, "parallelism is %s", parallelism);
     checkArgument(minRowsPerWorker > 0, "minRowsPerWorker is %s", minRowsPerWorker);
+    checkArgument(sliceBytes > 0, "sliceBytes is %s", sliceBytes);
   }
 
   /** Returns a context that uses only the calling thread. */

@@ -1,5 +1,6 @@
 package dev.cohash.engine;
 
+
 import static java.util.Collections.disjoint;
 
 import dev.cohash.common.catalog.Distribution;
@@ -28,9 +29,19 @@ import org.jspecify.annotations.Nullable;
  * @param childTableIds the children of {@code tableId} that the plan scans by morsel
  * @param keys outputs of which each value occurs in only one morsel
  * @param localOperators the joins, groupings and windows that keep state for one morsel only
+ * @param sliceKeys for {@linkplain SlicePlanner slices}, the root ordinals by which scans are
+ *     filtered; otherwise empty
  */
 record MorselPlan(
-    int tableId, Set<Integer> childTableIds, Set<Variable> keys, Set<PlanNode> localOperators) {
+    int tableId,
+    Set<Integer> childTableIds,
+    Set<Variable> keys,
+    Set<PlanNode> localOperators,
+    IdentityHashMap<PlanNode.Scan, Variable> sliceKeys) {
+  boolean isSliced() {
+    return !sliceKeys.isEmpty();
+  }
+
   /** Returns whether the distinct arguments of {@code call} differ between morsels. */
   boolean hasLocalArguments(AggregateCall call) {
     return call.distinct() && !disjoint(call.arguments(), keys);
@@ -38,7 +49,8 @@ record MorselPlan(
 
   /**
    * Returns the ways to divide {@code plan}: by the table of its first scan, and by that table's
-   * parent if {@code partitions} store the table in the order of its parent.
+   * parent if {@code partitions} store the table in the order of its parent. Slices of the root
+   * table come first, if they are needed.
    */
   static List<MorselPlan> listCandidates(
       PlanNode plan, SharedState shared, List<PartitionSnapshot> partitions) {
@@ -48,10 +60,13 @@ record MorselPlan(
     }
     List<MorselPlan> candidates = new ArrayList<>();
     if (leaf instanceof PlanNode.Scan scan && shared.readsPartition(scan)) {
-      new Analyzer(scan.tableId(), shared, partitions).analyzePlan(plan).ifPresent(candidates::add);
+      findSlices(plan, scan.tableId(), shared, partitions).ifPresent(candidates::add);
+      new Analyzer(scan.tableId(), false, shared, partitions)
+          .analyzePlan(plan)
+          .ifPresent(candidates::add);
       if (shared.getTable(scan.tableId()).distribution()
           instanceof Distribution.Colocated(ForeignKey parentKey)) {
-        new Analyzer(parentKey.referencedTableId(), shared, partitions)
+        new Analyzer(parentKey.referencedTableId(), false, shared, partitions)
             .analyzePlan(plan)
             .ifPresent(candidates::add);
       }
@@ -59,22 +74,51 @@ record MorselPlan(
     return candidates;
   }
 
+  /**
+   * Returns {@code input} of {@code node}, without a sort that only breaks the ties of a window.
+   */
+  static PlanNode skipTieBreaker(PlanNode node, PlanNode input) {
+    return node instanceof PlanNode.Window && input instanceof PlanNode.Sort sort
+        ? sort.input()
+        : input;
+  }
+
+  private static Optional<MorselPlan> findSlices(
+      PlanNode plan, int scannedTableId, SharedState shared, List<PartitionSnapshot> partitions) {
+    if (!SlicePlanner.mayNeedSlices(partitions, shared.getContext())) {
+      return Optional.empty();
+    }
+    int rootTableId = scannedTableId;
+    while (shared.hasTable(rootTableId)
+        && shared.getTable(rootTableId).distribution()
+            instanceof Distribution.Colocated(ForeignKey parentKey)) {
+      rootTableId = parentKey.referencedTableId();
+    }
+    return new Analyzer(rootTableId, true, shared, partitions)
+        .analyzePlan(plan)
+        .filter(slices -> new SlicePlanner(slices, shared.getContext()).needsSlices(partitions));
+  }
+
   private static final class Analyzer {
     private final int tableId;
+    private final boolean usesSlices;
+    private final IdentityHashMap<PlanNode.Scan, Variable> sliceKeys = new IdentityHashMap<>();
     private final SharedState shared;
     private final List<PartitionSnapshot> partitions;
     private final Set<Integer> childTableIds = new HashSet<>();
     private final Set<PlanNode> localOperators = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    Analyzer(int tableId, SharedState shared, List<PartitionSnapshot> partitions) {
+    Analyzer(
+        int tableId, boolean usesSlices, SharedState shared, List<PartitionSnapshot> partitions) {
       this.tableId = tableId;
+      this.usesSlices = usesSlices;
       this.shared = shared;
       this.partitions = partitions;
     }
 
     Optional<MorselPlan> analyzePlan(PlanNode plan) {
       return Optional.ofNullable(findKeys(plan))
-          .map(keys -> new MorselPlan(tableId, childTableIds, keys, localOperators));
+          .map(keys -> new MorselPlan(tableId, childTableIds, keys, localOperators, sliceKeys));
     }
 
     /**
@@ -84,9 +128,12 @@ record MorselPlan(
       if (node instanceof PlanNode.Scan scan) {
         return findScanKeys(scan);
       }
-      Set<Variable> keys = node.getInputs().isEmpty() ? null : findKeys(skipTieBreaker(node));
+      Set<Variable> keys =
+          node.getInputs().isEmpty()
+              ? null
+              : findKeys(skipTieBreaker(node, node.getInputs().getFirst()));
       if (keys == null) {
-        return null;
+        return node instanceof PlanNode.Join join ? findParentKeys(join) : null;
       }
       boolean isDivisible =
           switch (node) {
@@ -100,12 +147,20 @@ record MorselPlan(
       return isDivisible ? keys : null;
     }
 
-    /** Returns the first input. A sort below a window matters only within each window partition. */
-    private static PlanNode skipTieBreaker(PlanNode node) {
-      PlanNode input = node.getInputs().getFirst();
-      return node instanceof PlanNode.Window && input instanceof PlanNode.Sort sort
-          ? sort.input()
-          : input;
+    /** Grandchildren of the root fall into slices through an inner join to their parents. */
+    private @Nullable Set<Variable> findParentKeys(PlanNode.Join join) {
+      if (!usesSlices
+          || join.type() != JoinType.INNER
+          || Pipelines.findScan(join.left()).isEmpty()
+          || new Pipelines(shared).matchIndexJoin(join).isEmpty()) {
+        return null;
+      }
+      MorselPlan right = analyzeRightInput(join);
+      if (right == null) {
+        return null;
+      }
+      addPlan(right);
+      return right.keys();
     }
 
     private boolean addIfLocal(PlanNode node, List<Variable> groupKeys, Set<Variable> keys) {
@@ -122,13 +177,21 @@ record MorselPlan(
         if (!(shared.getTable(scan.tableId()).distribution()
                 instanceof Distribution.Colocated(ForeignKey parentKey)
             && parentKey.referencedTableId() == tableId
-            && partitions.stream().anyMatch(p -> p.getTable(scan.tableId()).isSortedByParent()))) {
+            && (usesSlices
+                || partitions.stream()
+                    .anyMatch(p -> p.getTable(scan.tableId()).isSortedByParent())))) {
           return null;
         }
         childTableIds.add(scan.tableId());
         keyColumn = VirtualColumns.PARENT_ORDINAL;
       }
       int outputIndex = scan.columnIndexes().indexOf(keyColumn);
+      if (usesSlices) {
+        if (outputIndex < 0) {
+          return null;
+        }
+        sliceKeys.put(scan, scan.outputs().get(outputIndex));
+      }
       return new HashSet<>(outputIndex < 0 ? Set.of() : Set.of(scan.outputs().get(outputIndex)));
     }
 
@@ -152,14 +215,24 @@ record MorselPlan(
     }
 
     private boolean addRightInput(PlanNode.Join join, List<Variable> matchingKeys) {
-      MorselPlan right =
-          new Analyzer(tableId, shared, partitions).analyzePlan(join.right()).orElse(null);
+      MorselPlan right = analyzeRightInput(join);
       if (right == null || !addIfLocal(join, matchingKeys, right.keys())) {
         return false;
       }
-      childTableIds.addAll(right.childTableIds());
-      localOperators.addAll(right.localOperators());
+      addPlan(right);
       return true;
+    }
+
+    private @Nullable MorselPlan analyzeRightInput(PlanNode.Join join) {
+      return new Analyzer(tableId, usesSlices, shared, partitions)
+          .analyzePlan(join.right())
+          .orElse(null);
+    }
+
+    private void addPlan(MorselPlan input) {
+      childTableIds.addAll(input.childTableIds());
+      localOperators.addAll(input.localOperators());
+      sliceKeys.putAll(input.sliceKeys());
     }
   }
 }

@@ -31,6 +31,7 @@ import dev.cohash.engine.scan.MorselLoopOperator;
 import dev.cohash.engine.scan.MorselQueue;
 import dev.cohash.engine.scan.ScanFilter;
 import dev.cohash.engine.scan.SequentialScan;
+import dev.cohash.engine.scan.SliceFilter;
 import dev.cohash.engine.sort.Sort;
 import dev.cohash.engine.window.Window;
 import dev.cohash.storage.PartitionSnapshot;
@@ -39,6 +40,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -141,7 +143,9 @@ final class OperatorCompiler {
   }
 
   private MorselQueue createQueue(MorselPlan plan) {
-    return new MorselQueue(plan.tableId(), plan.childTableIds(), cursor::getPartition);
+    return plan.isSliced()
+        ? new SlicePlanner(plan, shared.getContext()).createQueue(cursor::getPartition)
+        : MorselQueue.createForRanges(plan.tableId(), plan.childTableIds(), cursor::getPartition);
   }
 
   private OperatorCompiler enterMorselScope(MorselPlan plan, MorselCursor morsel) {
@@ -158,19 +162,30 @@ final class OperatorCompiler {
                 ? cursor::getPartition
                 : shared::getReplicatedPartition,
             Pipelines.createPruner(pipeline, filter),
-            scope instanceof Scope.Morsel morsel ? morsel.cursor() : null,
+            scope instanceof Scope.Morsel morsel && !morsel.plan().isSliced()
+                ? morsel.cursor()
+                : null,
             limits));
   }
 
   /** Builds a pipeline on {@code scan}, which applies the ranges of {@code filter}. */
   private Operator compilePipeline(PlanNode pipeline, ScanFilter filter, Operator scan) {
-    Operator operator = createFilter(scan, filter.scan().outputs(), filter.residuals());
+    Operator operator =
+        createFilter(
+            addSliceFilter(scan, filter.scan()), filter.scan().outputs(), filter.residuals());
     for (PlanNode node : Pipelines.listNodes(pipeline).reversed()) {
       if (Pipelines.isStreaming(node)) {
         operator = compileStreaming(node, operator);
       }
     }
     return operator;
+  }
+
+  private Operator addSliceFilter(Operator input, PlanNode.Scan scan) {
+    return scope instanceof Scope.Morsel morsel
+            && morsel.plan().sliceKeys().get(scan) instanceof Variable key
+        ? new SliceFilter(input, scan.outputs().indexOf(key), morsel.cursor())
+        : input;
   }
 
   /** Builds a filter, a projection or a join, given the operator of its first input. */
@@ -202,11 +217,19 @@ final class OperatorCompiler {
     IndexScan scan = new IndexScan(filter, cursor::getPartition);
     int ordinalColumnIndex =
         Layouts.getColumnIndex(join.keys().getFirst().left(), join.left().getOutputs());
+    LongSupplier sliceNumber =
+        scope instanceof Scope.Morsel morsel && morsel.plan().sliceKeys().containsKey(filter.scan())
+            ? morsel.cursor()::getSequenceNumber
+            : () -> 0;
     return new LookupJoinOperator(
         join,
         left,
         new IndexLookup(
-            ordinalColumnIndex, scan, compilePipeline(join.right(), filter, scan), limits));
+            ordinalColumnIndex,
+            scan,
+            compilePipeline(join.right(), filter, scan),
+            sliceNumber,
+            limits));
   }
 
   private Operator compileHashJoin(PlanNode.Join join, Operator left) {
@@ -262,7 +285,7 @@ final class OperatorCompiler {
     PlanNode input = node.getInputs().getFirst();
     MorselPlan plan =
         findMorselPlan(input, isPreferred.or(candidate -> !candidate.localOperators().isEmpty()))
-            .or(() -> findMorselPlan(input, _ -> true))
+            .or(() -> findMorselPlan(input, candidate -> !candidate.isSliced()))
             .orElse(null);
     if (plan == null) {
       return createBatchOperator(

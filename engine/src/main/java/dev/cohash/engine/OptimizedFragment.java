@@ -34,9 +34,9 @@ public record OptimizedFragment(
     Map<Integer, Table> tablesById = new HashMap<>();
     fragment.tables().forEach(table -> tablesById.put(table.id(), table));
     return new OptimizedFragment(
-        rewritePlan(fragment.plan(), tablesById),
+        rewritePlan(fragment.plan(), tablesById, fragment.inputs()),
         PartialResults.findPartitionRows(fragment)
-            .map(rows -> rewritePlan(rows, tablesById))
+            .map(rows -> rewritePlan(rows, tablesById, fragment.inputs()))
             .orElse(null),
         WireCodec.encodeValue(
             new Fragment(fragment.plan(), fragment.mergePlan(), List.of(), List.of()),
@@ -45,10 +45,13 @@ public record OptimizedFragment(
         fragment.inputs());
   }
 
-  private static byte[] rewritePlan(PlanNode plan, Map<Integer, Table> tablesById) {
+  private static byte[] rewritePlan(
+      PlanNode plan, Map<Integer, Table> tablesById, List<Batch> inputs) {
     return WireCodec.encodeValue(
         FragmentRewriter.rewritePlan(
-            plan, tableId -> requireNonNull(tablesById.get(tableId), "the fragment lacks a table")),
+            plan,
+            tableId -> requireNonNull(tablesById.get(tableId), "the fragment lacks a table"),
+            inputs),
         PlanNode.class);
   }
 

@@ -63,6 +63,11 @@ final class SharedState {
     return replicated;
   }
 
+  /** A fragment has only the tables that it scans. */
+  boolean hasTable(int tableId) {
+    return tablesById.containsKey(tableId);
+  }
+
   Table getTable(int tableId) {
     return requireNonNull(tablesById.get(tableId), "the fragment lacks a table");
   }

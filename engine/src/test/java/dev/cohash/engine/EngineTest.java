@@ -207,7 +207,7 @@ class EngineTest {
       database.loadBatch(0, 60_000);
       List<List<@Nullable Object>> lines = database.getRows(0, TestDatabase.LINES.id());
       ExecutionContext context =
-          new ExecutionContext(() -> false, 16 << 20, ForkJoinPool.commonPool(), 4, 1000);
+          new ExecutionContext(() -> false, 16 << 20, ForkJoinPool.commonPool(), 4, 1000, 8 << 20);
       Batch result =
           Engine.prepareFragment(
                   Engine.optimizeFragment(

@@ -13,6 +13,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.storage.kernel.DecodingWorkload;
 import java.nio.file.Path;
 import java.util.List;
@@ -81,6 +82,16 @@ class RandomPlanTest {
   }
 
   @Test
+  void matchesReferenceOnGroupingsByCustomer() {
+    checkPlans(
+        PLAN_COUNT / 2,
+        SMALL_PARTITIONS,
+        plans ->
+            plans.createAggregate(
+                plans.createJoin(plans.createCustomerRelation(), plans.createCustomerRelation())));
+  }
+
+  @Test
   void matchesReferenceOnGroupingSets() {
     checkPlans(
         PLAN_COUNT / 2,
@@ -134,7 +145,9 @@ class RandomPlanTest {
     String description = "seed %d: %s".formatted(seed, plan);
     Multiset<List<@Nullable Object>> actual;
     try {
-      actual = HashMultiset.create(executePlan(plan, partitions));
+      // Every other plan runs in slices if it can.
+      actual =
+          HashMultiset.create(executePlan(plan, partitions, seed % 2 == 0 ? 1L << 29 : 30_000));
     } catch (RuntimeException e) {
       throw new AssertionError(description, e);
     }
@@ -145,12 +158,23 @@ class RandomPlanTest {
     return true;
   }
 
-  private static List<List<@Nullable Object>> executePlan(PlanNode plan, List<Integer> partitions) {
+  private static List<List<@Nullable Object>> executePlan(
+      PlanNode plan, List<Integer> partitions, long sliceBytes) {
     Fragment fragment =
         new Fragment(
-            new PlanNode.ForEachPartition(plan, List.of()), null, TestDatabase.TABLES, List.of());
+            new PlanNode.ForEachPartition(plan, List.of()),
+            null,
+            TestDatabase.TABLES.stream()
+                .filter(
+                    table ->
+                        Plans.containsMatch(
+                            plan,
+                            node ->
+                                node instanceof PlanNode.Scan scan && scan.tableId() == table.id()))
+                .toList(),
+            List.of());
     ExecutionContext context =
-        new ExecutionContext(() -> false, 1L << 30, ForkJoinPool.commonPool(), 3, 1000);
+        new ExecutionContext(() -> false, 1L << 30, ForkJoinPool.commonPool(), 3, 1000, sliceBytes);
     return Engine.prepareFragment(
             Engine.optimizeFragment(fragment),
             database.getSnapshot(REPLICATED_PARTITION_INDEX),

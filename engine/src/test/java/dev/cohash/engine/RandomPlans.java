@@ -110,6 +110,18 @@ final class RandomPlans {
         : scan;
   }
 
+  /** Returns customers, orders, or orders or lines grouped by customer. */
+  PlanNode createCustomerRelation() {
+    int choice = random.nextInt(5);
+    PlanNode orders = createScan(choice == 0 ? TestDatabase.CUSTOMERS : TestDatabase.ORDERS);
+    Variable customerId = orders.getOutputs().get(choice == 0 ? 0 : 1);
+    PlanNode rows = choice < 3 ? orders : createJoin(createScan(TestDatabase.LINES), orders);
+    return choice < 2 || !rows.getOutputs().contains(customerId)
+        ? rows
+        : new PlanNode.Aggregate(
+            rows, List.of(customerId), List.of(createAggregateCall(rows.getOutputs())));
+  }
+
   PlanNode createAggregate(PlanNode input) {
     List<Variable> layout = input.getOutputs();
     List<Variable> keys = new ArrayList<>(chooseElements(layout, random.nextInt(4)));

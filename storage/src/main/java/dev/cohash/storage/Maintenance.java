@@ -21,6 +21,7 @@ final class Maintenance implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("storage-maintenance").daemon().factory());
   private final AtomicBoolean isCompactionScheduled = new AtomicBoolean();
+  private final AtomicBoolean isScrubScheduled = new AtomicBoolean();
   private final ReplicaSet replicas;
   private final Compactor compactor;
   private final Scrubber scrubber;
@@ -49,6 +50,14 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
+  /** Verifies all replicas as soon as possible. */
+  @SuppressWarnings("FutureReturnValueIgnored") // runTask logs every failure.
+  void requestScrub() {
+    if (!executor.isShutdown() && !isScrubScheduled.getAndSet(true)) {
+      executor.submit(() -> runTask(this::runScrub));
+    }
+  }
+
   /** Abandons any running task, and returns when it has stopped writing. */
   @Override
   public void close() {
@@ -63,6 +72,15 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
+  private void runScrub() {
+    try {
+      replicas.listCurrent().forEach(Scrubber::scrubReplica);
+      replicas.saveManifest();
+    } finally {
+      isScrubScheduled.set(false);
+    }
+  }
+
   private void runTick() {
     replicas.releaseOldVersions();
     scrubber.scrubNextReplicas();
@@ -73,6 +91,9 @@ final class Maintenance implements AutoCloseable {
   private void runTask(Runnable task) {
     try {
       task.run();
+    } catch (InternalError error) {
+      LOGGER.warn("Storage maintenance could not read a data file", error);
+      requestScrub();
     } catch (RuntimeException exception) {
       if (!executor.isShutdown()) {
         LOGGER.warn("Storage maintenance failed and will be retried", exception);

@@ -80,6 +80,15 @@ public final class PartitionSnapshot {
     return version.state().contentId();
   }
 
+  /** Returns the stored rows of all tables, deleted ones included. */
+  public long getRowCount() {
+    long rowCount = 0;
+    for (TableSnapshot table : tables.values()) {
+      rowCount += table.getOrdinalCount();
+    }
+    return rowCount;
+  }
+
   public PartitionStatistics getStatistics() {
     PartitionStatistics result = statistics;
     if (result == null) {

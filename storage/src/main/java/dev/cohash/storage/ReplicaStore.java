@@ -1,5 +1,7 @@
 package dev.cohash.storage;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.Scratch;
@@ -102,7 +104,9 @@ public final class ReplicaStore implements AutoCloseable {
   public Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId) {
     try (Scratch scratch = scratchFactory.get()) {
       return findSnapshot(partitionIndex, contentId)
-          .map(snapshot -> ReplicaFamilies.computeStatistics(snapshot, scratch));
+          .map(
+              snapshot ->
+                  readSnapshots(() -> ReplicaFamilies.computeStatistics(snapshot, scratch)));
     }
   }
 
@@ -117,7 +121,8 @@ public final class ReplicaStore implements AutoCloseable {
     BatchApplier applier =
         new BatchApplier(replicas, stagingArea, scratchFactory, stagingId, loadVersion);
     Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
-    replicas.updateReplicas(() -> outcomes.putAll(applier.applyBatch(contentIds)));
+    replicas.updateReplicas(
+        () -> outcomes.putAll(readSnapshots(() -> applier.applyBatch(contentIds))));
     replicas.saveManifest();
     maintenance.requestCompaction();
     return outcomes;
@@ -181,6 +186,23 @@ public final class ReplicaStore implements AutoCloseable {
     replicas.dropTables(tableIds);
     replicas.saveManifest();
     maintenance.requestCompaction();
+  }
+
+  /**
+   * Runs {@code reader}, which reads snapshots of this store. If a mapped file cannot be read, this
+   * fails with {@code IO_ERROR} and starts a scrub, which drops the replicas in that file.
+   */
+  public <T> T readSnapshots(Supplier<T> reader) {
+    try {
+      T result = reader.get();
+      // The error may be delivered late, but before a native method returns.
+      var _ = Runtime.getRuntime().maxMemory();
+      return result;
+    } catch (InternalError error) {
+      maintenance.requestScrub();
+      throw new SqlException(
+          SqlState.IO_ERROR, "a data file cannot be read: " + error.getMessage(), null, error);
+    }
   }
 
   /** Does at once all the compaction that would happen in the background. */

@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.FrameKind;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,25 @@ class CorruptionTest {
       store.scrubReplicas();
     }
     try (ReplicaStore store = openStore()) {
+      assertThat(store.getReplicaStates()).isEmpty();
+    }
+  }
+
+  /** A disk read error raises the same signal as a mapped page beyond the end of its file. */
+  @Test
+  void dropsAReplicaWhoseMappedFileBecomesUnreadable() throws IOException, InterruptedException {
+    try (ReplicaStore store = openStore()) {
+      TableSnapshot table = loader.getSnapshot(store, 0).getTable(TestSchema.CUSTOMERS);
+      Supplier<Vector> read = () -> new ColumnReader(0, DataType.TEXT).readRange(table, 0, 1);
+      assertThat(store.readSnapshots(read).isNull(0)).isFalse();
+      Files.write(directory.resolve("data/0000000000000001.data"), new byte[0]);
+
+      assertThatThrownBy(() -> store.readSnapshots(read))
+          .isInstanceOfSatisfying(
+              SqlException.class, e -> assertThat(e.getSqlState()).isEqualTo(SqlState.IO_ERROR));
+      for (int attempt = 0; attempt < 6000 && !store.getReplicaStates().isEmpty(); attempt++) {
+        Thread.sleep(10);
+      }
       assertThat(store.getReplicaStates()).isEmpty();
     }
   }

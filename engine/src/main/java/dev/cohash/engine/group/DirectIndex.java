@@ -9,6 +9,11 @@ import java.util.Arrays;
 final class DirectIndex implements SlotIndex {
   private static final int ALWAYS_WORTHWHILE_SLOT_COUNT = 1 << 18;
   private static final int MAX_SLOTS_PER_ROW = 64;
+
+  /** Past this size, the array must not be much larger than a hash table of the same keys. */
+  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 21;
+
+  private static final int MAX_SLOTS_PER_KEY = 32;
   private static final int MAX_CACHED_SLOT_COUNT = 1 << 17;
 
   /** A loop without a branch is faster if new keys are more frequent than this. */
@@ -33,8 +38,8 @@ final class DirectIndex implements SlotIndex {
 
   @Override
   public boolean isWorthwhile(int slotCount, long insertedRowCount) {
-    return slotCount
-        <= Math.max(ALWAYS_WORTHWHILE_SLOT_COUNT, insertedRowCount * MAX_SLOTS_PER_ROW);
+    return slotCount <= Math.max(ALWAYS_WORTHWHILE_SLOT_COUNT, insertedRowCount * MAX_SLOTS_PER_ROW)
+        && slotCount <= Math.max(MAX_SPARSE_SLOT_COUNT, (long) keys.count * MAX_SLOTS_PER_KEY);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.scan.IndexScan;
 import dev.cohash.storage.TableSnapshot;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,15 +21,18 @@ final class AcceptedRows {
 
   private final IndexScan scan;
   private final Operator right;
+  private final LongSupplier sliceNumber;
   private final ExecutionLimits limits;
   private @Nullable TableSnapshot table;
+  private long lastSliceNumber;
   private long rejectedCount;
   private boolean isFilled;
 
   /** Bit {@code ordinal + 1} is set for an accepted row. */
   private long[] bitmap = {};
 
-  AcceptedRows(IndexScan scan, Operator right, ExecutionLimits limits) {
+  AcceptedRows(IndexScan scan, Operator right, LongSupplier sliceNumber, ExecutionLimits limits) {
+    this.sliceNumber = sliceNumber;
     this.scan = scan;
     this.right = right;
     this.limits = limits;
@@ -41,7 +45,8 @@ final class AcceptedRows {
 
   /** Replaces by -1 the ordinals that are known to be rejected. May move the scan. */
   void rejectOrdinals(int[] ordinals, int rowCount) {
-    if (!scan.getTable().equals(table)) {
+    if (!scan.getTable().equals(table) || sliceNumber.getAsLong() != lastSliceNumber) {
+      lastSliceNumber = sliceNumber.getAsLong();
       table = scan.getTable();
       rejectedCount = 0;
       isFilled = false;
@@ -51,7 +56,7 @@ final class AcceptedRows {
       fillBitmap(ordinalCount);
     }
     long[] bits = bitmap;
-    for (int row = 0; isFilled && row < rowCount; row++) {
+    for (int row = 0, end = isFilled ? rowCount : 0; row < end; row++) {
       int bit = ordinals[row] + 1;
       ordinals[row] |= (int) (bits[bit >>> 6] >>> bit & 1) - 1;
     }

@@ -13,6 +13,7 @@ import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.scan.IndexScan;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +33,20 @@ public final class IndexLookup implements RowLookup {
   /** By position in the scan's chunk: the index of that row in the right output. */
   private final int[] outputRows = new int[CHUNK_SIZE];
 
-  /** {@code right} reads {@code scan}, and returns at most one row for each of its rows. */
+  /**
+   * {@code right} reads {@code scan}, and returns at most one row for each of its rows. Which rows
+   * it accepts changes only with the table or with {@code sliceNumber}.
+   */
   public IndexLookup(
-      int ordinalColumnIndex, IndexScan scan, Operator right, ExecutionLimits limits) {
+      int ordinalColumnIndex,
+      IndexScan scan,
+      Operator right,
+      LongSupplier sliceNumber,
+      ExecutionLimits limits) {
     this.ordinalColumnIndex = ordinalColumnIndex;
     this.scan = scan;
     this.right = right;
-    acceptedRows = new AcceptedRows(scan, right, limits);
+    acceptedRows = new AcceptedRows(scan, right, sliceNumber, limits);
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.cohash.engine.rewrite;
 
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.vector.Batch;
+import java.util.List;
 import java.util.function.IntFunction;
 
 /** Applies the engine's rewrites to the plan of a fragment. */
@@ -9,9 +11,11 @@ public final class FragmentRewriter {
   private FragmentRewriter() {}
 
   /** Returns an equivalent plan with the same outputs. {@code tables} looks a table up by id. */
-  public static PlanNode rewritePlan(PlanNode original, IntFunction<Table> tables) {
+  public static PlanNode rewritePlan(
+      PlanNode original, IntFunction<Table> tables, List<Batch> inputs) {
     SyntheticVariables variables = new SyntheticVariables();
-    PlanNode plan = ExpandRewriter.rewritePlan(original, variables);
+    PlanNode plan = SingleRowRewriter.rewritePlan(original, inputs);
+    plan = ExpandRewriter.rewritePlan(plan, variables);
     plan = DependentKeyRewriter.rewritePlan(plan, tables);
     plan = OrdinalRewriter.rewritePlan(plan, tables, variables);
     return ColumnPruner.prunePlan(plan);

@@ -5,7 +5,9 @@ import dev.cohash.storage.PartitionSnapshot;
 import dev.cohash.storage.TableSnapshot;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * Divides a partition into morsels, and hands each to one worker. A morsel is a range of the rows
@@ -18,35 +20,69 @@ public final class MorselQueue {
   private static final int PARENT_MORSEL_ROW_COUNT = 2 * Chunks.CHUNK_SIZE;
 
   private final int tableId;
-  private final Set<Integer> childTableIds;
   private final Supplier<PartitionSnapshot> partitions;
+  private final Function<PartitionSnapshot, Division> divider;
   private final AtomicInteger nextMorselIndex = new AtomicInteger();
   private int morselRowCount;
   private int morselCount;
-  private long rowCount;
+  private Division division = new Division(1, 0, 1);
+
+  /** {@code scannedRowCount} counts the rows of all tables and morsels. */
+  private record Division(int morselRowCount, long scannedRowCount, int maxWorkerCount) {}
+
+  private MorselQueue(
+      int tableId,
+      Supplier<PartitionSnapshot> partitions,
+      Function<PartitionSnapshot, Division> divider) {
+    this.tableId = tableId;
+    this.partitions = partitions;
+    this.divider = divider;
+  }
 
   /** {@code partitions} returns the current partition. */
-  public MorselQueue(
+  public static MorselQueue createForRanges(
       int tableId, Set<Integer> childTableIds, Supplier<PartitionSnapshot> partitions) {
-    this.tableId = tableId;
-    this.childTableIds = childTableIds;
-    this.partitions = partitions;
+    return new MorselQueue(
+        tableId,
+        partitions,
+        partition -> {
+          int morselRowCount = childTableIds.isEmpty() ? MORSEL_ROW_COUNT : PARENT_MORSEL_ROW_COUNT;
+          long rowCount = partition.getTable(tableId).getOrdinalCount();
+          for (int childTableId : childTableIds) {
+            TableSnapshot child = partition.getTable(childTableId);
+            rowCount += child.getOrdinalCount();
+            if (child.getOrdinalCount() > 0 && !child.isSortedByParent()) {
+              morselRowCount = Integer.MAX_VALUE;
+            }
+          }
+          return new Division(morselRowCount, rowCount, Integer.MAX_VALUE);
+        });
+  }
+
+  /** Returns a queue of a few large morsels, for scans that end in a {@link SliceFilter}. */
+  public static MorselQueue createForSlices(
+      int tableId,
+      Supplier<PartitionSnapshot> partitions,
+      int maxWorkerCount,
+      ToIntFunction<PartitionSnapshot> sliceCounter) {
+    return new MorselQueue(
+        tableId,
+        partitions,
+        partition -> {
+          int sliceCount = Math.max(1, sliceCounter.applyAsInt(partition));
+          int sliceRowCount =
+              Math.ceilDiv(partition.getTable(tableId).getOrdinalCount(), sliceCount);
+          return new Division(Math.max(1, sliceRowCount), partition.getRowCount(), maxWorkerCount);
+        });
   }
 
   /** Refills the queue from the current partition. No worker may be running. */
   public void resetQueue() {
     PartitionSnapshot partition = partitions.get();
-    morselRowCount = childTableIds.isEmpty() ? MORSEL_ROW_COUNT : PARENT_MORSEL_ROW_COUNT;
-    int ordinalCount = partition.getTable(tableId).getOrdinalCount();
-    rowCount = ordinalCount;
-    morselCount = Math.max(1, Math.ceilDiv(ordinalCount, morselRowCount));
-    for (int childTableId : childTableIds) {
-      TableSnapshot child = partition.getTable(childTableId);
-      rowCount += child.getOrdinalCount();
-      if (child.getOrdinalCount() > 0 && !child.isSortedByParent()) {
-        morselCount = 1;
-      }
-    }
+    division = divider.apply(partition);
+    morselRowCount = division.morselRowCount;
+    morselCount =
+        Math.max(1, Math.ceilDiv(partition.getTable(tableId).getOrdinalCount(), morselRowCount));
     nextMorselIndex.set(0);
   }
 
@@ -55,7 +91,10 @@ public final class MorselQueue {
   }
 
   public int getUsefulWorkerCount(int minRowsPerWorker) {
-    return Math.clamp(rowCount / minRowsPerWorker, 1, morselCount);
+    return Math.clamp(
+        division.scannedRowCount / minRowsPerWorker,
+        1,
+        Math.min(morselCount, division.maxWorkerCount));
   }
 
   int getTableId() {

@@ -30,13 +30,13 @@ public final class KeyLookupService {
         FindKeys.class,
         request -> {
           awaitVersion.apply(request.loadVersion()).join();
-          return findKeys(store, request);
+          return store.readSnapshots(() -> findKeys(store, request));
         });
     transport.registerBlockingHandler(
         MeasureRemovals.class,
         request -> {
           awaitVersion.apply(request.loadVersion()).join();
-          return measureRemovals(store, request);
+          return store.readSnapshots(() -> measureRemovals(store, request));
         });
   }
 

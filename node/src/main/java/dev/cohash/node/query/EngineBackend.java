@@ -7,7 +7,6 @@ import com.google.common.cache.LoadingCache;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
@@ -18,7 +17,6 @@ import dev.cohash.storage.PartitionSnapshot;
 import dev.cohash.storage.ReplicaStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -72,15 +70,10 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
   @Override
   public OptionalLong findRowCount(int partitionIndex, long contentId) {
-    Optional<PartitionSnapshot> snapshot = store.findSnapshot(partitionIndex, contentId);
-    if (snapshot.isEmpty()) {
-      return OptionalLong.empty();
-    }
-    long rowCount = 0;
-    for (TableStatistics table : snapshot.get().getStatistics().tables().values()) {
-      rowCount += table.rowCount();
-    }
-    return OptionalLong.of(rowCount);
+    return store
+        .findSnapshot(partitionIndex, contentId)
+        .map(snapshot -> OptionalLong.of(snapshot.getRowCount()))
+        .orElse(OptionalLong.empty());
   }
 
   @Override
@@ -185,9 +178,9 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
             for (int index = 0; index < partitionIndexes.length; index++) {
               snapshots.add(getSnapshot(partitionIndexes[index], contentIds[index]));
             }
-            return (snapshots.size() <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared)
-                .get()
-                .execute(snapshots);
+            Supplier<PreparedFragment> fragment =
+                snapshots.size() <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared;
+            return store.readSnapshots(() -> fragment.get().execute(snapshots));
           },
           workers);
     }

@@ -17,7 +17,7 @@ public final class Bytes {
   public static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
-  private static final long MAX_BUFFER_SIZE = 1 << 30;
+  private static final int COPY_BUFFER_SIZE = 16 << 10;
 
   private Bytes() {}
 
@@ -27,19 +27,30 @@ public final class Bytes {
 
   public static int computeChecksum(MemorySegment memory) {
     CRC32C checksum = new CRC32C();
-    for (long offset = 0; offset < memory.byteSize(); offset += MAX_BUFFER_SIZE) {
-      long length = Math.min(MAX_BUFFER_SIZE, memory.byteSize() - offset);
-      checksum.update(memory.asSlice(offset, length).asByteBuffer());
+    if (!memory.isMapped()) {
+      checksum.update(memory.asByteBuffer());
+      return (int) checksum.getValue();
+    }
+    // A read fault inside the checksum's intrinsic would crash the JVM; inside a copy it throws.
+    byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_SIZE, memory.byteSize())];
+    for (long offset = 0; offset < memory.byteSize(); offset += buffer.length) {
+      int length = (int) Math.min(buffer.length, memory.byteSize() - offset);
+      MemorySegment.copy(memory, BYTE, offset, buffer, 0, length);
+      checksum.update(buffer, 0, length);
     }
     return (int) checksum.getValue();
   }
 
   /** Throws {@link CorruptDataException}, naming {@code source}, unless the checksum matches. */
   public static void verifyChecksum(MemorySegment memory, int expected, Object source) {
-    int actual = computeChecksum(memory);
-    if (actual != expected) {
-      throw new CorruptDataException(
-          source, "expected checksum %08x, actual %08x".formatted(expected, actual));
+    try {
+      int actual = computeChecksum(memory);
+      if (actual != expected) {
+        throw new CorruptDataException(
+            source, "expected checksum %08x, actual %08x".formatted(expected, actual));
+      }
+    } catch (InternalError error) {
+      throw translateReadFault(error, source);
     }
   }
 
@@ -49,14 +60,25 @@ public final class Bytes {
    * @see ByteOutput#finishFrame
    */
   public static MemorySegment readLastFrame(FrameKind kind, MemorySegment memory, Object source) {
-    long end = memory.byteSize() - ByteOutput.FRAME_TRAILER_SIZE;
-    int length = end < 0 ? -1 : memory.get(INT, end);
-    if (length <= 0 || length > end) {
-      throw new CorruptDataException(
-          source, "frame length %d is invalid in %d bytes".formatted(length, memory.byteSize()));
+    try {
+      long end = memory.byteSize() - ByteOutput.FRAME_TRAILER_SIZE;
+      int length = end < 0 ? -1 : memory.get(INT, end);
+      if (length <= 0 || length > end) {
+        throw new CorruptDataException(
+            source, "frame length %d is invalid in %d bytes".formatted(length, memory.byteSize()));
+      }
+      MemorySegment content = memory.asSlice(end - length, length);
+      verifyChecksum(content, memory.get(INT, end + Integer.BYTES) ^ kind.getTag(), source);
+      return content;
+    } catch (InternalError error) {
+      throw translateReadFault(error, source);
     }
-    MemorySegment content = memory.asSlice(end - length, length);
-    verifyChecksum(content, memory.get(INT, end + Integer.BYTES) ^ kind.getTag(), source);
-    return content;
+  }
+
+  /**
+   * The JVM reports an I/O error or a truncated file under a mapping as an {@link InternalError}.
+   */
+  private static CorruptDataException translateReadFault(InternalError error, Object source) {
+    return new CorruptDataException(source, "it cannot be read (%s)".formatted(error.getMessage()));
   }
 }
