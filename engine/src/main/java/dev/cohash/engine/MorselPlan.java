@@ -1,6 +1,5 @@
 package dev.cohash.engine;
 
-
 import static java.util.Collections.disjoint;
 
 import dev.cohash.common.catalog.Distribution;

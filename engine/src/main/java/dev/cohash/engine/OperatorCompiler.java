@@ -182,9 +182,9 @@ final class OperatorCompiler {
   }
 
   private Operator addSliceFilter(Operator input, PlanNode.Scan scan) {
-    return scope instanceof Scope.Morsel morsel
-            && morsel.plan().sliceKeys().get(scan) instanceof Variable key
-        ? new SliceFilter(input, scan.outputs().indexOf(key), morsel.cursor())
+    return scope instanceof Scope.Morsel morsel && morsel.plan().sliceKeys().containsKey(scan)
+        ? new SliceFilter(
+            input, scan.outputs().indexOf(morsel.plan().sliceKeys().get(scan)), morsel.cursor())
         : input;
   }
 

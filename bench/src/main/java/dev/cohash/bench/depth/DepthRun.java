@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Runs the same statements on a cluster and on DuckDB, and measures both. */
 final class DepthRun {
@@ -24,34 +25,40 @@ final class DepthRun {
     coordinators = systems.listProcesses(ProcessEntry.Role.COORDINATOR);
   }
 
-  /** Runs {@code query} at least {@code executionCount} times, and until its time is measurable. */
-  DepthSample measureQuery(Workload.Query query, int executionCount) throws SQLException {
-    List<Workload.Statements> statements = new ArrayList<>();
+  /**
+   * Runs {@code query} with {@code statementCount} sets of literals: once each on DuckDB, and on
+   * Cohash, which caches no results, until its time is measurable.
+   */
+  DepthSample measureQuery(Workload.Query query, int statementCount) throws SQLException {
+    List<Workload.Statements> statements =
+        Stream.generate(() -> systems.drawStatements(query)).limit(statementCount).toList();
     List<LabeledAnswer> answers = new ArrayList<>();
     Duration nodeStart = readCpuTime(nodes);
     Duration coordinatorStart = readCpuTime(coordinators);
     Duration nodeTime = Duration.ZERO;
     Duration coordinatorTime = Duration.ZERO;
     Duration latency = Duration.ZERO;
-    while (statements.size() < executionCount
-        || nodeTime.plus(coordinatorTime).compareTo(MIN_MEASURED_CPU_TIME) < 0) {
-      statements.add(systems.drawStatements(query));
+    while (nodeTime.plus(coordinatorTime).compareTo(MIN_MEASURED_CPU_TIME) < 0) {
       long startNanos = System.nanoTime();
-      answers.add(systems.runQuery(statements.getLast()));
+      for (Workload.Statements statement : statements) {
+        answers.add(systems.runQuery(statement));
+      }
       latency = latency.plusNanos(System.nanoTime() - startNanos);
       nodeTime = readCpuTime(nodes).minus(nodeStart);
       coordinatorTime = readCpuTime(coordinators).minus(coordinatorStart);
     }
     Duration referenceTime = Duration.ZERO;
     List<String> violations = new ArrayList<>();
-    for (int index = 0; index < statements.size(); index++) {
+    for (int index = 0; index < statementCount; index++) {
       DuckDatabase.MeasuredResult expected =
           systems.getReference().measureQuery(statements.get(index).referenceSql());
-      referenceTime = referenceTime.plus(expected.cpuTime());
-      violations.addAll(DepthSystems.findViolations(answers.get(index), expected.table()));
+      for (int repetition = index; repetition < answers.size(); repetition += statementCount) {
+        referenceTime = referenceTime.plus(expected.cpuTime());
+        violations.addAll(DepthSystems.findViolations(answers.get(repetition), expected.table()));
+      }
     }
     return new DepthSample(
-        statements.size(), nodeTime, coordinatorTime, latency, referenceTime, violations);
+        answers.size(), nodeTime, coordinatorTime, latency, referenceTime, violations);
   }
 
   /** Returns the mean size of a node's data directory, which holds one copy of everything. */
