@@ -13,6 +13,7 @@ import dev.cohash.rpc.Frame.Hello;
 import dev.cohash.rpc.Frame.Kind;
 import dev.cohash.rpc.query.PartitionSet;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
@@ -161,7 +162,7 @@ class MalformedFrameTest {
   }
 
   private static byte[] encodeFrame(Frame frame) {
-    return ByteBufUtil.getBytes(frame.toBuffer());
+    return ByteBufUtil.getBytes(frame.toBuffer(UnpooledByteBufAllocator.DEFAULT));
   }
 
   private static void readUntilClosed(Socket socket) throws IOException {

@@ -36,6 +36,7 @@ public final class ColumnReader {
   private final DataType type;
   private final ColumnDecoder decoder;
 
+  private final TextCopier textCopier;
   private double[] doubles = {};
   private @Nullable ParentKeyReader parentKeyReader;
 
@@ -43,6 +44,7 @@ public final class ColumnReader {
   public ColumnReader(int columnIndex, DataType type) {
     this.columnIndex = columnIndex;
     this.type = type;
+    this.textCopier = new TextCopier(columnIndex);
     this.decoder =
         new ColumnDecoder(
             columnIndex,
@@ -133,6 +135,9 @@ public final class ColumnReader {
 
   /** Reads text outside the shared dictionary, and wide numerics, one row at a time. */
   private Vector copyRows(TableSnapshot table, IntUnaryOperator ordinals, int count) {
+    if (type.kind().isText()) {
+      return textCopier.copyRows(table, ordinals, count);
+    }
     VectorBuilder builder = new VectorBuilder(type);
     TextEntries.EntryBuffer entry = new TextEntries.EntryBuffer();
     for (int index = 0; index < count; index++) {
@@ -164,12 +169,8 @@ public final class ColumnReader {
       return;
     }
     entries.readEntry((int) value, entry);
-    if (type.kind().isText()) {
-      builder.appendText(entry.getBytes(), 0, entry.getLength());
-    } else {
-      builder.appendValue(
-          new BigDecimal(
-              new String(entry.getBytes(), 0, entry.getLength(), StandardCharsets.US_ASCII)));
-    }
+    builder.appendValue(
+        new BigDecimal(
+            new String(entry.getBytes(), 0, entry.getLength(), StandardCharsets.US_ASCII)));
   }
 }

@@ -3,6 +3,7 @@ package dev.cohash.engine.aggregate;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ColumnAppender;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
@@ -87,6 +88,10 @@ final class ExactSumAccumulator implements Accumulator {
       return;
     }
 
+    if (Chunks.areAllNull(longs, rows.rowCount())) {
+      emptyGroups.skipRows(rows);
+      return;
+    }
     emptyGroups.markRows(rows, longs.nulls());
     maxMagnitude += LongValues.getMaxMagnitude(longs) * rows.rowCount();
     long[] values = longs.values();

@@ -1,5 +1,6 @@
 package dev.cohash.engine.column;
 
+import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -14,7 +15,20 @@ public final class Chunks {
 
   private static final int[] SEQUENCE = IntStream.range(0, CHUNK_SIZE).toArray();
 
+  private static final boolean[] ALL_NULLS = new boolean[CHUNK_SIZE];
+
+  static {
+    Arrays.fill(ALL_NULLS, true);
+  }
+
   private Chunks() {}
+
+  /** Returns whether {@code vector} is a chunk of NULLs, as a CASE yields where no row matches. */
+  public static boolean areAllNull(Vector vector, int rowCount) {
+    return vector.nulls() != null
+        && rowCount <= CHUNK_SIZE
+        && Arrays.equals(vector.nulls(), 0, rowCount, ALL_NULLS, 0, rowCount);
+  }
 
   /** Sets {@code output[i] = start + i} for at most {@link #CHUNK_SIZE} rows. */
   public static void fillSequence(int start, int rowCount, int[] output) {

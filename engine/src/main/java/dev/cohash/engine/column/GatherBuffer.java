@@ -136,7 +136,11 @@ public final class GatherBuffer {
       Vector source, int[] rows, int rowCount, boolean @Nullable [] outputNulls) {
     return switch (source) {
       case LongVector vector -> {
-        Kernels.getCurrent().gatherLongs(vector.values(), rows, rowCount, reserveLongs(rowCount));
+        if (vector.min() == vector.max()) {
+          Arrays.fill(reserveLongs(rowCount), 0, rowCount, vector.min());
+        } else {
+          Kernels.getCurrent().gatherLongs(vector.values(), rows, rowCount, reserveLongs(rowCount));
+        }
         yield new LongVector(longs, outputNulls, vector.min(), vector.max());
       }
       case DoubleVector vector -> {

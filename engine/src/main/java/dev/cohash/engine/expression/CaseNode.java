@@ -35,6 +35,10 @@ final class CaseNode extends Node {
 
   @Override
   Vector computeVector(int rowCount) {
+    Node uniformResult = blender.hasFixedDictionary() ? null : findUniformResult();
+    if (uniformResult != null) {
+      return evaluateOperand(uniformResult);
+    }
     // A row whose branch index equals the loop's has failed every earlier condition.
     long[] branches = buffers.getLongs(rowCount);
     Arrays.fill(branches, 0, rowCount, 0);
@@ -56,6 +60,22 @@ final class CaseNode extends Node {
     return selectedBranchCount == 1 && !blender.hasFixedDictionary()
         ? results[lastSelectedBranch].evaluateRows()
         : blender.blendResults(selectedResults, branches, rowCount);
+  }
+
+  /** Returns the result that the bounds of the conditions select for every row, if there is one. */
+  private @Nullable Node findUniformResult() {
+    for (int branch = 0; branch < conditions.length; branch++) {
+      LongVector condition = (LongVector) conditions[branch].evaluateRows();
+      if (condition.min() != condition.max()
+          || condition.nulls() != null
+          || conditions[branch].getErrors() != null) {
+        return null;
+      }
+      if (condition.min() == 1) {
+        return results[branch];
+      }
+    }
+    return results[conditions.length];
   }
 
   /** Advances the rows at {@code branch} that fail its condition, and returns their count. */

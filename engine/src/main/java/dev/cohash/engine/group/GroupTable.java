@@ -79,7 +79,10 @@ public final class GroupTable {
   @CanIgnoreReturnValue
   public GroupRuns insertKeys(ColumnSource keys, int rowCount) {
     int[] slots = insertEncoder.buffers.slots();
-    SlotPacker.Outcome outcome = insertEncoder.packSlots(keys, rowCount);
+    SlotPacker.Outcome outcome =
+        index.usesSlots()
+            ? insertEncoder.packSlots(keys, rowCount)
+            : SlotPacker.Outcome.UNSUPPORTED;
     if (outcome == SlotPacker.Outcome.ALL_INSIDE
         || (outcome == SlotPacker.Outcome.MAY_HAVE_OUTLIERS
             && !SlotPacker.containsOutlier(slots, rowCount, index.getEmptySlot()))) {
@@ -124,9 +127,9 @@ public final class GroupTable {
 
     /** Selects the rows whose key is present, writes their groups, and returns their count. */
     public int selectKeys(ColumnSource keys, int rowCount, int[] selection, int[] groups) {
-      if (encoder.packSlots(keys, rowCount) != SlotPacker.Outcome.UNSUPPORTED) {
-        int count =
-            index.selectSlots(encoder.buffers.slots(), rowCount, expectsMisses, selection, groups);
+      if (index.selectsSlots()
+          && encoder.packSlots(keys, rowCount) != SlotPacker.Outcome.UNSUPPORTED) {
+        int count = index.selectSlots(encoder.buffers, rowCount, expectsMisses, selection, groups);
         expectsMisses = 2 * count < rowCount;
         return count;
       }
@@ -178,9 +181,7 @@ public final class GroupTable {
     }
 
     SlotPacker.Outcome packSlots(ColumnSource keys, int rowCount) {
-      return index.usesSlots()
-          ? slotPacker.packSlots(layout, keys, rowCount, buffers.slots())
-          : SlotPacker.Outcome.UNSUPPORTED;
+      return slotPacker.packSlots(layout, keys, rowCount, buffers.slots());
     }
 
     LongVector[] encodeKeys(ColumnSource keys, int rowCount) {

@@ -15,6 +15,9 @@ final class PackedKeyIndex {
   /** A direct index of fewer slots fits the L1 cache, as a bitmap of more would. */
   private static final int MIN_FILTERED_SLOT_COUNT = 1 << 13;
 
+  private static final int MAX_SPARSE_FILTER_SLOT_COUNT = 1 << 21;
+  private static final int MAX_FILTER_SLOTS_PER_KEY = 128;
+
   private final ExecutionLimits limits;
   private final PackedKeys keys;
   private final SlotIndex slotIndex;
@@ -48,7 +51,7 @@ final class PackedKeyIndex {
     return keys.words;
   }
 
-  /** Returns whether {@link #insertSlots} and {@link #selectSlots} apply. */
+  /** Returns whether {@link #insertSlots} applies. */
   boolean usesSlots() {
     return usesSlots;
   }
@@ -106,12 +109,23 @@ final class PackedKeyIndex {
     }
   }
 
+  /** Adds a bitmap that rejects absent keys without a cache miss or a mispredicted branch. */
   void buildFilter() {
     hasFilter =
-        usesSlots && slotIndex instanceof DirectIndex && getEmptySlot() >= MIN_FILTERED_SLOT_COUNT;
+        usesSlots
+            ? slotIndex instanceof DirectIndex && getEmptySlot() >= MIN_FILTERED_SLOT_COUNT
+            : bitCount <= MAX_SLOT_BIT_COUNT
+                && getEmptySlot()
+                    <= Math.max(
+                        MAX_SPARSE_FILTER_SLOT_COUNT, (long) keys.count * MAX_FILTER_SLOTS_PER_KEY);
     if (hasFilter) {
       bitmap.buildIndex(getEmptySlot());
     }
+  }
+
+  /** Returns whether {@link #selectSlots} applies. */
+  boolean selectsSlots() {
+    return usesSlots || hasFilter;
   }
 
   /** Writes the id of each row's key to {@code ids}, or -1 if it is absent. */
@@ -123,14 +137,24 @@ final class PackedKeyIndex {
     }
   }
 
-  /** Selects the rows whose slot has a key, writes their ids, and returns their count. */
-  int selectSlots(int[] slots, int rowCount, boolean expectsMisses, int[] selection, int[] ids) {
-    boolean usesFilter = hasFilter && expectsMisses;
+  /**
+   * Selects the rows whose slot in {@code buffers} has a key, writes their ids, and returns their
+   * count.
+   */
+  int selectSlots(
+      KeyBuffers buffers, int rowCount, boolean expectsMisses, int[] selection, int[] ids) {
+    int[] slots = buffers.slots();
+    boolean usesFilter = hasFilter && (expectsMisses || !usesSlots);
     (usesFilter ? bitmap : slotIndex).findSlots(slots, rowCount, ids);
     int selectedCount = Kernels.getCurrent().compactMatches(ids, rowCount, selection);
     if (usesFilter) {
       Chunks.gatherInts(slots, selection, selectedCount, ids);
-      slotIndex.findSlots(ids, selectedCount, ids);
+      if (usesSlots) {
+        slotIndex.findSlots(ids, selectedCount, ids);
+      } else {
+        Kernels.getCurrent().widenInts(ids, 0, selectedCount, buffers.longs());
+        hashIndex.findKeys(new long[][] {buffers.longs()}, selectedCount, ids, buffers);
+      }
     }
     return selectedCount;
   }
