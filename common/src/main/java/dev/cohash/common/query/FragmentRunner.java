@@ -1,6 +1,7 @@
 package dev.cohash.common.query;
 
 import dev.cohash.common.plan.Fragment;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the fragments of one query, all at one load version and on one planned sample. */
@@ -11,4 +12,10 @@ public interface FragmentRunner {
    * such as a division by zero, completes the future with a {@code SqlException}.
    */
   CompletableFuture<FragmentResult> runFragment(Fragment fragment, long deadlineNanos);
+
+  /**
+   * Names, before the first fragment runs, partitions that a sample should include beside the
+   * random ones. A runner that does not choose its own sample ignores them.
+   */
+  default void preferPartitions(BitSet partitions) {}
 }

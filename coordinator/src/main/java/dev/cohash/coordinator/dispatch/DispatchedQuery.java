@@ -72,6 +72,16 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     return outcome.thenApplyAsync(DispatchedQuery::decodeOutcome, decoder);
   }
 
+  @Override
+  public void preferPartitions(BitSet partitions) {
+    eventLoop.execute(() -> rounds.setPreferredPartitions(partitions));
+  }
+
+  /** Lets the preferred partitions exceed the requested sample, which by default they do not. */
+  public void allowExtraPartitions() {
+    eventLoop.execute(rounds::allowExtraPartitions);
+  }
+
   /** Stops the work on the nodes; running and later fragments fail with SQLSTATE 57014. */
   public void cancelQuery() {
     eventLoop.execute(() -> rounds.failQuery(createCancellation()));

@@ -15,6 +15,7 @@ import dev.cohash.rpc.query.Task;
 import dev.cohash.rpc.query.Usage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,9 @@ final class QueryRounds implements AdmissionController.Applicant {
   /** Bounds the load that many samples add by growing at the same time. */
   private static final double MAX_GROWTH_FACTOR = 8;
 
+  /** Preferred partitions enlarge a sample by at most its size divided by this. */
+  private static final int PREFERRED_DIVISOR = 4;
+
   private final Requester requester;
   private final EventLoop eventLoop;
   private final HealthMonitor health;
@@ -39,6 +43,8 @@ final class QueryRounds implements AdmissionController.Applicant {
   private final List<Round> rounds = new ArrayList<>();
   private @Nullable PlannedSample sample;
   private @Nullable SqlException failure;
+  private BitSet preferredPartitions = new BitSet();
+  private boolean allowsExtraPartitions;
   private boolean hasApplied;
   private int maxSampleSize;
   private long finishedPartitionCount;
@@ -65,6 +71,14 @@ final class QueryRounds implements AdmissionController.Applicant {
 
   long createTaskId() {
     return requester.getRandom().nextLong();
+  }
+
+  void setPreferredPartitions(BitSet partitions) {
+    preferredPartitions = partitions;
+  }
+
+  void allowExtraPartitions() {
+    allowsExtraPartitions = true;
   }
 
   void addRound(Task task, long deadlineNanos, CompletableFuture<Outcome> future) {
@@ -109,6 +123,11 @@ final class QueryRounds implements AdmissionController.Applicant {
                 admission.getNanosPerPartition(demand.user()),
                 requester.getRandom())
             : PlannedSample.drawUniformly(partitionCount, sampleSize, requester.getRandom());
+    if (!preferredPartitions.isEmpty()) {
+      int spareCount = (allowsExtraPartitions ? partitionCount : maxSampleSize) - sampleSize;
+      sample.addPartitions(
+          Math.min(spareCount, sampleSize / PREFERRED_DIVISOR), preferredPartitions::get);
+    }
     List.copyOf(rounds).forEach(Round::startIfAdmitted);
   }
 

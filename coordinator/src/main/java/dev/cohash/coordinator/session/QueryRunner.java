@@ -201,6 +201,9 @@ final class QueryRunner {
       if (cancelled) {
         query.cancelQuery();
       }
+      if (samplePercent < settings.getSamplePercent()) {
+        query.allowExtraPartitions(); // cohash.max_error chose this size, not the user.
+      }
       return QueryExecutor.executeQuery(
           plan,
           new QueryEnvironment(

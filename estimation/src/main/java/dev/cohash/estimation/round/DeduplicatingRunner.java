@@ -8,6 +8,7 @@ import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -32,6 +33,11 @@ final class DeduplicatingRunner implements FragmentRunner {
 
   DeduplicatingRunner(FragmentRunner delegate) {
     this.delegate = delegate;
+  }
+
+  @Override
+  public void preferPartitions(BitSet partitions) {
+    delegate.preferPartitions(partitions);
   }
 
   @Override

@@ -27,6 +27,7 @@ import dev.cohash.estimation.statistics.MomentDesign;
 import dev.cohash.estimation.statistics.PartitionSample;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -129,6 +130,21 @@ final class GroupGather implements GatherTask {
           : groups.addUnseenRows(
               new UnseenRows(unseen.ranges(), unseen.frequency().limitCount(nameCount), names));
     };
+  }
+
+  /**
+   * Returns the partitions with enormous values. Their totals are never scaled, so including them
+   * on purpose biases nothing and removes their allowance (journal/enormous-rows.md).
+   */
+  BitSet getPreferredPartitions() {
+    if (design == null || decomposition.hasValueSets()) {
+      return new BitSet();
+    }
+    // A partition with a heavy key would be the one that an overloaded query waits for.
+    BitSet partitions = (BitSet) design.outliers().all().clone();
+    partitions.andNot(design.outliers().oversizedOnly());
+    partitions.andNot(source.getProfile().getDistribution(design.rowCovariate()).outliers());
+    return partitions;
   }
 
   Set<Expression> getSmoothExpressions() {

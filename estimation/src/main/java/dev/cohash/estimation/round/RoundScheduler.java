@@ -87,7 +87,8 @@ public final class RoundScheduler {
 
   private Stage runStage(PlanNode plan, int laterRoundCount) {
     List<GatherSite> sites = GatherSite.findSites(plan, scope.createPropertyDeriver());
-    List<SiteResult> results = mapConcurrently(sites, site -> runSite(site, laterRoundCount));
+    List<SiteResult> results =
+        mapConcurrently(sites, site -> runSite(site, laterRoundCount, sites.size() == 1));
     Map<PlanNode, Function<BoundingContext, BoundedPlan>> sources = new HashMap<>();
     for (int index = 0; index < sites.size(); index++) {
       sources.put(sites.get(index).getReplacedNode(), results.get(index).relation());
@@ -96,7 +97,7 @@ public final class RoundScheduler {
         plan, sources, results.stream().allMatch(SiteResult::isExact), scope, execution);
   }
 
-  private SiteResult runSite(GatherSite site, int laterRoundCount) {
+  private SiteResult runSite(GatherSite site, int laterRoundCount, boolean isAloneInStage) {
     List<PlanNode.Broadcast> broadcasts = site.getBroadcasts();
     List<Stage> stages =
         mapConcurrently(broadcasts, broadcast -> runStage(broadcast.input(), laterRoundCount + 1));
@@ -116,6 +117,13 @@ public final class RoundScheduler {
     }
     GatherTask task =
         GatherTask.createTask(site, NodePlan.createPlan(site, inputs, ranges, scope), scope);
+    // All fragments share one sample, which for any other would no longer be random.
+    if (isAloneInStage
+        && laterRoundCount == 0
+        && stages.isEmpty()
+        && task instanceof GroupGather groups) {
+      runner.preferPartitions(groups.getPreferredPartitions());
+    }
 
     long startNanos = System.nanoTime();
     long deadlineNanos = startNanos + (lastRoundDeadlineNanos - startNanos) / (laterRoundCount + 1);

@@ -117,6 +117,10 @@ public final class AggregateDecomposition {
                 });
   }
 
+  public boolean hasValueSets() {
+    return !valueSets.isEmpty();
+  }
+
   public PlanNode getFragmentPlan() {
     return fragmentPlan;
   }

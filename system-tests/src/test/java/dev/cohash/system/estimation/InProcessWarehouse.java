@@ -86,7 +86,6 @@ final class InProcessWarehouse implements AutoCloseable {
       new HashMap<>();
   private final Map<Integer, PartitionEntry> entries = new HashMap<>();
   private Manifest manifest;
-  private @Nullable KeptRows keptRows;
 
   InProcessWarehouse(Path directory, int partitionCount, List<String> schemaStatements) {
     this.partitionCount = partitionCount;
@@ -127,11 +126,6 @@ final class InProcessWarehouse implements AutoCloseable {
     return warehouse;
   }
 
-  /** Sends the largest rows of later batches to the last partition, and no other row. */
-  void keepLargestRows(KeptRows rows) {
-    keptRows = rows;
-  }
-
   int getPartitionCount() {
     return partitionCount;
   }
@@ -145,7 +139,6 @@ final class InProcessWarehouse implements AutoCloseable {
     Map<Integer, Map<Integer, BatchBuilder>> rowsByPartition = new HashMap<>();
     for (Table table : tables) {
       List<DataType> types = table.getColumnTypes();
-      List<List<@Nullable Object>> tableRows = new ArrayList<>();
       for (String line : linesByTable.getOrDefault(table.name(), List.of())) {
         List<@Nullable Object> row = new ArrayList<>();
         for (String field : Splitter.on(',').split(line)) {
@@ -154,17 +147,10 @@ final class InProcessWarehouse implements AutoCloseable {
                   ? null
                   : TextFormat.parseValue(types.get(row.size()), field, ZoneOffset.UTC));
         }
-        tableRows.add(row);
-      }
-      int[] partitions = tableRows.stream().mapToInt(row -> routeRow(table, row)).toArray();
-      if (keptRows != null) {
-        keptRows.redirectRows(table, tableRows, partitions, manifest);
-      }
-      for (int index = 0; index < partitions.length; index++) {
         rowsByPartition
-            .computeIfAbsent(partitions[index], _ -> new HashMap<>())
+            .computeIfAbsent(routeRow(table, row), _ -> new HashMap<>())
             .computeIfAbsent(table.id(), _ -> new BatchBuilder(types))
-            .appendValues(tableRows.get(index));
+            .appendValues(row);
       }
     }
     long version = manifest.loadVersion() + 1;
@@ -320,7 +306,7 @@ final class InProcessWarehouse implements AutoCloseable {
     return PartitionHash.computePartition(
         columnIndexes.stream().map(index -> table.columns().get(index).type()).toList(),
         selectValues(row, columnIndexes),
-        keptRows == null ? partitionCount : partitionCount - 1);
+        partitionCount);
   }
 
   private static List<@Nullable Object> selectValues(
