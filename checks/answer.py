@@ -36,6 +36,7 @@ def are_equal(first, second):
 
 @dataclass(frozen=True)
 class Cell:
+    column: str
     value: object
     low: object
     high: object
@@ -96,7 +97,7 @@ class Answer:
     def _parse_row(self, row):
         key_count = self.template.key_count
         cells = [
-            Cell(row[name], row.get(f"{name}_low", row[name]), row.get(f"{name}_high", row[name]))
+            Cell(name, row[name], row.get(f"{name}_low", row[name]), row.get(f"{name}_high", row[name]))
             for name in self.own_columns[key_count:]
         ]
         return Row(

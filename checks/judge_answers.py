@@ -88,16 +88,16 @@ def judge_proven_values(answers):
 
 def judge_coverage(answers):
     verdict = Verdict("P2 coverage", "95% intervals contain the true value at least 93% of the time")
-    outcomes = [(answer, _get_interval_outcomes(answer)) for answer in answers]
-    for cause, draws_by_template in _group_draws(outcomes).items():
-        all_draws = [draw for draws in draws_by_template.values() for draw in draws]
-        for name, draws in [("all queries", all_draws), *draws_by_template.items()]:
+    outcomes = [outcome for answer in answers for outcome in _get_interval_outcomes(answer)]
+    pooled_outcomes = [(answer, "all columns", is_covered) for answer, _, is_covered in outcomes]
+    for cause, draws_by_name in _group_draws(outcomes + pooled_outcomes).items():
+        for name, draws in draws_by_name.items():
             verdict.add_check(find_rate_failure(f"coverage of {name} ({cause})", draws, REQUIRED_COVERAGE))
-        worst = min(draws_by_template, key=lambda name: fmean(draws_by_template[name]))
-        verdict.figures.append(
-            f"{cause} {fmean(all_draws):.1%} of {len(all_draws)} draws"
-            f" (lowest: {worst}, {fmean(draws_by_template[worst]):.1%} of {len(draws_by_template[worst])})"
-        )
+        lowest_name = min(draws_by_name, key=lambda name: fmean(draws_by_name[name]))
+        for name in ("all columns", lowest_name):
+            verdict.figures.append(
+                f"{name} ({cause}) {fmean(draws_by_name[name]):.1%} of {len(draws_by_name[name])} draws"
+            )
     cells = [cell for answer in answers for row in answer.ordinary_rows for cell in row.cells]
     verdict.counts["intervals"] = len(cells)
     verdict.counts["with an open end"] = sum(None in (cell.low, cell.high) for cell in cells)
@@ -107,39 +107,44 @@ def judge_coverage(answers):
 def _get_interval_outcomes(answer):
     """Zero-width intervals are judged separately; counting them here would inflate the coverage."""
     rows = answer.rows if answer.template.key_count == 0 else answer.ordinary_rows
-    return [cell.contains(expected) for _, cell, expected in answer.get_comparisons(rows) if not cell.has_zero_width()]
+    return [
+        (answer, f"{answer.query['template']}.{cell.column}", cell.contains(expected))
+        for _, cell, expected in answer.get_comparisons(rows)
+        if not cell.has_zero_width()
+    ]
 
 
 def judge_present_rows(answers):
     verdict = Verdict("P2 present", "under HAVING or LIMIT, a present row is in the true result at 95% confidence")
     outcomes = [
-        (answer, [row.key in answer.true_keys for row in answer.rows if row.status == "present"])
+        (answer, answer.query["template"], row.key in answer.true_keys)
         for answer in answers
         if answer.template.selects_on_estimates()
+        for row in answer.rows
+        if row.status == "present"
     ]
-    for cause, draws_by_template in _group_draws(outcomes).items():
-        for name, draws in draws_by_template.items():
+    for cause, draws_by_name in _group_draws(outcomes).items():
+        for name, draws in draws_by_name.items():
             verdict.add_check(find_rate_failure(f"true present rows of {name} ({cause})", draws, REQUIRED_PRESENT_RATE))
-    verdict.counts["present rows"] = sum(len(results) for _, results in outcomes)
-    verdict.counts["not in the true result"] = sum(results.count(False) for _, results in outcomes)
+    verdict.counts["present rows"] = len(outcomes)
+    verdict.counts["not in the true result"] = sum(not is_true for _, _, is_true in outcomes)
     return verdict
 
 
 def _group_draws(outcomes):
-    """Returns the success rate of each independent draw, by cause and template.
+    """Returns the success rate of each independent draw, by cause and name, from (answer, name, success) triples.
 
-    A sampled answer is one draw. Answers of one template that lack equally many partitions because of a fault
-    probably lack the same ones, so together they are one draw.
+    A sampled answer is one draw. Answers that lack equally many partitions because of a fault probably lack the
+    same ones, so together they are one draw.
     """
     results_by_draw = defaultdict(list)
-    for answer, results in outcomes:
+    for answer, name, is_success in outcomes:
         is_sampled = "sampled" in answer.label.reasons
         draw_id = answer.query["line"] if is_sampled else answer.label.included_count
-        results_by_draw["sampled" if is_sampled else "faults", answer.query["template"], draw_id] += results
+        results_by_draw["sampled" if is_sampled else "faults", draw_id, name].append(is_success)
     draws = defaultdict(lambda: defaultdict(list))
-    for (cause, template, _), results in sorted(results_by_draw.items()):
-        if results:
-            draws[cause][template].append(fmean(results))
+    for (cause, _, name), results in sorted(results_by_draw.items()):
+        draws[cause][name].append(fmean(results))
     return draws
 
 

@@ -53,7 +53,7 @@ def judge_refusals(queries, timeline, commit_log):
             or availability.minimum_partition_count < get_minimum_count(timeline)
             or get_deadline_seconds(query) < MINIMUM_ANSWER_DEADLINE_SECONDS
             or query["settings"].get("cohash.answer_mode") == "exact"
-            or _is_pinned_version_expired(query, commit_log)
+            or _is_pinned_version_unavailable(query, availability, commit_log)
         ):
             verdict.counts["excused errors"] += bool(query["error"])
             continue
@@ -63,12 +63,14 @@ def judge_refusals(queries, timeline, commit_log):
     return verdict
 
 
-def _is_pinned_version_expired(query, commit_log):
+def _is_pinned_version_unavailable(query, availability, commit_log):
+    """Returns whether the version has expired, or a coordinator without a quorum may not have learned of it."""
     pinned_version = query["settings"].get("cohash.load_version")
-    return (
-        pinned_version
-        and commit_log.get_known_version(query["ended_at"]) - int(pinned_version) >= RETAINED_VERSION_COUNT
-    )
+    if not pinned_version:
+        return False
+    if get_sqlstate(query) == "57P03":
+        return not availability.are_all_coordinators_healthy
+    return commit_log.get_known_version(query["ended_at"]) - int(pinned_version) >= RETAINED_VERSION_COUNT
 
 
 def judge_included_counts(queries, timeline):
