@@ -46,7 +46,10 @@ class DispatchSimulationTest {
     private final List<SimulatedQuery> fullQueries = new ArrayList<>();
     private final List<SimulatedQuery> sampledQueries = new ArrayList<>();
 
+    private final int resultByteCount;
+
     Run(long seed) {
+      resultByteCount = seed % 4 == 0 ? 100_000 : 0;
       int[] nodeCounts = {2, 3, 5, 16, 50};
       cluster = new SimulatedCluster(seed, nodeCounts[(int) (seed % 5)], 100 + (int) (seed % 101));
       random = cluster.simulation.getRandom();
@@ -58,6 +61,7 @@ class DispatchSimulationTest {
       cluster.configureBackends(
           backend -> {
             backend.partitionRowCount = rowCount;
+            backend.resultByteCount = resultByteCount;
             backend.partitionNanos = _ -> random.nextLong(2 * partitionNanos);
           });
       boolean losesMessages = random.nextBoolean();

@@ -33,6 +33,9 @@ final class SimulatedBackend implements QueryBackend {
   ToLongFunction<Task> partitionNanos = _ -> 20_000;
   long partitionRowCount = 1_000;
 
+  /** Results are padded to this size, as if every partition had the same large set of groups. */
+  int resultByteCount;
+
   /** The time at which this node applies the version that queries read. */
   long applyTimeNanos;
 
@@ -68,13 +71,18 @@ final class SimulatedBackend implements QueryBackend {
   public CompletableFuture<byte[]> mergeResults(Task task, List<byte[]> results) {
     CompletableFuture<byte[]> future = new CompletableFuture<>();
     Batch merged = Batch.concatenateBatches(TYPES, results.stream().map(Batch::fromBytes).toList());
-    eventLoop.scheduleTask(Duration.ofMillis(1), () -> future.complete(merged.toBytes()));
+    eventLoop.scheduleTask(Duration.ofMillis(1), () -> future.complete(encodeResult(merged)));
     return future;
   }
 
   @Override
   public int getWorkerCount() {
     return WORKER_COUNT;
+  }
+
+  private byte[] encodeResult(Batch rows) {
+    byte[] bytes = rows.toBytes();
+    return Arrays.copyOf(bytes, Math.max(bytes.length, resultByteCount));
   }
 
   private final class SimulatedExecution implements Execution {
@@ -105,7 +113,7 @@ final class SimulatedBackend implements QueryBackend {
             }
             List<List<Long>> rows = new ArrayList<>();
             Arrays.stream(contentIds).forEach(contentId -> rows.add(List.of(contentId)));
-            return Batch.fromRows(TYPES, rows).toBytes();
+            return encodeResult(Batch.fromRows(TYPES, rows));
           });
     }
 
