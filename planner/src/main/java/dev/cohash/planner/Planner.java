@@ -15,6 +15,7 @@ import dev.cohash.planner.rewrite.ColumnPruner;
 import dev.cohash.planner.rewrite.ExpressionPushdown;
 import dev.cohash.planner.rewrite.KeyReducer;
 import dev.cohash.planner.rewrite.NullSimplifier;
+import dev.cohash.planner.rewrite.OrderInheritance;
 import dev.cohash.planner.rewrite.PredicatePushdown;
 import dev.cohash.planner.rewrite.ProjectMerger;
 import dev.cohash.planner.rewrite.RepeatedSubplans;
@@ -35,6 +36,7 @@ public final class Planner {
   /** These rules choose the same plan whether or not keys are split. */
   private static final List<Rule> LOGICAL_RULES =
       List.of(
+          (plan, _) -> OrderInheritance.inheritOrders(plan),
           SubqueryRewriter::rewriteSubqueries,
           RepeatedSubplans::addBarriers,
           ColumnPruner::pruneColumns,

@@ -83,7 +83,7 @@ function createRowsTable({ compact, rows }) {
 function describeTruncation({ compact, row_count: rowCount, truncated }) {
   const shown = `The first ${formatCount(compact.rows.length)} of ${formatCount(rowCount)} rows are shown.`;
   return truncated
-    ? `${shown} The result is too large to export here; use cohash sql --format csv.`
+    ? `${shown} The result is too large to export here; use cohash sql --format spreadsheet.`
     : `${shown} The export has all of them.`;
 }
 

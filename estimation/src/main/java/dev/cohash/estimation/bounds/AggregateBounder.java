@@ -228,7 +228,13 @@ public final class AggregateBounder {
           // A key determines the value, so unseen rows cannot change it.
           case ANY_VALUE -> boundDeterminedValue(estimate, argument, value);
           case SINGLE_VALUE -> reduction.boundMember(estimate, argument, value);
-          default -> reduction.boundOpaque(estimate, value);
+          // An array whose order depends on estimates is uncertain even if its elements are not.
+          default ->
+              reduction.boundOpaque(
+                  estimate,
+                  call.orderBy().stream().anyMatch(key -> input.isUncertain(key.variable()))
+                      ? BoundedValue.createUnbounded(value.estimate())
+                      : value);
         };
     return function == AggregateFunction.ANY_VALUE
         ? bounds

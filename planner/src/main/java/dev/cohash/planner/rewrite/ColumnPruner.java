@@ -1,7 +1,6 @@
 package dev.cohash.planner.rewrite;
 
 import com.google.common.collect.Sets;
-import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
@@ -58,7 +57,7 @@ public final class ColumnPruner {
       case PlanNode.Window window -> pruneWindow(window, required);
       case PlanNode.Expand expand -> pruneExpand(expand, required);
       case PlanNode.UnionAll union -> pruneUnion(union, required);
-      default -> pruneBufferedInput(node, required, false);
+      default -> pruneBufferedInput(node, required);
     };
   }
 
@@ -68,13 +67,12 @@ public final class ColumnPruner {
   }
 
   /** Prunes the input of a node that stores or sends whole rows to exactly the required columns. */
-  private PlanNode pruneBufferedInput(
-      PlanNode node, Set<Variable> required, boolean orderRequired) {
+  private PlanNode pruneBufferedInput(PlanNode node, Set<Variable> required) {
     Set<Variable> inputRequired = addReferencedVariables(node, required);
     return Plans.mapInputs(
         node,
         input -> {
-          PlanNode pruned = pruneNode(input, inputRequired, orderRequired);
+          PlanNode pruned = pruneNode(input, inputRequired, false);
           return Plans.selectOutputs(
               pruned, pruned.getOutputs().stream().filter(inputRequired::contains).toList());
         });
@@ -93,12 +91,7 @@ public final class ColumnPruner {
     List<AggregateCall> calls =
         aggregate.calls().stream().filter(call -> required.contains(call.output())).toList();
     return pruneInput(
-        new PlanNode.Aggregate(aggregate.input(), aggregate.keys(), calls),
-        Set.of(),
-        calls.stream()
-            .anyMatch(
-                call ->
-                    call.function() == AggregateFunction.ARRAY_AGG && call.orderBy().isEmpty()));
+        new PlanNode.Aggregate(aggregate.input(), aggregate.keys(), calls), Set.of(), false);
   }
 
   private PlanNode pruneWindow(PlanNode.Window window, Set<Variable> required) {
@@ -108,19 +101,7 @@ public final class ColumnPruner {
         ? pruneNode(window.input(), required, false)
         : pruneBufferedInput(
             new PlanNode.Window(window.input(), window.partitionBy(), window.orderBy(), calls),
-            required,
-            window.partitionBy().isEmpty()
-                && window.orderBy().isEmpty()
-                && calls.stream().anyMatch(ColumnPruner::readsRowPositions));
-  }
-
-  /** Queries rely on {@code row_number() OVER ()} following the order of a sorted subquery. */
-  private static boolean readsRowPositions(WindowCall call) {
-    return switch (call.function()) {
-      case ROW_NUMBER, NTILE, LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
-      case COUNT, SUM, MIN, MAX -> call.frame().unit() == WindowCall.Unit.ROWS;
-      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
-    };
+            required);
   }
 
   private PlanNode pruneExpand(PlanNode.Expand expand, Set<Variable> required) {

@@ -1,6 +1,5 @@
 package dev.cohash.planner.subquery;
 
-import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.ScalarFunction;
@@ -53,17 +52,6 @@ record Decorrelated(PlanNode plan, Map<Variable, Variable> bindings, List<SortKe
   /** Aggregates separately for each outer row. An outer row without rows gets no group. */
   Decorrelated aggregateRows(List<Variable> keys, List<AggregateCall> calls) {
     return new Decorrelated(
-        new PlanNode.Aggregate(
-            plan, prependBindings(keys), calls.stream().map(this::applyOrder).toList()),
-        bindings,
-        List.of());
-  }
-
-  /** An array without an order of its own follows that of a sorted input. */
-  private AggregateCall applyOrder(AggregateCall call) {
-    return call.function() == AggregateFunction.ARRAY_AGG && call.orderBy().isEmpty()
-        ? new AggregateCall(
-            call.output(), call.function(), call.arguments(), call.distinct(), call.filter(), order)
-        : call;
+        new PlanNode.Aggregate(plan, prependBindings(keys), calls), bindings, List.of());
   }
 }

@@ -19,7 +19,6 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
@@ -67,10 +66,12 @@ final class Decorrelator {
       case PlanNode.Window window -> {
         Decorrelated input = bindInput(window);
         List<WindowCall> calls = bindExpressions(window, input).calls();
-        List<SortKey> order = followsInputOrder(window) ? input.order() : window.orderBy();
         yield input.replacePlan(
             new PlanNode.Window(
-                input.plan(), input.prependBindings(window.partitionBy()), order, calls));
+                input.plan(),
+                input.prependBindings(window.partitionBy()),
+                window.orderBy(),
+                calls));
       }
       case PlanNode.Sort sort -> {
         Decorrelated input = decorrelateNode(sort.input());
@@ -99,18 +100,6 @@ final class Decorrelator {
       }
     }
     return input.aggregateRows(List.of(), calls);
-  }
-
-  /** Whether {@code window} has no order, and its calls ignore which rows are peers. */
-  private static boolean followsInputOrder(PlanNode.Window window) {
-    return window.orderBy().isEmpty()
-        && window.calls().stream()
-            .allMatch(
-                call ->
-                    switch (call.function()) {
-                      case ROW_NUMBER, NTILE, LAG, LEAD -> true;
-                      default -> false;
-                    });
   }
 
   private Decorrelated applyFilter(Decorrelated input, Expression predicate) {

@@ -257,6 +257,19 @@ final class ApproximateAnswerTest {
   }
 
   @Test
+  void resultThatFollowsAnEstimatedOrderIsNotProven() {
+    String counts =
+        "(SELECT product_id, count(*) AS n FROM orders WHERE product_id <= 4 GROUP BY 1 ORDER BY n) counts";
+    for (String list : List.of("array_agg(product_id ORDER BY n)", "array_agg(product_id)")) {
+      assertThat(runQuery("SELECT %s FROM %s".formatted(list, counts)).getValue(0, "_status"))
+          .as(list)
+          .isEqualTo("uncertain");
+    }
+    ResultTable ranks = runQuery("SELECT row_number() OVER () AS position FROM " + counts);
+    assertThat(getColumn(ranks, "position_low")).isNotEqualTo(getColumn(ranks, "position_high"));
+  }
+
+  @Test
   void emptyApproximateAnswerCarriesItsLabel() {
     assertThat(runQuery("SELECT order_id, amount FROM orders WHERE amount = 50").rows())
         .containsExactly(
