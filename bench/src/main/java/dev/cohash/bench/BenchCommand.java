@@ -107,7 +107,7 @@ public final class BenchCommand implements Callable<Integer> {
     try (TemporaryCluster cluster =
         TemporaryCluster.start(
             directory,
-            new ClusterSpec(nodeCount, partitionCount, coordinatorCount, 2, true, !plaintext),
+            new ClusterSpec(nodeCount, partitionCount, coordinatorCount, 2, true, !plaintext, null),
             progress)) {
       cluster.loadHistory(generator, data.getBatchCount());
       cluster.getCluster().awaitReplication(Duration.ofMinutes(5));

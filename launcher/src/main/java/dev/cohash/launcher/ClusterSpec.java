@@ -2,6 +2,8 @@ package dev.cohash.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The shape of a local cluster.
  *
@@ -9,6 +11,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param faultInjection whether nodes accept requests to delay their replicas
  * @param mutualTls false lets any user of the machine read and change the data; it exists to
  *     measure the cost of TLS (journal/security.md)
+ * @param repairGraceSeconds null for the coordinators' default
  */
 public record ClusterSpec(
     int nodeCount,
@@ -16,7 +19,8 @@ public record ClusterSpec(
     int coordinatorCount,
     int replicationFactor,
     boolean faultInjection,
-    boolean mutualTls) {
+    boolean mutualTls,
+    @Nullable Integer repairGraceSeconds) {
   public static final int MAX_PARTITION_COUNT = 1 << 16;
 
   public ClusterSpec {
@@ -46,7 +50,8 @@ public record ClusterSpec(
       int coordinatorCount,
       int replicationFactor,
       boolean faultInjection) {
-    this(nodeCount, partitionCount, coordinatorCount, replicationFactor, faultInjection, true);
+    this(
+        nodeCount, partitionCount, coordinatorCount, replicationFactor, faultInjection, true, null);
   }
 
   /** Uses two replicas, TLS and no fault injection. */
@@ -61,6 +66,7 @@ public record ClusterSpec(
         coordinatorCount,
         replicationFactor,
         faultInjection,
-        mutualTls);
+        mutualTls,
+        repairGraceSeconds);
   }
 }

@@ -50,6 +50,10 @@ final class ProcessLauncher {
       command.add("--credentials=" + getCredentials(directory).directory());
     }
     command.addAll(getRoleOptions(process));
+    if (process.role() == ProcessEntry.Role.COORDINATOR
+        && cluster.spec().repairGraceSeconds() != null) {
+      command.add("--repair-grace-period=" + cluster.spec().repairGraceSeconds());
+    }
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(directory.toFile())

@@ -27,7 +27,9 @@ final class CommitOrder {
           Model.FOREIGN_KEY_VIOLATION,
           Model.SERIALIZATION_FAILURE,
           "53000",
-          "57P03");
+          "53100",
+          "57P03",
+          "58030");
 
   /** {@code startMicros} is that of the first attempt that may have committed. */
   record Commit(long batchIndex, long startMicros) {}

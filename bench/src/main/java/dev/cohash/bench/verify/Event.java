@@ -3,13 +3,21 @@ package dev.cohash.bench.verify;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of a history. Times are on the clients' one monotonic clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 sealed interface Event {
-  record Span(long startMicros, long endMicros) {}
+  record Span(long startMicros, long endMicros) {
+    @JsonIgnore
+    Duration getDuration() {
+      return Duration.of(endMicros - startMicros, ChronoUnit.MICROS);
+    }
+  }
 
   record Failure(String sqlState, String message) {
     boolean indicatesLostConnection() {
@@ -64,5 +72,22 @@ sealed interface Event {
       @Nullable Failure failure)
       implements Event {}
 
-  record Fault(long timeMicros, String description) implements Event {}
+  /** The last attempt of a step of {@link SchemaClient}; {@code message} is that of its error. */
+  record SchemaStep(String sql, Span span, String expected, String actual, String message)
+      implements Event {}
+
+  /** A successful read of {@code cohash.cluster}, for which the coordinator polls every node. */
+  record Probe(int coordinatorIndex, Span span, int availablePartitionCount) implements Event {}
+
+  /**
+   * A step of the fault injector, and the state of the cluster until the next one.
+   *
+   * @param availablePartitionCount partitions with a replica that was current and is not impaired
+   */
+  record Fault(
+      long timeMicros,
+      String description,
+      Set<String> impairedProcessIds,
+      int availablePartitionCount)
+      implements Event {}
 }

@@ -42,8 +42,12 @@ final class HistoryChecker {
   }
 
   void checkHistory(boolean enforcesDeadlines) {
+    history.getEvents(Event.SchemaStep.class).forEach(this::checkSchemaStep);
+    RefusalChecker refusals =
+        new RefusalChecker(
+            new AvailabilityEvidence(history, partitionCount), enforcesDeadlines, findings);
     for (Event.Query query : history.getEvents(Event.Query.class)) {
-      RefusalChecker.checkQuery(query, enforcesDeadlines, findings);
+      refusals.checkQuery(query);
       Answer answer = query.answer();
       if (answer != null) {
         countAnswer(query.request(), answer);
@@ -77,6 +81,13 @@ final class HistoryChecker {
 
   String formatReport() {
     return coverage.formatReport() + "\n" + findings.formatReport();
+  }
+
+  private void checkSchemaStep(Event.SchemaStep step) {
+    findings.incrementCount("schema steps");
+    if (!step.actual().equals(step.expected())) {
+      findings.addViolation(P4, "a schema change is not visible as acknowledged: %s", step);
+    }
   }
 
   private void countAnswer(Event.Request request, Answer answer) {

@@ -4,8 +4,11 @@ import static dev.cohash.bench.verify.ModelTable.ACCOUNTS;
 import static dev.cohash.bench.verify.ModelTable.CONTACTS;
 import static dev.cohash.bench.verify.ModelTable.EVENTS;
 import static dev.cohash.bench.verify.ModelTable.INVOICES;
+import static dev.cohash.bench.verify.ModelTable.ITEMS;
 import static dev.cohash.bench.verify.ModelTable.LINES;
 import static dev.cohash.bench.verify.ModelTable.REGIONS;
+import static dev.cohash.bench.verify.ModelTable.SALES;
+import static dev.cohash.bench.verify.ModelTable.SELLERS;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Arrays;
@@ -104,6 +107,33 @@ record ModelQuery(
               (_, row) ->
                   new Fact(Objects.toString(row.values().get(1), "guest"), row.getLastValue())),
           new ModelQuery(
+              "busy_sellers",
+              "seller_id",
+              "amount * rating",
+              "@sales JOIN @sellers USING (seller_id)",
+              15,
+              SALES,
+              (model, row) ->
+                  new Fact(
+                      row.getText(1),
+                      row.getLastValue() * getParent(model, SALES, row).getLastValue())),
+          new ModelQuery(
+              "seller_total",
+              null,
+              "rating",
+              "@sellers",
+              0,
+              SELLERS,
+              (_, row) -> new Fact(ALL_ROWS, row.getLastValue())),
+          new ModelQuery(
+              "items_by_rating",
+              "rating % 3",
+              "quantity",
+              "@items JOIN @sales USING (sale_id) JOIN @sellers USING (seller_id)",
+              0,
+              ITEMS,
+              ModelQuery::classifyItem),
+          new ModelQuery(
               "hot_lines",
               null,
               "quantity",
@@ -169,6 +199,11 @@ record ModelQuery(
   private static Fact classifyBalance(Model model, Row account) {
     Row region = Objects.requireNonNull(model.findRow(REGIONS, account.selectColumns(2, 3)));
     return new Fact(account.getText(2), account.getLastValue() * region.getLastValue());
+  }
+
+  private static Fact classifyItem(Model model, Row item) {
+    Row seller = getParent(model, SALES, getParent(model, ITEMS, item));
+    return new Fact(String.valueOf(seller.getLastValue() % 3), item.getLastValue());
   }
 
   private static Row getParent(Model model, ModelTable table, Row row) {

@@ -33,6 +33,21 @@ enum ModelTable {
       invoice_id text, line_number bigint, quantity bigint, PRIMARY KEY (invoice_id, line_number))
         COLOCATE WITH @invoices (invoice_id)""",
       2),
+  /** Unlike those of ACCOUNTS, its keys can be split. */
+  SELLERS(
+      "seller_id, rating",
+      "seller_id text PRIMARY KEY, rating bigint) DISTRIBUTED BY (seller_id) WITH (split_threshold = 20)",
+      1),
+  SALES(
+      "sale_id, seller_id, amount",
+      "sale_id text PRIMARY KEY, seller_id text, amount bigint) COLOCATE WITH @sellers (seller_id)",
+      1),
+  ITEMS(
+      "sale_id, item_number, quantity",
+      """
+      sale_id text, item_number bigint, quantity bigint, PRIMARY KEY (sale_id, item_number))
+        COLOCATE WITH @sales (sale_id)""",
+      2),
   /** Has no primary key, so a batch that is applied twice shows. */
   EVENTS("batch_index, value", "batch_index bigint, value bigint) DISTRIBUTED BY (value)", 0);
 
@@ -67,7 +82,9 @@ enum ModelTable {
     return switch (this) {
       case CONTACTS, INVOICES -> ACCOUNTS;
       case LINES -> INVOICES;
-      case REGIONS, ACCOUNTS, EVENTS -> null;
+      case SALES -> SELLERS;
+      case ITEMS -> SALES;
+      case REGIONS, ACCOUNTS, SELLERS, EVENTS -> null;
     };
   }
 
@@ -81,8 +98,9 @@ enum ModelTable {
         switch (this) {
           case CONTACTS -> row.selectColumns(0, 2);
           case INVOICES -> row.selectColumns(1, 3);
-          case LINES -> row.selectColumns(0, 1);
-          case REGIONS, ACCOUNTS, EVENTS -> null;
+          case SALES -> row.selectColumns(1, 2);
+          case LINES, ITEMS -> row.selectColumns(0, 1);
+          case REGIONS, ACCOUNTS, SELLERS, EVENTS -> null;
         };
     return key == null || key.values().contains(null) ? null : key;
   }

@@ -30,8 +30,8 @@ sealed interface Mutation {
   record CopyRows(ModelTable table, ConflictAction onConflict, List<Row> rows) implements Mutation {
     @Override
     public String formatSql() {
-      return "COPY %s FROM STDIN (FORMAT csv, ON_CONFLICT %s)"
-          .formatted(table.getName(), onConflict);
+      return "COPY %s (%s) FROM STDIN (FORMAT csv, ON_CONFLICT %s)"
+          .formatted(table.getName(), String.join(", ", table.getColumnNames()), onConflict);
     }
 
     String formatData() {

@@ -1,19 +1,14 @@
 package dev.cohash.bench.verify;
 
-import com.google.common.io.MoreFiles;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
-import dev.cohash.launcher.LocalCluster.Signal;
 import dev.cohash.launcher.ProcessEntry;
 import dev.cohash.launcher.ProcessEntry.Role;
-import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,31 +33,31 @@ final class ProcessFaultInjector {
     WIPE_COORDINATOR,
     RESTORE_COORDINATOR,
     CORRUPT_NODE,
-    REPLACE_NODE
+    REPLACE_NODE,
+    REPLACE_DEAD_NODE,
+    REBUILD_NODE,
+    FILL_NODE_DISKS,
+    FILL_COORDINATOR_DISK
   }
 
   private final LocalCluster cluster;
-  private final History history;
+  private final FaultyCluster faults;
   private final Random random;
   private final Duration recoveryTimeout;
-  private final PrintWriter progress;
 
   ProcessFaultInjector(
-      LocalCluster cluster,
-      History history,
-      long seed,
-      Duration recoveryTimeout,
-      PrintWriter progress) {
+      LocalCluster cluster, FaultyCluster faults, long seed, Duration recoveryTimeout) {
     this.cluster = cluster;
-    this.history = history;
+    this.faults = faults;
     this.random = new Random(seed);
     this.recoveryTimeout = recoveryTimeout;
-    this.progress = progress;
   }
 
   /** Injects each of {@code kinds} in a random order, repeatedly. All processes run afterwards. */
   void injectFaults(List<Kind> kinds, BooleanSupplier isRunning)
       throws IOException, InterruptedException {
+    faults.readReplicas();
+    faults.recordFault("no process is impaired");
     List<Kind> remaining = new ArrayList<>();
     while (isRunning.getAsBoolean() && !kinds.isEmpty()) {
       if (remaining.isEmpty()) {
@@ -83,22 +78,24 @@ final class ProcessFaultInjector {
         case RESTORE_COORDINATOR -> destroyDisk(Role.COORDINATOR, true);
         case CORRUPT_NODE -> corruptNode();
         case REPLACE_NODE -> replaceNode();
+        case REPLACE_DEAD_NODE -> replaceDeadNode();
+        case REBUILD_NODE -> rebuildNode();
+        case FILL_NODE_DISKS -> fillNodeDisks();
+        case FILL_COORDINATOR_DISK -> fillCoordinatorDisk();
       }
     }
   }
 
   private void restartProcesses(List<String> processIds) throws IOException, InterruptedException {
-    killProcesses(processIds);
+    faults.killProcesses(processIds);
     sleepBetween(1, 8);
-    startProcesses(processIds);
+    faults.startProcesses(processIds);
   }
 
   private void pauseProcesses(List<String> processIds) throws IOException, InterruptedException {
-    recordFault("pause " + processIds);
-    cluster.signalProcesses(Signal.STOP, processIds);
+    faults.pauseProcesses(processIds);
     sleepBetween(1, 10);
-    recordFault("resume " + processIds);
-    cluster.signalProcesses(Signal.CONT, processIds);
+    faults.resumeProcesses(processIds);
   }
 
   /**
@@ -112,25 +109,25 @@ final class ProcessFaultInjector {
     Path directory = Path.of(victim.dataDirectory());
     Path copyDirectory = Path.of(victim.dataDirectory() + ".copy");
     if (restoresCopy) {
-      killProcesses(victimIds);
+      faults.killProcesses(victimIds);
       copyDirectory(directory, copyDirectory);
-      startProcesses(victimIds);
+      faults.startProcesses(victimIds);
     }
     var _ = cluster.awaitReplication(recoveryTimeout);
     List<String> stoppedIds = new ArrayList<>();
     if (role == Role.NODE) {
-      stoppedIds.addAll(findPartners(victim.getIndex()));
-      killProcesses(stoppedIds);
+      stoppedIds.addAll(faults.findPartners(victim.id()));
+      faults.killProcesses(stoppedIds);
     }
     sleepBetween(3, 12);
-    killProcesses(victimIds);
+    faults.killProcesses(victimIds);
     stoppedIds.add(victim.id());
-    recordFault((restoresCopy ? "restore an old copy of " : "wipe ") + victim.id());
-    MoreFiles.deleteRecursively(directory);
+    faults.wipeDisk(victim);
     if (restoresCopy) {
+      faults.recordFault("restore an old copy of " + victim.id());
       Files.move(copyDirectory, directory);
     }
-    startProcesses(stoppedIds);
+    faults.startProcesses(stoppedIds);
   }
 
   /**
@@ -143,8 +140,8 @@ final class ProcessFaultInjector {
     Path directory = Path.of(victim.dataDirectory());
     Random positions = new Random(random.nextLong());
     var _ = cluster.awaitReplication(recoveryTimeout);
-    killProcesses(victimIds);
-    recordFault("corrupt " + victim.id());
+    faults.killProcesses(victimIds);
+    faults.recordFault("corrupt " + victim.id());
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
         byte[] bytes = Files.readAllBytes(file);
@@ -154,55 +151,87 @@ final class ProcessFaultInjector {
         }
       }
     }
-    startProcesses(victimIds);
+    faults.startProcesses(victimIds);
     sleepBetween(5, 10);
-    killProcesses(victimIds);
-    recordFault("wipe " + victim.id());
-    MoreFiles.deleteRecursively(directory);
-    startProcesses(victimIds);
+    faults.killProcesses(victimIds);
+    faults.wipeDisk(victim);
+    faults.startProcesses(victimIds);
   }
 
   /** Adds a node, restarts some while replicas move to it, and decommissions another. */
   private void replaceNode() throws IOException, InterruptedException {
     ProcessEntry victim = chooseProcess(Role.NODE);
-    recordFault("add a node");
+    faults.recordFault("add a node");
     var _ = cluster.addNodes(1);
     restartProcesses(chooseSubset(Role.NODE));
-    recordFault("decommission " + victim.id());
+    faults.recordFault("decommission " + victim.id());
     cluster.removeNode(victim.id(), recoveryTimeout);
+  }
+
+  /** Destroys a node, and decommissions it before its grace period has passed. */
+  private void replaceDeadNode() throws IOException {
+    ProcessEntry victim = chooseProcess(Role.NODE);
+    var _ = cluster.awaitReplication(recoveryTimeout);
+    faults.killProcesses(List.of(victim.id()));
+    faults.wipeDisk(victim);
+    faults.recordFault("add a node");
+    var _ = cluster.addNodes(1);
+    faults.recordFault("decommission " + victim.id());
+    cluster.removeNode(victim.id(), recoveryTimeout);
+    faults.forgetNode(victim.id());
+  }
+
+  /**
+   * Keeps a node down until its replicas are rebuilt, and pauses others at about the time that the
+   * rebuild starts. The node then returns, with its disk or without.
+   */
+  private void rebuildNode() throws IOException, InterruptedException {
+    ProcessEntry victim = chooseProcess(Role.NODE);
+    ClusterSpec spec = cluster.getSpec();
+    if (cluster.getProcessIds(Role.NODE).size() <= spec.replicationFactor()) {
+      return;
+    }
+    var _ = cluster.awaitReplication(recoveryTimeout);
+    faults.killProcesses(List.of(victim.id()));
+    if (random.nextBoolean()) {
+      faults.wipeDisk(victim);
+    }
+    int graceSeconds = requireNonNull(spec.repairGraceSeconds());
+    sleepBetween(graceSeconds, graceSeconds + 2);
+    List<String> pausedIds =
+        new ArrayList<>(chooseSubset(random.nextBoolean() ? Role.NODE : Role.COORDINATOR));
+    pausedIds.remove(victim.id());
+    pauseProcesses(pausedIds);
+    var _ = cluster.awaitReplication(recoveryTimeout);
+    faults.recordFault("rebuilt the replicas of " + victim.id());
+    faults.startProcesses(List.of(victim.id()));
+  }
+
+  private void fillNodeDisks() throws IOException, InterruptedException {
+    List<String> processIds = chooseSubset(Role.NODE);
+    faults.fillDisks(processIds, chooseFileLimit());
+    sleepBetween(3, 10);
+    faults.freeDisks(processIds);
+  }
+
+  /** The manual asks for a restart of a coordinator whose disk was full. */
+  private void fillCoordinatorDisk() throws IOException, InterruptedException {
+    List<String> processIds = List.of(chooseProcess(Role.COORDINATOR).id());
+    faults.fillDisks(processIds, chooseFileLimit());
+    sleepBetween(3, 10);
+    faults.killProcesses(processIds);
+    faults.startProcesses(processIds);
+  }
+
+  /** Returns 1 byte to 512 KiB, so that the writes fail at different steps, some halfway. */
+  private int chooseFileLimit() {
+    return 1 << random.nextInt(20);
   }
 
   private ProcessEntry chooseProcess(Role role) throws IOException {
     List<ProcessEntry> processes =
         cluster.getProcesses().stream().filter(process -> process.role() == role).toList();
     return processes.get(random.nextInt(processes.size()));
-  }
-
-  private List<String> findPartners(int nodeIndex) throws IOException {
-    List<String> partnerIds = new ArrayList<>();
-    try (Connection connection = SqlUrl.openConnection(cluster.getSqlUrls().getFirst());
-        Statement statement = connection.createStatement();
-        ResultSet row =
-            statement.executeQuery(
-                "SELECT DISTINCT id FROM cohash.partitions, unnest(node_ids) AS id WHERE %1$d = ANY (node_ids) AND id <> %1$d ORDER BY id"
-                    .formatted(nodeIndex))) {
-      while (row.next()) {
-        partnerIds.add(Role.NODE.formatId(row.getInt(1)));
-      }
-    } catch (SQLException e) {
-      throw new IOException(e.getMessage(), e);
-    }
-    return partnerIds;
-  }
-
-  private void killProcesses(List<String> processIds) throws IOException {
-    recordFault("kill " + processIds);
-    cluster.killProcesses(processIds);
-  }
-
-  private void startProcesses(List<String> processIds) throws IOException {
-    recordFault("start " + processIds);
-    cluster.awaitStarted(cluster.startProcesses(processIds));
   }
 
   /** Returns one process in half of the calls, so that loads go on; otherwise up to all but one. */
@@ -222,11 +251,5 @@ final class ProcessFaultInjector {
 
   private void sleepBetween(int minSeconds, int maxSeconds) throws InterruptedException {
     Thread.sleep(random.nextInt(1_000 * minSeconds, 1_000 * maxSeconds));
-  }
-
-  private void recordFault(String description) {
-    long timeMicros = history.getTimeMicros();
-    history.addEvent(new Event.Fault(timeMicros, description));
-    progress.printf("%7.1f s: %s%n", timeMicros / 1e6, description);
   }
 }

@@ -7,6 +7,7 @@ import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -54,22 +55,45 @@ final class RecordingClient implements AutoCloseable {
     }
   }
 
+  /** Executes a statement without recording it, and returns its first value or "". */
+  String readExactValue(String sql) throws SQLException {
+    applySettings("RESET ALL; SET cohash.answer_mode = exact; SET cohash.deadline = '30s'");
+    try (Statement statement = getConnection().createStatement()) {
+      if (!statement.execute(expandNames(sql))) {
+        return "";
+      }
+      ResultSet row = statement.getResultSet();
+      return row.next() ? String.valueOf(row.getString(1)) : "";
+    }
+  }
+
+  /** Records how many partitions the coordinator can reach. A failure proves nothing. */
+  void probeCluster() {
+    long startMicros = history.getTimeMicros();
+    try (Statement statement = getConnection().createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "SELECT partition_count - unavailable_partition_count FROM cohash.cluster")) {
+      row.next();
+      history.addEvent(
+          new Event.Probe(coordinatorIndex, history.endSpan(startMicros), row.getInt(1)));
+    } catch (SQLException _) {
+      close();
+    }
+  }
+
   Event.Query runQuery(Event.Request request) {
     long startMicros = history.getTimeMicros();
     Answer answer = null;
     Failure failure = null;
     try {
-      String settings =
+      applySettings(
           "SET cohash.answer_mode = %s; SET cohash.sample_percent = %d; SET cohash.load_version = '%s'; SET cohash.deadline = '%dms'"
               .formatted(
                   request.requiresExact() ? "exact" : "best_effort",
                   request.samplePercent(),
                   Objects.toString(request.pinnedVersion(), "latest"),
-                  request.deadlineMillis());
-      if (!settings.equals(sessionSettings)) {
-        executeSql(settings);
-        sessionSettings = settings;
-      }
+                  request.deadlineMillis()));
       startMicros = history.getTimeMicros();
       answer =
           Answer.convertAnswer(
@@ -155,6 +179,13 @@ final class RecordingClient implements AutoCloseable {
     }
     connection = null;
     sessionSettings = "";
+  }
+
+  private void applySettings(String settings) throws SQLException {
+    if (!settings.equals(sessionSettings)) {
+      executeSql(settings);
+      sessionSettings = settings;
+    }
   }
 
   private void writeBatch(Event.Batch batch) throws SQLException {

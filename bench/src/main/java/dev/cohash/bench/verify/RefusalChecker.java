@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Checks P3: a query returns by its deadline, and fails only for a documented reason. */
+/** Checks P3: a query returns by its deadline, and fails only if it could not be answered. */
 final class RefusalChecker {
   /** The deadline excludes the network and the client, which this clock includes. */
   private static final int DELIVERY_MILLIS = 100;
@@ -15,9 +15,17 @@ final class RefusalChecker {
   private static final Pattern RESPONSE_COUNTS =
       Pattern.compile("(\\d+) of (\\d+) partitions responded");
 
-  private RefusalChecker() {}
+  private final AvailabilityEvidence evidence;
+  private final boolean enforcesDeadlines;
+  private final Findings findings;
 
-  static void checkQuery(Event.Query query, boolean enforcesDeadlines, Findings findings) {
+  RefusalChecker(AvailabilityEvidence evidence, boolean enforcesDeadlines, Findings findings) {
+    this.evidence = evidence;
+    this.enforcesDeadlines = enforcesDeadlines;
+    this.findings = findings;
+  }
+
+  void checkQuery(Event.Query query) {
     Event.Request request = query.request();
     Event.Failure failure = query.failure();
     if (failure != null) {
@@ -27,9 +35,12 @@ final class RefusalChecker {
       }
       if (!isJustified(request, failure)) {
         findings.addViolation(P3, "%s, %s: %s", request.getQueryName(), query.span(), failure);
+      } else if (!request.requiresExact() && request.pinnedVersion() == null) {
+        // A node that restarted is available, but lacks the version of a pinned query.
+        checkNecessity(query, failure);
       }
     }
-    long elapsedMillis = (query.span().endMicros() - query.span().startMicros()) / 1_000;
+    long elapsedMillis = query.span().getDuration().toMillis();
     boolean isAbandoned = failure != null && failure.message().contains("within the deadline");
     if (isAbandoned || elapsedMillis > request.deadlineMillis() + DELIVERY_MILLIS) {
       findings.incrementCount("queries past their deadline");
@@ -42,6 +53,21 @@ final class RefusalChecker {
             request.deadlineMillis());
       }
     }
+  }
+
+  private void checkNecessity(Event.Query query, Event.Failure failure) {
+    findings.incrementCount("refusals checked for necessity");
+    evidence
+        .findProof(query)
+        .ifPresent(
+            proof ->
+                findings.addViolation(
+                    P3,
+                    "%s, %s: refused although %s: %s",
+                    query.request().getQueryName(),
+                    query.span(),
+                    proof,
+                    failure));
   }
 
   /** A coordinator that restarted lacks old versions, and one without a quorum lacks new ones. */

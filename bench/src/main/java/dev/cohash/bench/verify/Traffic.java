@@ -15,6 +15,8 @@ final class Traffic {
   private static final int MAX_ATTEMPT_COUNT = 20;
   private static final int MEAN_LOAD_PAUSE_MILLIS = 600;
   private static final int MEAN_QUERY_PAUSE_MILLIS = 100;
+  private static final int MEAN_SCHEMA_PAUSE_MILLIS = 2_000;
+  private static final int PROBE_PAUSE_MILLIS = 500;
   private static final int DEADLINE_MILLIS = 3_000;
 
   interface Role {
@@ -50,11 +52,19 @@ final class Traffic {
     return System.nanoTime() - endNanos < 0;
   }
 
-  /** Returns a task for each client, which ends with the run's duration. */
-  List<Client> createClients() {
+  /**
+   * Returns a task for each client, which ends with the run's duration.
+   *
+   * @param probesCluster whether to record the availability, because the faults are unknown
+   */
+  List<Client> createClients(boolean probesCluster) {
     SplittableRandom seeds = new SplittableRandom(seed);
     List<Client> clients = new ArrayList<>();
+    clients.add(new Client((_, random) -> runSchemaClient(random), 0, seeds.split()));
     for (int coordinatorIndex = 0; coordinatorIndex < target.sqlUrls().size(); coordinatorIndex++) {
+      if (probesCluster) {
+        clients.add(new Client((index, _) -> runProber(index), coordinatorIndex, seeds.split()));
+      }
       for (int index = 0; index < CLIENTS_PER_ROLE; index++) {
         clients.add(new Client(this::runLoader, coordinatorIndex, seeds.split()));
         clients.add(new Client(this::runReader, coordinatorIndex, seeds.split()));
@@ -62,6 +72,24 @@ final class Traffic {
       }
     }
     return clients;
+  }
+
+  private void runSchemaClient(SplittableRandom random) throws InterruptedException {
+    try (SchemaClient client = new SchemaClient(target, random)) {
+      while (isRunning()) {
+        client.runRound();
+        Thread.sleep(random.nextInt(2 * MEAN_SCHEMA_PAUSE_MILLIS));
+      }
+    }
+  }
+
+  private void runProber(int coordinatorIndex) throws InterruptedException {
+    try (RecordingClient client = new RecordingClient(target, coordinatorIndex)) {
+      while (isRunning()) {
+        client.probeCluster();
+        Thread.sleep(PROBE_PAUSE_MILLIS);
+      }
+    }
   }
 
   /** Each loader prefers one coordinator, so that the others go on while that one is paused. */
@@ -151,7 +179,7 @@ final class Traffic {
     }
   }
 
-  private static <T> T chooseElement(List<T> elements, SplittableRandom random) {
+  static <T> T chooseElement(List<T> elements, SplittableRandom random) {
     return elements.get(random.nextInt(elements.size()));
   }
 }

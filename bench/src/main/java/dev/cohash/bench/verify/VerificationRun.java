@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Records one history: setup, traffic under faults, and the final state. */
 final class VerificationRun implements AutoCloseable {
@@ -53,15 +54,18 @@ final class VerificationRun implements AutoCloseable {
         .partitionCount();
   }
 
-  void runTraffic(Duration duration, FaultSource faults)
+  /** {@code faults} is null if something else breaks the cluster. */
+  void runTraffic(Duration duration, @Nullable FaultSource faults)
       throws SQLException, InterruptedException, ExecutionException {
     Traffic traffic = new Traffic(target, seed, createTables(), duration);
     progress.printf("Sending loads and queries for %d s%n", duration.toSeconds());
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       List<Future<Traffic.Client>> clients =
-          traffic.createClients().stream().map(executor::submit).toList();
+          traffic.createClients(faults == null).stream().map(executor::submit).toList();
       try {
-        faults.injectFaults(traffic);
+        if (faults != null) {
+          faults.injectFaults(traffic);
+        }
       } catch (IOException e) {
         findings.addViolation(CONVERGENCE, "no recovery from a fault: %s", e.getMessage());
       }
@@ -79,6 +83,13 @@ final class VerificationRun implements AutoCloseable {
       for (RecordingClient client : pool.getClients()) {
         dumpTables(client);
       }
+      progress.printf(
+          "%s keys are split%n",
+          pool.<String>retryAction(
+              timeout,
+              client ->
+                  client.readExactValue(
+                      "SELECT count(*) FROM cohash.split_keys WHERE table_name = '@sellers'")));
     } catch (SQLException e) {
       findings.addViolation(CONVERGENCE, "after %d s: %s", timeout.toSeconds(), e.getMessage());
     }

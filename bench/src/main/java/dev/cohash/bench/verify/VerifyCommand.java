@@ -26,6 +26,9 @@ import picocli.CommandLine.Spec;
     description =
         "Runs loads and queries while processes fail, and checks the history against every promise.")
 public final class VerifyCommand implements Callable<Integer> {
+  /** Short, so that nodes are rebuilt within a run, and sometimes just as they return. */
+  private static final int REPAIR_GRACE_SECONDS = 12;
+
   @Spec private CommandSpec commandSpec;
 
   @Option(names = "--seed", description = "Determines the batches, the queries and the faults.")
@@ -80,7 +83,9 @@ public final class VerifyCommand implements Callable<Integer> {
     if (!sqlUrls.isEmpty()) {
       return verifyCluster(sqlUrls, null);
     }
-    ClusterSpec spec = new ClusterSpec(nodeCount, partitionCount, 3, replicationFactor, false);
+    ClusterSpec spec =
+        new ClusterSpec(
+            nodeCount, partitionCount, 3, replicationFactor, false, true, REPAIR_GRACE_SECONDS);
     try (TemporaryCluster cluster =
         TemporaryCluster.start(directory, spec, commandSpec.commandLine().getErr())) {
       return verifyCluster(cluster.getCluster().getSqlUrls(), cluster.getCluster());
@@ -106,12 +111,12 @@ public final class VerifyCommand implements Callable<Integer> {
       try {
         run.runTraffic(
             Duration.ofSeconds(durationSeconds),
-            traffic -> {
-              if (cluster != null) {
-                new ProcessFaultInjector(cluster, history, seed, timeout, progress)
-                    .injectFaults(faultKinds, traffic::isRunning);
-              }
-            });
+            cluster == null
+                ? null
+                : traffic ->
+                    new ProcessFaultInjector(
+                            cluster, new FaultyCluster(cluster, history, progress), seed, timeout)
+                        .injectFaults(faultKinds, traffic::isRunning));
         run.checkConvergence();
         if (cluster != null && findings.getViolatedPromises().isEmpty()) {
           run.checkReplicas(cluster, cluster.getProcessIds(ProcessEntry.Role.NODE));

@@ -21,6 +21,8 @@ final class Workload {
   private static final int TENANT_COUNT = 8;
   private static final int ACCOUNT_COUNT = 3_000;
   private static final int INVOICE_COUNT = 6_000;
+  private static final int SELLER_COUNT = 400;
+  private static final int SALE_COUNT = 6_000;
   private static final int HOT_KEY_COUNT = 6;
   private static final String HOT = "hot";
 
@@ -42,9 +44,10 @@ final class Workload {
     if (batchIndex == 0) {
       mutations.add(generateRegions(REGION_COUNT));
       mutations.addAll(generateFamilies(ACCOUNT_COUNT / 2));
+      mutations.addAll(generateSales(SALE_COUNT / 10));
     } else {
       mutations.addAll(
-          switch (random.nextInt(14)) {
+          switch (random.nextInt(20)) {
             case 0 -> List.of(generateRegions(2));
             case 1, 2 -> generateRacingInvoice();
             case 3 -> List.of(copyLine(HOT + random.nextInt(HOT_KEY_COUNT)));
@@ -54,6 +57,12 @@ final class Workload {
             case 7 -> List.of(generateDeletion("", 40));
             case 8 -> List.of(new Mutation.CountAccounts(batchIndex, HOT));
             case 9 -> generateInvoiceUpserts();
+            case 10, 11, 12, 13 -> generateSales(1 + random.nextInt(60));
+            case 14 ->
+                List.of(
+                    new Mutation.IncrementRow(
+                        ModelTable.SELLERS, createRow(drawSellerId(), drawValue())));
+            case 15 -> List.of(generateSalesDeletion());
             default -> generateFamilies(1 + random.nextInt(40));
           });
     }
@@ -91,6 +100,39 @@ final class Workload {
         new CopyRows(ModelTable.CONTACTS, UPDATE, contacts),
         new CopyRows(ModelTable.INVOICES, NOTHING, invoices),
         new CopyRows(ModelTable.LINES, UPDATE, lines));
+  }
+
+  /** The busiest sellers are split at once, and others turn heavy over many batches. */
+  private List<Mutation> generateSales(int saleCount) {
+    List<Row> sales =
+        drawDistinct(saleCount, SALE_COUNT)
+            .mapToObj(index -> createRow("s" + index, drawSellerId(), drawValue()))
+            .toList();
+    List<Row> sellers =
+        sales.stream()
+            .map(row -> row.getText(1))
+            .distinct()
+            .map(id -> createRow(id, drawValue()))
+            .toList();
+    return List.of(
+        new CopyRows(ModelTable.SELLERS, random.nextInt(4) == 0 ? UPDATE : NOTHING, sellers),
+        new CopyRows(ModelTable.SALES, NOTHING, sales),
+        new CopyRows(
+            ModelTable.ITEMS,
+            UPDATE,
+            sales.stream().map(row -> createLine(row.getText(0))).toList()));
+  }
+
+  /** Deleting a split seller makes its key regular, until it turns heavy again. */
+  private Mutation generateSalesDeletion() {
+    return random.nextBoolean()
+        ? new Mutation.DeleteRows(ModelTable.SELLERS, drawSellerId(), 1, 0)
+        : new Mutation.DeleteRows(ModelTable.SALES, "", 40, random.nextInt(40));
+  }
+
+  /** Draws from a Zipf distribution. No id is a prefix of another. */
+  private String drawSellerId() {
+    return "v%03d".formatted((int) Math.pow(SELLER_COUNT, random.nextDouble()));
   }
 
   /** Batches race for one key with different parents, and so in different partitions. */
@@ -153,8 +195,8 @@ final class Workload {
         drawValue());
   }
 
-  private Row createLine(String invoiceId) {
-    return createRow(invoiceId, random.nextLong(2), drawValue());
+  private Row createLine(String parentId) {
+    return createRow(parentId, random.nextLong(2), drawValue());
   }
 
   /** Returns a positive log-normal value. */

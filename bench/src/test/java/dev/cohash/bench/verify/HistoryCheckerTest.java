@@ -22,6 +22,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each history starts with version 1: one event of value 10, and the account ('a', 1). */
 class HistoryCheckerTest {
@@ -29,6 +31,7 @@ class HistoryCheckerTest {
   private static final Request FULL = new Request(ModelQuery.EVENT_TOTAL, false, 100, null, 3_000);
   private static final Request SAMPLED =
       new Request(ModelQuery.EVENT_TOTAL, false, 50, null, 3_000);
+  private static final String NO_RESPONSE = "0 of 200 partitions responded before the deadline";
   private static final Label HALF = new Label(false, 100, PARTITION_COUNT, 1);
   private static final Estimate UNKNOWN = new Estimate(null, null, null);
   private static final Mutation INSERT_EVENT =
@@ -95,6 +98,48 @@ class HistoryCheckerTest {
     addFailure("53000", "2 of 200 partitions responded before the deadline");
 
     assertThat(findViolations()).containsExactly(P3);
+  }
+
+  @Test
+  void reportsARefusalWhileTheFaultsSparedOnePercentOfPartitions() {
+    addFault(1, "node-0");
+    addFailure("53000", NO_RESPONSE);
+    addFault(PARTITION_COUNT, "coordinator-0");
+    addFailure("53000", NO_RESPONSE);
+    assertThat(findViolations()).isEmpty();
+
+    addFault(2, "node-0", "coordinator-1");
+    addFailure("53000", NO_RESPONSE);
+    assertThat(findViolations()).containsExactly(P3);
+  }
+
+  @Test
+  void acceptsARefusalThatOverlapsTheStartOfAFault() {
+    addFault(PARTITION_COUNT);
+    addFailure("53000", NO_RESPONSE);
+    history.addEvent(new Event.Fault(timeMicros - 1, "", Set.of("node-0"), 0));
+
+    assertThat(findViolations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2, 1000, true", "0, 1, 1000, false", "1, 2, 1000, false", "0, 2, 3000, false"})
+  void reportsARefusalBetweenProbesThatLeaveNoTimeForAnOutage(
+      int coordinatorIndex, int availableCount, long gapMillis, boolean isViolation) {
+    history.addEvent(new Event.Probe(0, advanceTime(), PARTITION_COUNT));
+    addFailure("53000", NO_RESPONSE);
+    timeMicros += 1_000 * gapMillis;
+    history.addEvent(new Event.Probe(coordinatorIndex, advanceTime(), availableCount));
+
+    assertThat(findViolations()).isEqualTo(isViolation ? Set.of(P3) : Set.of());
+  }
+
+  @Test
+  void reportsAnAcknowledgedTableThatIsNotVisible() {
+    history.addEvent(
+        new Event.SchemaStep("INSERT INTO t VALUES (1)", advanceTime(), "", "42P01", ""));
+
+    assertThat(findViolations()).containsExactly(P4);
   }
 
   @Test
@@ -252,6 +297,11 @@ class HistoryCheckerTest {
 
   private void addFailure(String sqlState, String message) {
     history.addEvent(new Event.Query(FULL, 0, advanceTime(), null, new Failure(sqlState, message)));
+  }
+
+  private void addFault(int availableCount, String... impairedIds) {
+    history.addEvent(
+        new Event.Fault(advanceTime().endMicros(), "", Set.of(impairedIds), availableCount));
   }
 
   private Span advanceTime() {

@@ -84,7 +84,7 @@ class MembershipTest {
   @Test
   void threeReplicasSurviveTwoLostDisks() throws Exception {
     try (ProcessCluster cluster =
-            ProcessCluster.start(directory, new ClusterSpec(3, 16, 1, 3, false, true));
+            ProcessCluster.start(directory, new ClusterSpec(3, 16, 1, 3, false));
         ContinuousWorkload workload = new ContinuousWorkload(cluster)) {
       workload.awaitProgress();
       workload.pauseLoads();
