@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.node.replication.ReplicationContext;
 import dev.cohash.node.replication.ReplicationService;
@@ -21,8 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +44,8 @@ final class InProcessCluster implements AutoCloseable {
   private final Map<Integer, MetadataService> coordinators = new ConcurrentHashMap<>();
   private final Map<Integer, Transport> nodeTransports = new ConcurrentHashMap<>();
   private final Map<Integer, MemoryReplicaStorage> disks = new ConcurrentHashMap<>();
-  private volatile Set<Integer> isolatedIndexes = Set.of();
+  private final Map<Integer, CompletableFuture<Void>> stopSignals = new ConcurrentHashMap<>();
+  private volatile BiPredicate<Integer, Integer> isLinkBlocked = (_, _) -> false;
 
   InProcessCluster(Path directory, int coordinatorCount, int nodeCount, int partitionCount) {
     this(directory, coordinatorCount, nodeCount, partitionCount, ChannelSecurity.PLAINTEXT);
@@ -95,19 +100,47 @@ final class InProcessCluster implements AutoCloseable {
             transport,
             destination ->
                 addresses.contains(destination)
-                    && isolatedIndexes.contains(index)
-                        != isolatedIndexes.contains(addresses.indexOf(destination)));
+                    && isLinkBlocked.test(index, addresses.indexOf(destination)));
     coordinators.put(index, MetadataService.start(config, filtered));
+    stopSignals.put(index, new CompletableFuture<>());
   }
 
   void stopCoordinator(int index) {
+    stopSignals.get(index).complete(null);
     coordinators.remove(index).close();
     coordinatorTransports.remove(index).close();
   }
 
   /** Cuts the given coordinators off from the other coordinators. */
   void isolateCoordinators(Integer... indexes) {
-    isolatedIndexes = Set.of(indexes);
+    Set<Integer> isolated = Set.of(indexes);
+    blockLinks((from, to) -> isolated.contains(from) != isolated.contains(to));
+  }
+
+  /** Loses each request between two coordinators for whose indexes {@code isBlocked} is true. */
+  void blockLinks(BiPredicate<Integer, Integer> isBlocked) {
+    isLinkBlocked = (from, to) -> !from.equals(to) && isBlocked.test(from, to);
+  }
+
+  /**
+   * Runs a client's request until it ends, fails with a {@code SqlException}, or its coordinator
+   * stops.
+   */
+  void runUntilStopped(int coordinatorIndex, Runnable request) {
+    CompletableFuture<Void> stopped = stopSignals.get(coordinatorIndex);
+    if (stopped.isDone()) {
+      return;
+    }
+    try {
+      CompletableFuture.anyOf(
+              stopped, CompletableFuture.runAsync(request, Thread::startVirtualThread))
+          .join();
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof AssertionError
+          || !(stopped.isDone() || failure.getCause() instanceof SqlException)) {
+        throw failure;
+      }
+    }
   }
 
   void wipeCoordinator(int index) throws IOException {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
 import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.node.replication.ReplicaStorage;
@@ -19,7 +21,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
-/** A node's disk in memory. A delta is a string, and a replica is the list of its deltas. */
+/**
+ * A node's disk in memory. A delta is a string, and a replica is the list of its deltas. Like the
+ * real store, it syncs every write but the deletion of a staged batch.
+ */
 public final class MemoryReplicaStorage implements ReplicaStorage {
   /** Small, so that an export takes several chunks. */
   private static final int MAX_CHUNK_BYTES = 200;
@@ -30,6 +35,9 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Long, Map<Integer, List<String>>> stagedBatches = new TreeMap<>();
+  private final Map<Long, Map<Integer, List<String>>> unsyncedDeletions = new TreeMap<>();
+  private int remainingWriteCount = Integer.MAX_VALUE;
+  private Runnable failureListener = () -> {};
   private MetadataVersion version = MetadataVersion.NONE;
   private int importCount;
   private long writeCount;
@@ -41,6 +49,25 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     stagedBatches.forEach((id, deltas) -> copy.stagedBatches.put(id, new TreeMap<>(deltas)));
     copy.version = version;
     return copy;
+  }
+
+  /**
+   * Fails every write after the next {@code writeCount}, and calls {@code listener} before each
+   * failure.
+   */
+  public synchronized void failWritesAfter(int writeCount, Runnable listener) {
+    remainingWriteCount = writeCount;
+    failureListener = listener;
+  }
+
+  public void allowWrites() {
+    failWritesAfter(Integer.MAX_VALUE, () -> {});
+  }
+
+  /** Undoes what was not synced, as a power loss does. */
+  public synchronized void dropUnsyncedWrites() {
+    stagedBatches.putAll(unsyncedDeletions);
+    unsyncedDeletions.clear();
   }
 
   public synchronized Replica getReplica(int partitionIndex) {
@@ -56,6 +83,8 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   }
 
   public synchronized void stageDeltas(long stagingId, int partitionIndex, List<String> deltas) {
+    checkWritable();
+    unsyncedDeletions.clear();
     stagedBatches.computeIfAbsent(stagingId, _ -> new TreeMap<>()).put(partitionIndex, deltas);
   }
 
@@ -66,6 +95,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
   @Override
   public synchronized void writeVersion(MetadataVersion version) {
+    checkWritable();
     this.version = version;
   }
 
@@ -79,6 +109,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   @Override
   public synchronized Set<Integer> applyBatch(
       long stagingId, long loadVersion, Map<Integer, Long> newContentIds) {
+    checkWritable();
     Set<Integer> missingIndexes = new TreeSet<>();
     newContentIds.forEach(
         (partitionIndex, contentId) -> {
@@ -130,7 +161,8 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
   @Override
   public synchronized void dropStagedBatch(long stagingId) {
-    stagedBatches.remove(stagingId);
+    Optional.ofNullable(stagedBatches.remove(stagingId))
+        .ifPresent(deltas -> unsyncedDeletions.put(stagingId, deltas));
     writeCount++;
   }
 
@@ -146,6 +178,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
         parts -> {
           byte[] bytes = Bytes.concat(parts.toArray(byte[][]::new));
           synchronized (this) {
+            checkWritable();
             replicas.put(partitionIndex, Cbor.decodeValue(bytes, Replica.class));
             importCount++;
             writeCount++;
@@ -174,6 +207,14 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   @Override
   public void dropTables(Set<Integer> tableIds) {
     throw new AssertionError("this disk has no tables, but was asked to drop " + tableIds);
+  }
+
+  private void checkWritable() {
+    if (remainingWriteCount == 0) {
+      failureListener.run();
+      throw new SqlException(SqlState.DISK_FULL, "no space left on device");
+    }
+    remainingWriteCount--;
   }
 
   private synchronized List<String> getStagedDeltas(long stagingId, int partitionIndex) {

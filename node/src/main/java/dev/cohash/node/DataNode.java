@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** The services of a data node process. All of its threads are daemon threads. */
 public final class DataNode implements AutoCloseable {
@@ -40,13 +41,7 @@ public final class DataNode implements AutoCloseable {
     ReplicaStore store = ReplicaStore.open(config.dataDirectory());
     resources.register(store::close);
     Transport transport = new NettyTransport(config.address(), config.security());
-    NodeWarmUp warmUp =
-        new NodeWarmUp(
-            transport,
-            config.security(),
-            config.coordinators(),
-            config.dataDirectory().resolve("warm-up"));
-    resources.register(warmUp::close);
+    CompletableFuture<Void> readiness = new CompletableFuture<>();
     ReplicationService replication =
         ReplicationService.start(
             config.id(),
@@ -54,7 +49,7 @@ public final class DataNode implements AutoCloseable {
             config.dataDirectory(),
             transport,
             store,
-            warmUp.getCompletion());
+            readiness);
     resources.register(replication::close);
     MetricsService.registerHandler(transport, config.dataDirectory());
     StagingService.registerHandler(transport, config.id(), store);
@@ -67,6 +62,15 @@ public final class DataNode implements AutoCloseable {
     if (config.faultInjection()) {
       transport.registerBlockingHandler(PauseInjection.class, ProcessPauser::pauseProcess);
     }
+    // Last, so that it is closed first: its thread sends on the transport.
+    NodeWarmUp warmUp =
+        new NodeWarmUp(
+            transport,
+            config.security(),
+            config.coordinators(),
+            config.dataDirectory().resolve("warm-up"));
+    resources.register(warmUp::close);
+    var _ = warmUp.getCompletion().thenAccept(readiness::complete);
   }
 
   @Override

@@ -25,6 +25,9 @@ final class SchemaClient implements AutoCloseable {
       List.of(
           "DISTRIBUTED REPLICATED", "DISTRIBUTED BY (id)", "COLOCATE WITH @sellers (seller_id)");
 
+  /** No batch upserts into these with COPY, which must supply every column. */
+  private static final List<ModelTable> ALTERED_TABLES = List.of(ModelTable.SELLERS, ModelTable.SALES, ModelTable.EVENTS);
+
   private final History history;
   private final ClientPool pool;
   private final SplittableRandom random;
@@ -62,7 +65,7 @@ final class SchemaClient implements AutoCloseable {
     if (!hasUnknownOutcome) {
       runStep(query, UNDEFINED_TABLE);
     }
-    ModelTable loaded = chooseElement(List.of(ModelTable.values()), random);
+    ModelTable loaded = chooseElement(ALTERED_TABLES, random);
     runStep(
         "ALTER TABLE %s ADD COLUMN IF NOT EXISTS added_%d text"
             .formatted(loaded.getName(), roundIndex),

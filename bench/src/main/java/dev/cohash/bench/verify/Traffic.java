@@ -1,5 +1,7 @@
 package dev.cohash.bench.verify;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.cohash.bench.verify.Event.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +40,9 @@ final class Traffic {
   private final long endNanos;
   private final AtomicLong lastBatchIndex = new AtomicLong();
   private final AtomicLong lastVersion;
+
+  /** The coordinators that have answered a query since their prober last looked. */
+  private final Set<Integer> answeringCoordinators = ConcurrentHashMap.newKeySet();
 
   /** Batch 0 has committed at {@code firstVersion}. */
   Traffic(RecordingClient.Target target, long seed, long firstVersion, Duration duration) {
@@ -83,10 +88,13 @@ final class Traffic {
     }
   }
 
+  /** Probes only while no answer shows the availability, because a probe polls every node. */
   private void runProber(int coordinatorIndex) throws InterruptedException {
     try (RecordingClient client = new RecordingClient(target, coordinatorIndex)) {
       while (isRunning()) {
-        client.probeCluster();
+        if (!answeringCoordinators.remove(coordinatorIndex)) {
+          client.probeCluster();
+        }
         Thread.sleep(PROBE_PAUSE_MILLIS);
       }
     }
@@ -172,6 +180,7 @@ final class Traffic {
         if (answer == null) {
           Thread.sleep(ClientPool.RETRY_INTERVAL);
         } else {
+answeringCoordinators.add(coordinatorIndex);
           lastVersion.accumulateAndGet(answer.label().loadVersion(), Math::max);
         }
         Thread.sleep(random.nextInt(2 * MEAN_QUERY_PAUSE_MILLIS));

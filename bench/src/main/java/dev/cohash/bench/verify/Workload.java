@@ -47,7 +47,7 @@ final class Workload {
       mutations.addAll(generateSales(SALE_COUNT / 10));
     } else {
       mutations.addAll(
-          switch (random.nextInt(20)) {
+          switch (random.nextInt(21)) {
             case 0 -> List.of(generateRegions(2));
             case 1, 2 -> generateRacingInvoice();
             case 3 -> List.of(copyLine(HOT + random.nextInt(HOT_KEY_COUNT)));
@@ -58,11 +58,11 @@ final class Workload {
             case 8 -> List.of(new Mutation.CountAccounts(batchIndex, HOT));
             case 9 -> generateInvoiceUpserts();
             case 10, 11, 12, 13 -> generateSales(1 + random.nextInt(60));
-            case 14 ->
+            case 14, 15 ->
                 List.of(
                     new Mutation.IncrementRow(
                         ModelTable.SELLERS, createRow(drawSellerId(), drawValue())));
-            case 15 -> List.of(generateSalesDeletion());
+            case 16 -> List.of(generateSalesDeletion());
             default -> generateFamilies(1 + random.nextInt(40));
           });
     }
@@ -115,7 +115,7 @@ final class Workload {
             .map(id -> createRow(id, drawValue()))
             .toList();
     return List.of(
-        new CopyRows(ModelTable.SELLERS, random.nextInt(4) == 0 ? UPDATE : NOTHING, sellers),
+        new CopyRows(ModelTable.SELLERS, NOTHING, sellers),
         new CopyRows(ModelTable.SALES, NOTHING, sales),
         new CopyRows(
             ModelTable.ITEMS,

@@ -11,6 +11,7 @@ import java.util.function.IntToLongFunction;
  *
  * @param availableNodeIds nodes that answer and may receive replicas
  * @param stalledNodeIds nodes that have been down long enough to cancel moves to them
+ * @param unwritableNodeIds nodes that answer, but whose disks are full or failing
  * @param lostNodeIds nodes that have been down for the grace period
  * @param isCurrent whether a node, the first argument, has all batches of a partition
  * @param rowCounts by partition index
@@ -19,6 +20,7 @@ public record ClusterCondition(
     Map<Integer, NodeInfo> nodes,
     Set<Integer> availableNodeIds,
     Set<Integer> stalledNodeIds,
+    Set<Integer> unwritableNodeIds,
     Set<Integer> lostNodeIds,
     Set<Integer> decommissionedNodeIds,
     BiPredicate<Integer, Integer> isCurrent,

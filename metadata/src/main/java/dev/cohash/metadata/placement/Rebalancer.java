@@ -86,6 +86,7 @@ public final class Rebalancer {
     }
     // A move without a live source would only use up its nodes' share of concurrent moves.
     if (addedIds.stream().anyMatch(condition.stalledNodeIds()::contains)
+        || addedIds.stream().anyMatch(condition.unwritableNodeIds()::contains)
         || condition.stalledNodeIds().containsAll(partition.nodeIds())) {
       return new PartitionPlacement(partition.nodeIds(), List.of());
     }

@@ -1,6 +1,7 @@
 package dev.cohash.metadata.repair;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.metadata.placement.ClusterCondition;
 import dev.cohash.metadata.placement.Rebalancer;
@@ -129,24 +130,8 @@ public final class RepairController {
 
   private Optional<Command> planPlacementChange(ReplicaCensus census) {
     MetadataState state = census.state();
-    Membership membership = state.membership();
     Placement placement = state.placement();
-    Set<Integer> reachableIds = census.reports().keySet();
-    Set<Integer> loadedIds = new HashSet<>();
-    placement.partitions().forEach(partition -> loadedIds.addAll(partition.nodeIds()));
-    outages.recordPoll(
-        Sets.difference(membership.nodes().keySet(), reachableIds),
-        loadedIds,
-        eventLoop.getTimeNanos());
-    ClusterCondition condition =
-        new ClusterCondition(
-            membership.nodes(),
-            new TreeSet<>(Sets.intersection(membership.getActiveNodeIds(), reachableIds)),
-            outages.findNodesDownFor(MOVE_STALL_TIMEOUT),
-            outages.findNodesDownFor(gracePeriod),
-            membership.decommissionedNodeIds(),
-            census::isCurrent,
-            index -> state.manifest().getEntry(index).statistics().countRows());
+    ClusterCondition condition = assessNodes(census);
     Placement next = Rebalancer.planStep(placement, condition, !outages.isMassOutage());
     if (next.equals(placement)) {
       return Optional.empty();
@@ -163,5 +148,33 @@ public final class RepairController {
         next.cells().size(),
         condition.lostNodeIds());
     return Optional.of(new Command.ChangePlacement(placement.version(), next.cells(), changes));
+  }
+
+  private ClusterCondition assessNodes(ReplicaCensus census) {
+    MetadataState state = census.state();
+    Membership membership = state.membership();
+    Set<Integer> reachableIds = census.reports().keySet();
+    Set<Integer> loadedIds = new HashSet<>();
+    state.placement().partitions().forEach(partition -> loadedIds.addAll(partition.nodeIds()));
+    // An operator who decommissions dead nodes has ruled out that the outage ends by itself.
+    loadedIds.removeAll(membership.decommissionedNodeIds());
+    outages.recordPoll(
+        Sets.difference(membership.nodes().keySet(), reachableIds),
+        loadedIds,
+        eventLoop.getTimeNanos());
+    Set<Integer> unwritableIds =
+        Set.copyOf(Maps.filterValues(census.reports(), NodeReport::hasWriteFailure).keySet());
+    Set<Integer> availableIds =
+        new TreeSet<>(Sets.intersection(membership.getActiveNodeIds(), reachableIds));
+    availableIds.removeAll(unwritableIds);
+    return new ClusterCondition(
+        membership.nodes(),
+        availableIds,
+        outages.findNodesDownFor(MOVE_STALL_TIMEOUT),
+        unwritableIds,
+        outages.findNodesDownFor(gracePeriod),
+        membership.decommissionedNodeIds(),
+        census::isCurrent,
+        index -> state.manifest().getEntry(index).statistics().countRows());
   }
 }

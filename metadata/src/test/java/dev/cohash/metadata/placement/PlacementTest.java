@@ -153,6 +153,7 @@ class PlacementTest {
             nodes,
             availableIds,
             lostIds,
+            Set.of(),
             lostIds,
             decommissionedIds,
             (id, _) -> !lostIds.contains(id),

@@ -54,6 +54,47 @@ class RepairScenarioTest {
   }
 
   @Test
+  void decommissioningEndsAMassOutage() {
+    loadBatches(1);
+    List<Integer> deadIds = IntStream.range(0, 6).boxed().toList();
+    deadIds.forEach(cluster::stopNode);
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+    deadIds.forEach(cluster::decommissionNode);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    assertThat(cluster.getState().placement().getNodeIds()).doesNotContainAnyElementsOf(deadIds);
+  }
+
+  @Test
+  void rebuildAvoidsANodeWithAFullDisk() {
+    loadBatches(1);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    // Node 0 is the first choice among equally loaded nodes.
+    cluster.disks.get(0).failWritesAfter(0, () -> {});
+    cluster.stopNode(3);
+    cluster.decommissionNode(3);
+    cluster.runUntil(() -> !cluster.getState().membership().nodes().containsKey(3), TIMEOUT);
+    cluster.disks.put(3, new MemoryReplicaStorage());
+    cluster.checker.checkDisks();
+  }
+
+  @Test
+  void growthToSeveralCellsKeepsTwoCopiesUnderLoads() {
+    SimulatedCluster growing =
+        new SimulatedCluster(1, new SimulatedCluster.Settings(30, 100, 2, GRACE_PERIOD, 2));
+    SimulatedLoader growingLoader = new SimulatedLoader(growing);
+    for (int nodeId = 30; nodeId < 70; nodeId++) {
+      growing.startNode(nodeId);
+      growingLoader.sendFullBatch();
+      growing.simulation.runFor(Duration.ofMillis(700));
+      growing.checker.checkDisks();
+    }
+    growing.runUntil(growing::isConverged, TIMEOUT);
+    assertThat(growingLoader.getAcknowledgedCount()).isEqualTo(40);
+    assertThat(growing.getState().placement().cells()).hasSize(2);
+  }
+
+  @Test
   void pausedLeaderDoesNotUseUpTheGracePeriod() {
     Placement before = cluster.getState().placement();
     cluster.stopNode(3);

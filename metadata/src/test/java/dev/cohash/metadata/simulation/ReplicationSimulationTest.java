@@ -96,8 +96,30 @@ class ReplicationSimulationTest {
       case 20 -> loseDisk(nodeId);
       case 21 -> cluster.startNode(cluster.disks.size());
       case 22 -> cluster.decommissionNode(nodeId);
+      case 23, 24, 25 -> cutPower(nodeId);
+      case 26 -> cluster.disks.get(nodeId).failWritesAfter(random.nextInt(5), () -> {});
+      case 27, 28 -> cluster.disks.get(nodeId).allowWrites();
       default -> {}
     }
+  }
+
+  /**
+   * Stops a node at one of its next writes, which may be in the middle of a pass, and restarts it.
+   */
+  private void cutPower(int nodeId) {
+    MemoryReplicaStorage disk = cluster.disks.get(nodeId);
+    disk.failWritesAfter(
+        random.nextInt(5),
+        () -> {
+          cluster.stopNode(nodeId);
+          cluster.simulation.execute(disk::dropUnsyncedWrites);
+          cluster.simulation.scheduleTask(
+              Duration.ofMillis(random.nextInt(1, 5_000)),
+              () -> {
+                disk.allowWrites();
+                cluster.startNode(nodeId);
+              });
+        });
   }
 
   private void pauseProcess(SimulatedTransport process) {
@@ -143,6 +165,7 @@ class ReplicationSimulationTest {
     cluster.simulation.setNetworkFaults(NetworkFaults.NONE);
     cluster.simulation.setNetworkPartition((_, _) -> false);
     cluster.leaderMask = 1;
+    cluster.disks.values().forEach(MemoryReplicaStorage::allowWrites);
     cluster.coordinators.values().forEach(coordinator -> coordinator.transport().resumeProcess());
     cluster.nodes.values().forEach(SimulatedTransport::resumeProcess);
     List.copyOf(cluster.disks.keySet()).stream()

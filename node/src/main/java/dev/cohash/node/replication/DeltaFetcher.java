@@ -85,7 +85,8 @@ final class DeltaFetcher {
       }
     }
     return context
-        .writeToDisk(
+        .disk()
+        .writeParts(
             () -> context.storage().beginStaging(stagingId),
             writer -> fetchPages(source, new ReadDeltas(stagingId, partitionIndexes, 0), writer))
         .handle((_, failure) -> recordOutcome(source, failure))
@@ -115,7 +116,8 @@ final class DeltaFetcher {
         .thenCompose(
             page ->
                 context
-                    .runOnDisk(() -> page.deltas().forEach(writer::appendPart))
+                    .disk()
+                    .runWrite(() -> page.deltas().forEach(writer::appendPart))
                     .thenCompose(_ -> fetchPages(source, page.remainder(), writer)));
   }
 }

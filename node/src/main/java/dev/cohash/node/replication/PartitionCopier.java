@@ -99,9 +99,11 @@ final class PartitionCopier {
         .thenCompose(
             chunk -> {
               checkContent(partitionIndex, chunk.contentId());
-              return context.writeToDisk(
-                  () -> context.storage().beginImport(partitionIndex),
-                  writer -> copyChunks(source, request, chunk, writer));
+              return context
+                  .disk()
+                  .writeParts(
+                      () -> context.storage().beginImport(partitionIndex),
+                      writer -> copyChunks(source, request, chunk, writer));
             })
         .thenApply(_ -> true)
         .exceptionallyCompose(
@@ -141,7 +143,8 @@ final class PartitionCopier {
       ReadPartition request,
       ReadPartition.Chunk chunk,
       ReplicaStorage.Writer<byte[]> writer) {
-    CompletableFuture<Void> written = context.runOnDisk(() -> writer.appendPart(chunk.bytes()));
+    CompletableFuture<Void> written =
+        context.disk().runWrite(() -> writer.appendPart(chunk.bytes()));
     long nextOffset = request.offset() + chunk.bytes().length;
     if (nextOffset == chunk.totalByteCount()) {
       return written;

@@ -86,7 +86,8 @@ final class Reconciler {
     return new NodeReport(
         assignment.version(),
         replicas.stream().mapToInt(ReplicaProgress::getPartitionIndex).toArray(),
-        replicas.stream().mapToLong(ReplicaProgress::loadVersion).toArray());
+        replicas.stream().mapToLong(ReplicaProgress::loadVersion).toArray(),
+        context.disk().hasRecentWriteFailure());
   }
 
   /** Returns a load version that every replica has reached. */
@@ -112,7 +113,8 @@ final class Reconciler {
     Set<Integer> retiredIndexes = findRetiredPartitions();
     AssignmentApplier applier = new AssignmentApplier(context.storage(), passAssignment);
     return context
-        .runOnDisk(
+        .disk()
+        .runWrite(
             () -> {
               // After a restart, this keeps a lagging coordinator from undoing the pass.
               if (!isVersionStored) {

@@ -74,12 +74,13 @@ public final class ReplicationService implements AutoCloseable {
     Transport transport = context.transport();
     transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);
     transport.registerRequestHandler(
-        ReadDeltas.class, request -> context.callOnDisk(() -> source.readDeltas(request)));
+        ReadDeltas.class, request -> context.disk().runRead(() -> source.readDeltas(request)));
     transport.registerRequestHandler(
-        ReadPartition.class, request -> context.callOnDisk(() -> source.readPartition(request)));
+        ReadPartition.class,
+        request -> context.disk().runRead(() -> source.readPartition(request)));
     transport.registerRequestHandler(
         MeasureFamilies.class,
-        request -> context.callOnDisk(() -> source.measureFamilies(request)));
+        request -> context.disk().runRead(() -> source.measureFamilies(request)));
     readiness.thenRunAsync(this::refreshAndApply, context.getEventLoop());
     context.getEventLoop().scheduleRepeatedly(IDLE_INTERVAL, this::checkIdle);
   }

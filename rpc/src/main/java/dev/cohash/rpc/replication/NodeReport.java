@@ -9,8 +9,10 @@ import java.util.Arrays;
  * @param version the newest on which the node has acted
  * @param partitionIndexes the assigned replicas, in ascending order
  * @param loadVersions for each, a load version up to which it has every batch, or {@link #UNKNOWN}
+ * @param hasWriteFailure whether its disk was recently full or failing
  */
-public record NodeReport(MetadataVersion version, int[] partitionIndexes, long[] loadVersions) {
+public record NodeReport(
+    MetadataVersion version, int[] partitionIndexes, long[] loadVersions, boolean hasWriteFailure) {
   public static final long UNKNOWN = -1;
 
   /** Returns the load version of a replica, or {@link #UNKNOWN}. */
