@@ -6,7 +6,6 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
-import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.BatchBuilder;
 import dev.cohash.load.copy.CopyBlock;
@@ -95,12 +94,12 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   /**
-   * Adds the {@code rows} that {@code query} computed from the rows stored at {@code readVersion}.
-   * If they are upserts, the commit fails with SQLSTATE 40001 if a later batch may have written the
-   * same keys. The batch's digest covers the query, since a resent batch computes other rows.
+   * Adds the {@code rows} that {@code query} computed from stored rows. If they are upserts, the
+   * commit fails with SQLSTATE 40001 if a later batch may have written the same keys. The batch's
+   * digest covers the query, since a resent batch computes other rows.
    */
   public void insertQueryResult(
-      Table table, Batch rows, ConflictAction onConflict, QueryPlan query, long readVersion) {
+      Table table, Batch rows, ConflictAction onConflict, SourceQuery query) {
     if (onConflict == ConflictAction.REPLACE) {
       if (!deletions.isEmpty()) {
         throw new SqlException(
@@ -108,9 +107,9 @@ public final class LoadBatch implements AutoCloseable {
             "an upsert that reads stored rows is not supported after DELETE in one transaction, since it would still see the deleted rows",
             "Commit the DELETE first.");
       }
-      readVersions.merge(table.id(), readVersion, Math::min);
+      readVersions.merge(table.id(), query.readVersion(), Math::min);
     }
-    digest.addStatement("INSERT " + onConflict, table, query);
+    digest.addStatement(table, query);
     appendInserts(createChunk(table, rows, onConflict));
   }
 
@@ -143,17 +142,17 @@ public final class LoadBatch implements AutoCloseable {
 
   /**
    * Deletes the stored rows with the primary keys {@code keys}, and their descendants; {@code
-   * query} and {@code readVersion} are as in {@link #insertQueryResult}.
+   * query} is as in {@link #insertQueryResult}.
    */
-  public void deleteRows(Table table, Batch keys, QueryPlan query, long readVersion) {
+  public void deleteRows(Table table, Batch keys, SourceQuery query) {
     if (!chunks.isEmpty() || pendingInserts != null) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "DELETE after INSERT or COPY in one transaction is not supported, since it would not see their rows",
           "Put the DELETE first, or in a transaction of its own.");
     }
-    readVersions.merge(table.id(), readVersion, Math::min);
-    digest.addStatement("DELETE", table, query);
+    readVersions.merge(table.id(), query.readVersion(), Math::min);
+    digest.addStatement(table, query);
     for (int start = 0; start < keys.rowCount(); start += INSERT_CHUNK_ROWS) {
       Batch chunk =
           keys.selectRows(
@@ -168,8 +167,7 @@ public final class LoadBatch implements AutoCloseable {
   /** Returns once the batch is committed and on two nodes. {@code batchId} may be null. */
   public LoadResult commitBatch(@Nullable String batchId) {
     flushInserts();
-    BatchIdentity identity =
-        batchId == null ? null : new BatchIdentity(batchId, digest.formatDigest());
+    BatchIdentity identity = batchId == null ? null : createIdentity(batchId);
     return new BatchCommitter(context, getContents(), identity).commitBatch();
   }
 
@@ -192,6 +190,19 @@ public final class LoadBatch implements AutoCloseable {
   @Override
   public void close() {
     spool.close();
+  }
+
+  /** Uses the digest of release 0.1.0 if that release committed these rows under the id. */
+  private BatchIdentity createIdentity(String batchId) {
+    String untrimmedDigest = digest.formatUntrimmedDigest();
+    boolean isStoredUntrimmed =
+        !untrimmedDigest.equals(digest.formatDigest())
+            && context
+                .metadata()
+                .findBatch(batchId)
+                .filter(batch -> batch.contentDigest().equals(untrimmedDigest))
+                .isPresent();
+    return new BatchIdentity(batchId, isStoredUntrimmed ? untrimmedDigest : digest.formatDigest());
   }
 
   private BatchContents getContents() {

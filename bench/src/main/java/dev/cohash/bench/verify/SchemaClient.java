@@ -26,7 +26,8 @@ final class SchemaClient implements AutoCloseable {
           "DISTRIBUTED REPLICATED", "DISTRIBUTED BY (id)", "COLOCATE WITH @sellers (seller_id)");
 
   /** No batch upserts into these with COPY, which must supply every column. */
-  private static final List<ModelTable> ALTERED_TABLES = List.of(ModelTable.SELLERS, ModelTable.SALES, ModelTable.EVENTS);
+  private static final List<ModelTable> ALTERED_TABLES =
+      List.of(ModelTable.SELLERS, ModelTable.SALES, ModelTable.EVENTS);
 
   private final History history;
   private final ClientPool pool;

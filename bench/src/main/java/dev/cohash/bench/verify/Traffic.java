@@ -1,13 +1,13 @@
 package dev.cohash.bench.verify;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.cohash.bench.verify.Event.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The concurrent loaders and readers of a run. */
@@ -180,7 +180,7 @@ final class Traffic {
         if (answer == null) {
           Thread.sleep(ClientPool.RETRY_INTERVAL);
         } else {
-answeringCoordinators.add(coordinatorIndex);
+          answeringCoordinators.add(coordinatorIndex);
           lastVersion.accumulateAndGet(answer.label().loadVersion(), Math::max);
         }
         Thread.sleep(random.nextInt(2 * MEAN_QUERY_PAUSE_MILLIS));

@@ -270,7 +270,8 @@ public final class Session implements ClientSession {
       }
       return executor.executeStatement(
           statement,
-          new StatementExecutor.Execution(read, loginRole, receiptNanos, inStatementList));
+          new StatementExecutor.Execution(
+              () -> parsed.sql() + parameters, read, loginRole, receiptNanos, inStatementList));
     }
 
     private Statement bindStatement(List<@Nullable Object> parameters, long receiptNanos) {

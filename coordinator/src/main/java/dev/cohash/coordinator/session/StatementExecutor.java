@@ -11,6 +11,7 @@ import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadService;
+import dev.cohash.load.SourceQuery;
 import dev.cohash.load.copy.CopyFormatter;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.StateRead;
@@ -23,6 +24,7 @@ import dev.cohash.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +35,16 @@ final class StatementExecutor {
   /**
    * The circumstances of one execution.
    *
+   * @param text the statement and its parameter values
    * @param read the state that the statement was bound against
    * @param inStatementList whether further statements of the same message share its transaction
    */
-  record Execution(StateRead read, Role loginRole, long receiptNanos, boolean inStatementList) {
+  record Execution(
+      Supplier<String> text,
+      StateRead read,
+      Role loginRole,
+      long receiptNanos,
+      boolean inStatementList) {
     RoleManager resolveRole() {
       return RoleManager.resolveRole(loginRole, read.state().catalog());
     }
@@ -207,8 +215,8 @@ final class StatementExecutor {
               insert.table(),
               source.rows(),
               insert.onConflict(),
-              insert.source(),
-              source.label().loadVersion());
+              new SourceQuery(
+                  execution.text().get(), insert.source(), source.label().loadVersion()));
     } else {
       transaction.getBatch().insertRows(insert.table(), source.rows(), insert.onConflict());
     }
@@ -222,7 +230,12 @@ final class StatementExecutor {
         keys.label() == null
             ? execution.read().state().getLoadVersion()
             : keys.label().loadVersion();
-    transaction.getBatch().deleteRows(delete.table(), keys.rows(), delete.keys(), readVersion);
+    transaction
+        .getBatch()
+        .deleteRows(
+            delete.table(),
+            keys.rows(),
+            new SourceQuery(execution.text().get(), delete.keys(), readVersion));
     return new Command("DELETE " + keys.rows().rowCount());
   }
 

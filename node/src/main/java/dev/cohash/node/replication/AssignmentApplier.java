@@ -55,11 +55,14 @@ record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
     }
   }
 
-  /** Deletes released batches, dropped tables, and the given replicas. */
-  void collectGarbage(Set<Integer> retiredPartitionIndexes) {
+  void dropReleasedBatches() {
     storage.listStagingIds().stream()
         .filter(assignment::isBatchReleased)
         .forEach(storage::dropStagedBatch);
+  }
+
+  /** Deletes dropped tables, and the given replicas. */
+  void dropUnassignedData(Set<Integer> retiredPartitionIndexes) {
     Set<Integer> droppedTableIds =
         storage.getTableIds().stream()
             .filter(assignment::isTableDropped)

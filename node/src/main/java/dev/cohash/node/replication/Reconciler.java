@@ -116,15 +116,16 @@ final class Reconciler {
         .disk()
         .runWrite(
             () -> {
-              // After a restart, this keeps a lagging coordinator from undoing the pass.
-              if (!isVersionStored) {
-                context.storage().writeVersion(version);
-              }
               try {
+                // After a restart, this keeps a lagging coordinator from undoing the pass.
+                if (!isVersionStored) {
+                  context.storage().writeVersion(version);
+                }
+                applier.dropUnassignedData(retiredIndexes);
                 applier.applyStagedDeltas(copyingIndexes);
               } finally {
-                // Also when the disk is too full to apply.
-                applier.collectGarbage(retiredIndexes);
+                // Also when the disk is too full for any write.
+                applier.dropReleasedBatches();
               }
             })
         .handle(

@@ -11,6 +11,7 @@ import dev.cohash.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -224,6 +225,50 @@ class CorrectionTest {
             execute(
                 connection, batch.formatted("erase", "DELETE FROM orders WHERE order_id = 30")));
     assertThat(sumAmounts("status")).containsExactly("open 123");
+  }
+
+  @Test
+  void recognizesABatchThatIsResentAfterAddColumn() throws SQLException {
+    String batch =
+        """
+        BEGIN; SET LOCAL cohash.batch_id = 'altered';
+        DELETE FROM orders WHERE order_id = 20;
+        INSERT INTO orders VALUES (40, 1, 'open'), (41, %s, NULL);
+        COMMIT""";
+    String increment =
+        "BEGIN; SET LOCAL cohash.batch_id = 'altered increment'; %s; COMMIT"
+            .formatted(INCREMENT_LINE.formatted(10));
+    for (String column : List.of("first", "second")) {
+      execute(connection, batch.formatted("NULL"));
+      execute(connection, increment);
+      execute(connection, "ALTER TABLE orders ADD COLUMN %s_note text".formatted(column));
+      execute(connection, "ALTER TABLE lines ADD COLUMN %s_note text".formatted(column));
+    }
+
+    assertSqlState("23505", () -> execute(connection, batch.formatted("1")))
+        .hasMessageContaining("different rows");
+    assertThat(sumAmounts("status")).containsExactly("open 123");
+  }
+
+  @Test
+  void distinguishesBatchesByTheirParametersAndTemporaryTables() throws SQLException {
+    execute(connection, "CREATE TEMP TABLE erased AS SELECT 20 AS order_id");
+    deleteOrders(11);
+    deleteOrders(11);
+    assertSqlState("23505", () -> deleteOrders(10));
+    execute(connection, "INSERT INTO erased VALUES (10)");
+    assertSqlState("23505", () -> deleteOrders(11));
+  }
+
+  private void deleteOrders(int orderId) throws SQLException {
+    execute(connection, "BEGIN; SET LOCAL cohash.batch_id = 'parameters'");
+    try (PreparedStatement statement =
+        connection.prepareStatement(
+            "DELETE FROM orders WHERE order_id = ? OR order_id IN (SELECT order_id FROM erased)")) {
+      statement.setInt(1, orderId);
+      statement.execute();
+    }
+    execute(connection, "COMMIT");
   }
 
   @Test
