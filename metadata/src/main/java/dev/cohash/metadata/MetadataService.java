@@ -133,7 +133,7 @@ public final class MetadataService implements AutoCloseable {
    * nodes to apply it. Repeating a call returns the same result.
    *
    * <p>Fails with 08007 if the outcome is still unknown after the retries, with 40001 if the batch
-   * was aborted, and with 42P01 if one of its tables was dropped.
+   * was aborted or one of its tables was dropped.
    */
   public CommitResult commitBatch(BatchCommit commit) {
     CommitSubmitter submitter = new CommitSubmitter(consensus, synchronizer, openBatches);

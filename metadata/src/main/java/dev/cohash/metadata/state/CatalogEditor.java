@@ -208,12 +208,8 @@ final class CatalogEditor {
     }
   }
 
-  private Table getTable(int tableId) {
-    return getExistingTable(catalog, tableId);
-  }
-
   /** Returns a table that a statement resolved earlier, or fails with 42P01. */
-  static Table getExistingTable(Catalog catalog, int tableId) {
+  private Table getTable(int tableId) {
     return catalog.tables().stream()
         .filter(table -> table.id() == tableId)
         .findFirst()

@@ -155,9 +155,7 @@ public final class MetadataStore {
     BatchCommit commit = CommitCodec.decodeCommit(lastChunk, history.joinChunks(lastChunk));
     CommitResult result = findDuplicate(commit.identity()).orElse(null);
     if (result == null) {
-      commit
-          .tableWrites()
-          .forEach(write -> CatalogEditor.getExistingTable(state.catalog(), write.tableId()));
+      commit.tableWrites().forEach(this::checkTableExists);
       if (history.hasConflict(commit, state.catalog())) {
         return new CommitResult.Conflict(state.getLoadVersion());
       }
@@ -187,6 +185,18 @@ public final class MetadataStore {
     closeBatch(commit.stagingId(), editor);
     history.recordOutcome(commit, result, state.catalog());
     return result;
+  }
+
+  /**
+   * The batch may never have named the table, if a deletion cascades to it, and so can be retried.
+   */
+  private void checkTableExists(TableWrite write) {
+    if (state.catalog().tables().stream().noneMatch(table -> table.id() == write.tableId())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the table with id %d was dropped during the load".formatted(write.tableId()),
+          "Nothing was loaded. Send the batch again.");
+    }
   }
 
   private Optional<CommitResult> findDuplicate(@Nullable BatchIdentity identity) {

@@ -353,7 +353,7 @@ final class StateEditor {
 
   /** A batch that began before ADD COLUMN has NULL in the new column. */
   private void checkAddedColumns(int tableId, TableStatistics statistics) {
-    Table table = CatalogEditor.getExistingTable(catalog, tableId);
+    Table table = catalog.getTable(tableId);
     for (int index = statistics.columns().size(); index < table.columns().size(); index++) {
       if (statistics.rowCount() > 0 && !table.columns().get(index).nullable()) {
         throw new SqlException(

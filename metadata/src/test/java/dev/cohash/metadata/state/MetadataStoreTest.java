@@ -178,7 +178,7 @@ class MetadataStoreTest {
     assertThat(store.getState().manifest().getEntry(0).statistics().tables()).isEmpty();
     changeCatalog(createRootTable("customers"));
     assertThat(store.getState().catalog().tables()).extracting(Table::id).containsExactly(3, 4);
-    assertSqlState(SqlState.UNDEFINED_TABLE, () -> commitBatch(late));
+    assertSqlState(SqlState.SERIALIZATION_FAILURE, () -> commitBatch(late));
   }
 
   @Test
