@@ -54,12 +54,20 @@ A node down for 10 minutes has its replicas moved: the targets copy first, and s
 If more than a quarter of the nodes are down, nothing moves and all grace periods restart, since otherwise the last nodes to return from a power cut
 would be rebuilt just as they boot. Time counts only between polls, at most 10 s each, so a paused leader does not use up the grace period.
 
+Two ways for a rebuild to wait for good were found by reading, and reproduced in `RepairScenarioTest`:
+
+- **A target with a full disk.** It answers polls, so its move was never cancelled, and the partition kept one copy. A node now reports a failed write for a
+  minute; its moves are cancelled and it gets no others. Treating it as down was the alternative, but evacuating a full node fills its neighbours, and the replicas
+  would move back as soon as it had space.
+- **A mass outage that does not end.** Destroyed nodes counted toward the quarter even after an operator had decommissioned them. They no longer do.
+
 On a busy machine, a wiped node process with 1,333 small partitions was current 12.2 s after its launch, 3.8 s of which was start-up. That is 6 ms a partition, not bandwidth. Two partitions of 10 million lines, 244 MiB in all, were copied in 2.8 and 2.7 s, close to the rate limit; a 15 GB partition would take about 150 s, which has not been run.
 
 ## The simulation
 
 `ReplicationSimulationTest` runs the production classes of nodes and coordinators on one event queue. Ratis is replaced by a log process behind the same faulty
-network, and disks are in memory, so neither Raft itself nor unsynced writes are simulated; other tests run Ratis. After every event, every replica must
+network, because it has its own threads and clock; `RandomRaftFaultTest` runs the real one under seeded faults, with timing that is not reproducible. Disks are in memory
+and follow the real store's contract, which `DiskFailureTest` checks at every sync: the power can fail between any two writes, a deleted batch can then reappear, and a disk can be full. After every event, every replica must
 be a committed version and every commit must have two copies (one after a lost disk). After the faults the cluster must converge, with nothing left staged.
 
 10,000 seeds pass, in 22 CPU-minutes. The first 2,000 passed at the first attempt, which proved little, so bugs were planted. Failing seeds out of 100:

@@ -66,16 +66,45 @@ batch with one disk destroyed. One limit remains, and the manual states it: a co
 from a backup while the only other holder of the last commit is down forms a majority without that commit.
 The nodes' remembered version then stops exact answers. The fault injector does not do this.
 
+## Was a refusal necessary?
+
+The first checker accepted any `53000` whose own counts were below 1%, or that had none. On real machines admission refused
+21 answerable queries, and the run passed. Evidence has to come from elsewhere:
+
+| Evidence | Assessment |
+|---|---|
+| The faults that the run injected | Used when there are any. Each step records the impaired processes, and the partitions with a spared replica that was current. An impairment starts before its signal and ends after the recovery, so the record is a lower bound. |
+| Answers on other coordinators | Rejected: a network partition may cut off only this one. |
+| One answer or health poll near the refusal | Rejected: an outage may begin or end between the two. |
+| A chain of them on the same coordinator, in which no gap could hide an outage of 3 s | Used with `--url`. Polls are needed because a coordinator that refuses everything leaves no answers. It polls only while it has none, since a poll reaches every node. |
+
+The released admission controller did not refuse under this light workload in 120 s of pauses, so its bug was planted in a stronger form: in commit `7d1c222`,
+`isHopeless` in `AdmissionController.admitEntry` became `!hasSpareSlot()`.
+
+| Run of 40 s, 4 nodes | Refusals of best-effort queries | Reported |
+|---|---|---|
+| `--faults pause_nodes,pause_coordinators` | 31 | 27 |
+| `--url`, with all nodes paused once for 6 s | 111 by the planted bug, 67 for lack of partitions | 87 of the 111, none of the 67 |
+| The released checker, on the same cluster at the same time | 230, exact-mode ones included | None; it passed |
+
+## Split keys, schema changes, rebuilds and full disks
+
+None of these had run under faults. The workload gained a hierarchy with Zipf-distributed keys and a split threshold of 20, and a client that changes the schema. It found
+two bugs within minutes, both in schema changes and neither needing a fault:
+
+| Bug | Fix |
+|---|---|
+| A batch that was resent after `ADD COLUMN` failed with `23505`, "different rows". The digest covered the new column's NULLs, and for a `DELETE` the bound plan, which changes with the catalog and with every release. A client that then picks a new id applies the batch twice. | The digest omits each row's trailing NULLs, and covers a statement's text, parameters and embedded rows. Hashing only the supplied columns was the alternative, and needed the column list in every load path. The released row digest is computed too, in the same pass unless a row ends in NULL, so stored ids still match. |
+| A `DELETE` failed with `42P01` when a child table that it never named was dropped meanwhile | `40001`, as the manual says. Committing it anyway would change the outcome of entries in released logs. |
+
 ## What the run cannot show
 
 - **Coverage under faults.** A stopped pair removes the same partitions from every answer, so hundreds of
   answers are a few observations. One query covered 87.5% in 22 such answers, and 98.3% in the same run's
   169 sampled ones. Only sampled answers are tested; the others are reported.
-- **That a refusal was necessary.** A client cannot see how many partitions could have responded, so the
-  count in the error is trusted.
 - **Deadlines on a busy machine.** They are counted, and fatal only with `--enforce-deadlines`. A query to
   a paused coordinator is always late.
 - **Unsynced writes and network partitions.** A killed process keeps its page cache. Use `--url` against
   machines that lose power.
-- **Split keys, automatic rebuilds, schema changes and batches without an id.** The workload has no heavy
-  key and no DDL after its start, and no node stays down for the grace period.
+- **Batches without an id,** whose outcome the run could not learn.
+- **A really full disk.** A file size limit fails writes at any offset, but lets small files through and returns `EFBIG`.
