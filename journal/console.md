@@ -71,6 +71,29 @@ with three nodes paused was a checkerboard; it is now sorted by health.
 Exporting through the server would have run the query again, and a second sample gives other numbers than
 the analyst has just checked. The page exports what it holds, and refuses if that is truncated.
 
+The page guards against spreadsheet formulas, and at first nothing else did. A customer can choose the text
+`=HYPERLINK(...)` as a name, and an analyst opens exports in Excel.
+
+| Option for `COPY TO` and the shell | Assessment |
+|---|---|
+| Guard all CSV | `COPY TO` followed by `COPY FROM` would change the text `-5%` to `'-5%`, and no reader can tell that apostrophe from a stored one. |
+| Guard `--format csv` only | Scripts pipe it to other programs, as they do psql's `--csv`. |
+| A format of its own, `spreadsheet` | Chosen. It also writes the byte order mark without which Excel misreads UTF-8. The cost: the user has to ask for it. |
+
+## Metrics of data nodes
+
+An operator could see whether a node was reachable, but not that its disk was filling. Neither of the
+alternatives below was built.
+
+| Option | Assessment |
+|---|---|
+| An HTTP port on each node | The usual Prometheus layout. But it is 2,000 more listeners that need certificates and passwords, and nodes know no roles. |
+| Figures in each heartbeat | Heartbeats stay inside a cell, so they would need forwarding, and would grow even if nobody read them. |
+| A coordinator polls when it is asked | Chosen. It uses the authenticated transport, and the same rows serve SQL and Prometheus. |
+
+The poll shares the event loop with queries, so it sends a request every 0.25 ms, which is 0.5 s for 2,000 nodes,
+and callers within 5 s share it. A node that does not respond has no row, so no stale figure is shown.
+
 ## The query log
 
 Only queries of user tables are recorded; otherwise the cluster page's own polling would evict them.

@@ -51,3 +51,23 @@ I had taken the reference for infallible, and `random.referenceUrl` was added to
 A second run at `5d3a029`, from seed 200,000, compared 4,800 queries on each of the five schemas, two of them
 after upserts and deletes, in 11 minutes. None of its 24,000 results differed, which brings the total to
 100,936. [heavy-keys.md](heavy-keys.md) has the run with splitting forced on.
+
+## Statements written from the source
+
+The generator writes only what its author thought of, and nothing about sessions, views or row order. So the
+front end and the planner were read for their assumptions, and 240 statements aimed at those ran on
+PostgreSQL 15 and on a cluster. They found wrong answers, labeled exact, that 100,936 generated queries had not.
+`postgres_semantics.test` has the cases.
+
+| Fault | Cause |
+|---|---|
+| `SET TIME ZONE -8` was 8 hours east; `CET` had no daylight saving time | One parser served the setting, `AT TIME ZONE` and timestamp input, which PostgreSQL reads in three ways |
+| A view with a `timestamptz` literal gave each reader other rows | A view is stored as text, and was bound with the reader's settings |
+| A constant in `ROLLUP` was not NULL in the grand total | The select item was bound as a constant, not as a group key |
+| `row_number() OVER ()` and a correlated `array_agg` ignored a sorted subquery | The planner removed a sort that SQL does not oblige it to keep |
+| `interval '1:30.5'` was hours and minutes; `'3'::interval day` was 3 seconds | A rule of PostgreSQL's input was missing; `day` parsed as an alias |
+
+The first fix for row order kept the sort in the plan (commits `7c7e394` and `061a563`). That was right for exact
+answers and wrong for approximate ones: the estimator saw a window without an order, and gave the row numbers of
+rows sorted by *estimates* an interval of zero width. `OrderInheritance` now copies the sort keys into the window or
+aggregate, so every later stage sees the dependency, and the two special cases are gone.

@@ -32,3 +32,27 @@ measured. Certificates come from the JDK's `keytool` and not from Bouncy Castle,
 provider in every process once it is on the class path.
 
 `bin/cohash bench --plaintext` measures the cost of TLS; docs/performance.md has the figure.
+
+## Malformed frames
+
+Only a holder of the cluster key can send a frame, so the threat is a defect or a version mismatch. But a node exits on
+an `OutOfMemoryError`, and one bad length sent to a cell could end 40 processes. `MalformedFrameTest` decodes 40,000
+mutated payloads, of which none may allocate 16 MiB, and sends 400 mutated streams to a live transport. No allocation
+exceeded the bound. It found one fault: a bulk connection stayed open after a frame that it could not decode, so the
+sender waited for its timeout.
+
+## The memory of idle connections
+
+A coordinator accepts 2,000 sessions, each with a platform thread, and connection pools keep them open. Measured on one
+AMD EPYC core, over loopback without TLS, in two runs: psycopg2 opened the connections, `jcmd PID GC.class_histogram` gave the
+live heap, and `/proc/PID/status` the resident size.
+
+| Connections | Live heap, MiB | Resident, MiB |
+|---|---:|---:|
+| None | 15.8 | 309, 323 |
+| 1,000 idle | 39.0 | 437, 445 |
+| After one query on each | 39.6 | 469, 478 |
+
+That is 24 KiB of heap and about 160 KiB in all for each, so threads need no replacement. The risk was elsewhere: a
+connection kept its output buffer at the size of its largest row. After 200 of them had each read one row of 1 MB, the live
+heap was 237 MiB. The buffer is now released after a large row or `COPY`, and the heap stays at 39.6 MiB.
