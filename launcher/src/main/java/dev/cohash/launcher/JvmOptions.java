@@ -16,8 +16,31 @@ public final class JvmOptions {
   private static final long MIN_COORDINATOR_HEAP_MIB = 1024;
   private static final long MAX_HEAP_MIB = 8192;
 
-  /** Above this, compiling the same code with C2 in every node costs more than the code saves. */
-  private static final int MAX_C2_NODES_PER_CORE = 1;
+  /**
+   * For nodes that outnumber the cores, where compiling the same code with C2 in every node costs
+   * more than the code saves. C2 gets only the loops over rows. All else stays in C1 code, which
+   * collects no profile and so runs at nearly its full speed. The Vector API needs C2 throughout.
+   */
+  private static final List<String> SHARED_CORE_COMPILER_OPTIONS =
+      List.of(
+          // Much of the query path runs once per query, so by default it is interpreted for
+          // minutes.
+          "-XX:Tier0InvokeNotifyFreqLog=5",
+          "-XX:Tier3InvocationThreshold=40",
+          "-XX:Tier3MinInvocationThreshold=20",
+          "-XX:Tier3CompileThreshold=400",
+          "-XX:Tier4InvocationThreshold=100000000",
+          "-XX:Tier4MinInvocationThreshold=50",
+          "-XX:Tier4CompileThreshold=1000000",
+          "-XX:Tier4BackEdgeThreshold=2000000",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-C1ProfileBranches",
+          "-XX:-C1ProfileCalls",
+          "-XX:-C1ProfileCheckcasts",
+          "-XX:-C1ProfileInlinedCalls",
+          "-XX:-C1ProfileVirtualCalls",
+          "-XX:TypeProfileLevel=0",
+          "-XX:ReservedCodeCacheSize=64m");
 
   private JvmOptions() {}
 
@@ -76,9 +99,8 @@ public final class JvmOptions {
                 "-XX:MetaspaceSize=96m",
                 "-XX:ActiveProcessorCount="
                     + Math.clamp(2L * coreCount / nodeCount, 2, Math.max(2, coreCount))));
-    if (nodeCount > MAX_C2_NODES_PER_CORE * coreCount) {
-      // Much of the query path runs once per query, so by default it is interpreted for minutes.
-      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.2"));
+    if (nodeCount > coreCount) {
+      options.addAll(SHARED_CORE_COMPILER_OPTIONS);
     } else {
       options.add(VECTOR_MODULE);
     }

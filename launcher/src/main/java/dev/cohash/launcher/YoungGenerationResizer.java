@@ -10,7 +10,7 @@ import java.time.Duration;
  * {@link JvmOptions} sets the sizes before and after. See journal/node-jvm.md.
  */
 public final class YoungGenerationResizer {
-  private static final long MAX_IDLE_HEAP_BYTES = 40 << 20;
+  private static final long MAX_IDLE_HEAP_BYTES = 28 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private YoungGenerationResizer() {}

@@ -12,13 +12,13 @@ class JvmOptionsTest {
   void keepsC2AndTheVectorApiWithOneCorePerNode() {
     assertThat(JvmOptions.getOptions(Role.NODE, CORE_COUNT))
         .contains("--add-modules=jdk.incubator.vector")
-        .doesNotContain("-XX:TieredStopAtLevel=1");
+        .doesNotContain("-XX:-C1ProfileCalls");
   }
 
   @Test
-  void usesOnlyC1WhereNodesOutnumberCores() {
+  void limitsC2ToLoopsWhereNodesOutnumberCores() {
     assertThat(JvmOptions.getOptions(Role.NODE, CORE_COUNT + 1))
-        .contains("-XX:TieredStopAtLevel=1")
+        .contains("-XX:-C1ProfileCalls")
         .doesNotContain("--add-modules=jdk.incubator.vector");
   }
 }
