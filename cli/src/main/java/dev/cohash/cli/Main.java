@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.sql.SQLException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -23,28 +24,43 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      CoordinatorCommand.class,
-      NodeCommand.class,
-      CredentialsCommand.class,
-      SqlCommand.class,
-      LoadCommand.class,
-      GenerateCommand.class,
-      BenchCommand.class,
-      VerifyCommand.class
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          CoordinatorCommand.class,
+          NodeCommand.class,
+          CredentialsCommand.class,
+          SqlCommand.class,
+          LoadCommand.class,
+          GenerateCommand.class,
+          BenchCommand.class,
+          VerifyCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Reflecting on the other subcommands would cost every node CPU time and memory.
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
   }
 
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(Main::reportFailure);

@@ -97,6 +97,7 @@ public final class JvmOptions {
                 "-XX:SurvivorRatio=4",
                 // The default causes a full collection during start-up.
                 "-XX:MetaspaceSize=96m",
+                "-XX:TrimNativeHeapInterval=30000",
                 "-XX:ActiveProcessorCount="
                     + Math.clamp(2L * coreCount / nodeCount, 2, Math.max(2, coreCount))));
     if (nodeCount > coreCount) {

@@ -127,6 +127,13 @@ final class QueryRunner {
 
   private StateRead pinVersion(StateRead read) {
     OptionalLong version = settings.getPinnedLoadVersion();
+    if (!read.linearizable() && version.orElse(0) > read.state().getLoadVersion()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "this coordinator has no quorum, and its last known load version is %d, not %d"
+              .formatted(read.state().getLoadVersion(), version.getAsLong()),
+          "Retry, or connect to another coordinator.");
+    }
     return version.isEmpty()
         ? read
         : new StateRead(

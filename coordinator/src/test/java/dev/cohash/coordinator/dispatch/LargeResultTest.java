@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.dispatch;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -39,7 +40,7 @@ class LargeResultTest {
   @Test
   void partitionsThatOutlastTheDeadlineDoNotHoldBackTheOthers() {
     for (int nodeId : cluster.getReplicas(7)) {
-      cluster.backends[nodeId].partitionNanos = _ -> ofMillis(10_000).toNanos();
+      cluster.backends[nodeId].partitionNanos = _ -> ofSeconds(10).toNanos();
     }
     assertThat(cluster.runQuery().getIncludedCount()).isBetween(60, PARTITION_COUNT - 1);
   }

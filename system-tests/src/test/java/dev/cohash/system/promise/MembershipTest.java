@@ -4,6 +4,7 @@ import static dev.cohash.system.Sql.assertSqlState;
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.ClusterStatus;
@@ -11,6 +12,7 @@ import dev.cohash.launcher.LocalCluster;
 import dev.cohash.system.ProcessCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,11 @@ class MembershipTest {
       assertThat(queryRows(connection, "SELECT count(*) FROM t").getFirst())
           .containsEntry("_answer", "approximate")
           .containsEntry("_load_version", "1");
+      execute(connection, "SET cohash.deadline = '1s'; SET cohash.load_version = 2");
+      assertThatExceptionOfType(SQLException.class)
+          .isThrownBy(() -> queryRows(connection, "SELECT count(*) FROM t"))
+          .returns("57P03", SQLException::getSQLState);
+      execute(connection, "SET cohash.deadline = '9s'; RESET cohash.load_version");
 
       cluster.resumeProcesses(others);
       execute(connection, "INSERT INTO t VALUES (3)");
