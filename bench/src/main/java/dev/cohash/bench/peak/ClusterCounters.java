@@ -59,7 +59,7 @@ public record ClusterCounters(List<Totals> totals, Map<Long, Duration> cpuTimeBy
   }
 
   /** Counts a coordinator that has restarted since {@code start} only from its restart. */
-  double getExecutionRatioSince(ClusterCounters start) {
+  public double getExecutionRatioSince(ClusterCounters start) {
     long requestedCount = 0;
     long executionCount = 0;
     for (int index = 0; index < totals.size(); index++) {

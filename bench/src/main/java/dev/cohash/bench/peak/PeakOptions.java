@@ -5,7 +5,7 @@ import picocli.CommandLine.Option;
 
 /** The parameters of the peak scenario. The defaults of load and faults are its definition. */
 public final class PeakOptions {
-  static final Duration DEADLINE = Duration.ofSeconds(3);
+  public static final Duration DEADLINE = Duration.ofSeconds(3);
 
   @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured time.")
   int durationSeconds = 300;

@@ -202,7 +202,7 @@ public final class PeakReport {
     return formatPercent(group.stream().filter(predicate).count(), group.size());
   }
 
-  private static String formatPercent(long count, long total) {
+  public static String formatPercent(long count, long total) {
     return total == 0 ? "-" : String.format(Locale.ROOT, "%.2f%%", 100.0 * count / total);
   }
 
@@ -210,7 +210,8 @@ public final class PeakReport {
     return formatMillis(group.stream().map(outcome -> outcome.query().latencyNanos()).toList());
   }
 
-  private static String formatMillis(List<Long> nanos) {
+  /** Returns the median, the 99th percentile and the maximum. */
+  public static String formatMillis(List<Long> nanos) {
     return nanos.isEmpty()
         ? "-"
         : String.join(

@@ -13,23 +13,39 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
 
-/** Sends the pricing mix open-loop: arrivals follow the schedule, whatever earlier queries do. */
-final class QueryDriver implements AutoCloseable {
-
-  private final List<PricingQuery> queries = PricingQuery.listQueries();
+/** Sends a query mix open-loop: arrivals follow the schedule, whatever earlier queries do. */
+public final class QueryDriver implements AutoCloseable {
+  private final List<PricingQuery> queries;
+  private final int maxRetryCount;
+  private final AtomicInteger retryCount = new AtomicInteger();
   private final BlockingQueue<FailoverClient> idleClients = new LinkedBlockingQueue<>();
   private final RetailSpec spec;
 
   QueryDriver(List<String> sqlUrls, int connectionCount, RetailSpec spec) throws SQLException {
+    this(sqlUrls, connectionCount, spec, PricingQuery.listQueries(), 0);
+  }
+
+  /** Creates clients that resend a failed query at once, up to {@code maxRetryCount} times. */
+  public QueryDriver(
+      List<String> sqlUrls,
+      int connectionCount,
+      RetailSpec spec,
+      List<PricingQuery> queries,
+      int maxRetryCount)
+      throws SQLException {
+    this.queries = queries;
+    this.maxRetryCount = maxRetryCount;
     this.spec = spec;
     for (int index = 0; index < connectionCount; index++) {
       idleClients.add(new FailoverClient(sqlUrls, index));
     }
   }
 
-  List<QueryRecord> sendQueries(
+  public List<QueryRecord> sendQueries(
       Duration duration,
       double queriesPerHour,
       SplittableRandom random,
@@ -73,6 +89,16 @@ final class QueryDriver implements AutoCloseable {
     return queryCount * 1e9 / (System.nanoTime() - startNanos);
   }
 
+  /** Sends a random query of the mix now, and waits for its answer. */
+  public QueryRecord sendQuery(RandomGenerator random) {
+    PricingQuery query = queries.get(random.nextInt(queries.size()));
+    return sendQuery(query.name(), query.createSql(spec, random), System.nanoTime(), () -> 0);
+  }
+
+  public int getRetryCount() {
+    return retryCount.get();
+  }
+
   @Override
   public void close() throws SQLException {
     for (FailoverClient client : idleClients) {
@@ -85,7 +111,7 @@ final class QueryDriver implements AutoCloseable {
     FailoverClient client = Uninterruptibles.takeUninterruptibly(idleClients);
     int batchCount = acknowledgedBatchCount.getAsInt();
     try {
-      LabeledAnswer answer = client.runQuery(sql);
+      LabeledAnswer answer = runWithRetries(client, sql);
       return new QueryRecord(
           name, sql, arrivalNanos, System.nanoTime() - arrivalNanos, batchCount, answer, null);
     } catch (SQLException e) {
@@ -100,5 +126,16 @@ final class QueryDriver implements AutoCloseable {
     } finally {
       idleClients.add(client);
     }
+  }
+
+  private LabeledAnswer runWithRetries(FailoverClient client, String sql) throws SQLException {
+    for (int retryIndex = 0; retryIndex < maxRetryCount; retryIndex++) {
+      try {
+        return client.runQuery(sql);
+      } catch (SQLException _) {
+        retryCount.incrementAndGet();
+      }
+    }
+    return client.runQuery(sql);
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param arrivalNanos the scheduled arrival, from which latency counts
  * @param acknowledgedBatchCount live batches acknowledged before the query was sent
  */
-record QueryRecord(
+public record QueryRecord(
     String queryName,
     String sql,
     long arrivalNanos,
