@@ -1,5 +1,6 @@
 package dev.cohash.bench;
 
+import dev.cohash.bench.overload.OverloadCommand;
 import dev.cohash.bench.coverage.CoverageCommand;
 import dev.cohash.bench.depth.DepthCommand;
 import dev.cohash.bench.depth.ScaleCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Spec;
       LoadBenchCommand.class,
       DepthCommand.class,
       CapacityCommand.class,
+      OverloadCommand.class,
       ScaleCommand.class
     },
     description = "Runs the peak scenario on a new local cluster, and checks every answer.")

@@ -1,5 +1,6 @@
 package dev.cohash.engine;
 
+import dev.cohash.engine.operator.PartitionSequence;
 import com.google.common.math.LongMath;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -49,7 +50,7 @@ final class OperatorCompiler {
   private final SharedState shared;
   private final ExecutionLimits limits;
   private final Pipelines pipelines;
-  private final Supplier<List<PartitionSnapshot>> partitions;
+  private final Supplier<PartitionSequence> partitions;
   private final PartitionCursor cursor;
   private final Scope scope;
 
@@ -62,13 +63,13 @@ final class OperatorCompiler {
   private final List<ScopedJoinTable> partitionTables = new ArrayList<>();
 
   /** {@code partitions} returns the partitions of the current execution. */
-  OperatorCompiler(SharedState shared, Supplier<List<PartitionSnapshot>> partitions) {
+  OperatorCompiler(SharedState shared, Supplier<PartitionSequence> partitions) {
     this(shared, partitions, new PartitionCursor(), new Scope.Execution());
   }
 
   private OperatorCompiler(
       SharedState shared,
-      Supplier<List<PartitionSnapshot>> partitions,
+      Supplier<PartitionSequence> partitions,
       PartitionCursor cursor,
       Scope scope) {
     this.shared = shared;
@@ -136,7 +137,7 @@ final class OperatorCompiler {
 
   private Optional<MorselPlan> findMorselPlan(PlanNode node, Predicate<MorselPlan> isUseful) {
     return scope instanceof Scope.Partition
-        ? MorselPlan.listCandidates(node, shared, partitions.get()).stream()
+        ? MorselPlan.listCandidates(node, shared, partitions.get().getAllPartitions()).stream()
             .filter(isUseful)
             .findFirst()
         : Optional.empty();

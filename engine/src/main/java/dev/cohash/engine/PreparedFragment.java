@@ -1,5 +1,6 @@
 package dev.cohash.engine;
 
+import dev.cohash.engine.operator.PartitionSequence;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.column.ExecutionLimits;
@@ -30,6 +31,11 @@ public final class PreparedFragment {
    * partition is split across workers, so call this from several threads for many small ones.
    */
   public Batch execute(List<PartitionSnapshot> partitions) {
+    return execute(new PartitionSequence(partitions, () -> false));
+  }
+
+  /** Returns the partial result of the prefix that {@code partitions} has covered afterwards. */
+  public Batch execute(PartitionSequence partitions) {
     Execution idle = idleExecutions.poll();
     Execution execution = idle == null ? new Execution(partitions) : idle;
     execution.partitions = partitions;
@@ -45,9 +51,9 @@ public final class PreparedFragment {
   /** An operator tree with its buffers. One that has failed is not reused. */
   private final class Execution {
     private final Operator root;
-    private List<PartitionSnapshot> partitions;
+    private PartitionSequence partitions;
 
-    Execution(List<PartitionSnapshot> firstPartitions) {
+    Execution(PartitionSequence firstPartitions) {
       partitions = firstPartitions;
       root = new OperatorCompiler(shared, () -> partitions).compilePlan(plan);
     }

@@ -2,6 +2,7 @@ package dev.cohash.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.engine.operator.PartitionSequence;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.plan.PlanNode;
@@ -104,6 +105,6 @@ final class SharedState {
   }
 
   private Operator compileInvariantPlan(PlanNode plan) {
-    return new OperatorCompiler(this, List::of).compilePlan(plan);
+    return new OperatorCompiler(this, () -> new PartitionSequence(List.of(), () -> false)).compilePlan(plan);
   }
 }

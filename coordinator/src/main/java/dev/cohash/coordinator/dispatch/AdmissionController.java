@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.dispatch;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.query.PartitionSet;
 import java.time.Duration;
@@ -31,6 +33,9 @@ final class AdmissionController {
 
     /** Returns the fraction of all partitions that have returned, summed over the rounds. */
     double getCompletedFraction();
+
+    /** Returns whether the last round ended before its deadline. */
+    boolean hasReturnedSample();
   }
 
   /** What a query asks for, as fractions of all partitions. */
@@ -53,6 +58,14 @@ final class AdmissionController {
   /** So many queries may occupy the nodes whatever the estimate, which they then correct. */
   private static final int MIN_CONCURRENCY = 2;
 
+  /**
+   * As many queries may occupy the nodes as ended within this time, and at least {@link
+   * #MIN_RUNNING_LIMIT}. Past that, even the smallest samples would all be late.
+   */
+  private static final Duration RUNNING_LIMIT_PERIOD = Duration.ofMillis(600);
+
+  private static final int MIN_RUNNING_LIMIT = 16;
+
   /** A longer interval between measurements is a pause of this process, not work on the nodes. */
   private static final Duration MAX_BUSY_INTERVAL = TICK_INTERVAL.multipliedBy(10);
 
@@ -61,6 +74,7 @@ final class AdmissionController {
     final Demand demand;
     final double weight;
     final long arrivalNanos;
+    long admissionNanos;
     double sampleFraction;
     double completedFraction;
 
@@ -93,6 +107,7 @@ final class AdmissionController {
   private final List<Entry> waiting = new ArrayList<>();
   private final List<Entry> running = new ArrayList<>();
   private final Map<String, Double> outstandingByUser = new HashMap<>();
+  private final Deque<Long> completionTimesNanos = new ArrayDeque<>();
   private double outstandingWork;
 
   /**
@@ -120,12 +135,20 @@ final class AdmissionController {
   void removeQuery(Applicant applicant) {
     measureProgress();
     waiting.removeIf(entry -> entry.applicant.equals(applicant));
-    running.removeIf(entry -> entry.applicant.equals(applicant));
+    if (running.removeIf(entry -> entry.applicant.equals(applicant)) && applicant.hasReturnedSample()) {
+      completionTimesNanos.addLast(eventLoop.getTimeNanos());
+    }
     measureUtilization();
   }
 
   boolean hasWaitingQueries() {
     return !waiting.isEmpty();
+  }
+
+  /** Returns whether so many queries run that the load explains a late one, not a slow node. */
+  boolean isCongested() {
+    return running.stream().filter(Entry::occupiesNodes).count() > MIN_RUNNING_LIMIT / 2
+        && waiting.stream().anyMatch(entry -> entry.isOverdue(eventLoop.getTimeNanos()));
   }
 
   void recordCost(String user, double nanosPerPartition) {
@@ -176,12 +199,8 @@ final class AdmissionController {
   private void admitQueries() {
     measureProgress();
     long nowNanos = eventLoop.getTimeNanos();
-    // The newest first, because an exact query that has waited longer is less likely to finish.
-    for (Entry entry : List.copyOf(waiting).reversed()) {
-      if (entry.isOverdue(nowNanos) && (!entry.demand.requiresExact() || hasSpareExactSlot())) {
-        admitEntry(entry);
-      }
-    }
+    completionTimesNanos.removeIf(timeNanos -> nowNanos - timeNanos > RUNNING_LIMIT_PERIOD.toNanos());
+    admitOverdueQueries(nowNanos);
     while (!waiting.isEmpty()) {
       Entry next =
           waiting.stream()
@@ -191,14 +210,44 @@ final class AdmissionController {
                       .thenComparingLong(entry -> entry.demand.deadlineNanos() - nowNanos))
               .orElseThrow();
       // Counting a user's own work twice leaves half of the window to the others.
-      if (outstandingWork + getOutstandingWork(next) > 2 * WINDOW_SECONDS * getCapacity()
-          && running.stream().filter(Entry::occupiesNodes).count() >= MIN_CONCURRENCY) {
+      boolean isWindowFull =
+          outstandingWork + getOutstandingWork(next) > 2 * WINDOW_SECONDS * getCapacity()
+              && running.stream().filter(Entry::occupiesNodes).count() >= MIN_CONCURRENCY;
+      if (isWindowFull || isAtRunningLimit(next)) {
         break;
       }
       admitEntry(next);
     }
     measureUtilization();
     scheduleTick();
+  }
+
+  /** Prefers users with little work, and then the newest queries, which have the most time left. */
+  private void admitOverdueQueries(long nowNanos) {
+    List<Entry> overdue =
+        waiting.reversed().stream()
+            .filter(entry -> entry.isOverdue(nowNanos))
+            .sorted(Comparator.comparingDouble(this::getOutstandingWork))
+            .toList();
+    for (Entry entry : overdue) {
+      if (!isAtRunningLimit(entry) && (!entry.demand.requiresExact() || hasSpareExactSlot())) {
+        admitEntry(entry);
+      }
+    }
+  }
+
+  /**
+   * Returns whether responsive nodes are occupied by more queries than they finish in time. Queries
+   * older than the timeout of {@code candidate} do not count, because nodes let it overtake them.
+   */
+  private boolean isAtRunningLimit(Entry candidate) {
+    long timeoutNanos = candidate.demand.deadlineNanos() - candidate.arrivalNanos;
+    long nowNanos = eventLoop.getTimeNanos();
+    long occupyingCount =
+        running.stream()
+            .filter(entry -> nowNanos - entry.admissionNanos < timeoutNanos && entry.occupiesNodes())
+            .count();
+    return occupyingCount >= Math.max(MIN_RUNNING_LIMIT, completionTimesNanos.size());
   }
 
   /** An exact query cannot shrink, so admitting every overdue one would let none of them finish. */
@@ -213,6 +262,7 @@ final class AdmissionController {
     Demand demand = entry.demand;
     entry.sampleFraction =
         Math.clamp(computeFraction(entry), demand.minFraction(), demand.maxFraction());
+    entry.admissionNanos = eventLoop.getTimeNanos();
     waiting.remove(entry);
     running.add(entry);
     addOutstandingWork(entry, entry.sampleFraction);

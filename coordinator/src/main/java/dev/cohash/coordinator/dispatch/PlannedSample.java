@@ -21,7 +21,9 @@ final class PlannedSample {
   /** Longer blocks would load the nodes unevenly, and have little fixed cost left to save. */
   private static final double BLOCK_NANOS = 60e6;
 
-  private static final int MIN_BLOCKS_PER_NODE = 5;
+  /** The smallest sample of 4,000 partitions. */
+  private static final int MAX_BLOCK_SIZE = 50;
+
 
   private final int[] permutation;
   private final BitSet selected = new BitSet();
@@ -57,9 +59,20 @@ final class PlannedSample {
    */
   static PlannedSample drawByNode(
       Placement placement, int targetCount, double nanosPerPartition, RandomGenerator random) {
-    int partitionCount = placement.partitions().size();
+    int[] permutation = IntStream.range(0, placement.partitions().size()).toArray();
+    orderByNode(Ints.asList(permutation), placement, computeBlockSize(nanosPerPartition), random);
+    return new PlannedSample(permutation, targetCount);
+  }
+
+  /** Returns how many partitions of one node to draw together. */
+  static int computeBlockSize(double nanosPerPartition) {
+    return Math.clamp((long) (BLOCK_NANOS / nanosPerPartition), 1, MAX_BLOCK_SIZE);
+  }
+
+  private static void orderByNode(
+      List<Integer> partitionIndexes, Placement placement, int blockSize, RandomGenerator random) {
     Map<Integer, List<Integer>> partitionsByNode = new LinkedHashMap<>();
-    for (int partitionIndex = 0; partitionIndex < partitionCount; partitionIndex++) {
+    for (int partitionIndex : partitionIndexes) {
       partitionsByNode
           .computeIfAbsent(
               placement.getReplicaNodeIds(partitionIndex).getFirst(), _ -> new ArrayList<>())
@@ -68,19 +81,14 @@ final class PlannedSample {
     List<List<Integer>> nodes = new ArrayList<>(partitionsByNode.values());
     Collections.shuffle(nodes, random);
     nodes.forEach(partitions -> Collections.shuffle(partitions, random));
-    int blockSize =
-        Math.clamp(
-            (long) (BLOCK_NANOS / nanosPerPartition),
-            1,
-            Math.ceilDiv(partitionCount, nodes.size() * MIN_BLOCKS_PER_NODE));
-    List<Integer> order = new ArrayList<>();
-    for (int start = 0; order.size() < partitionCount; start += blockSize) {
+    int position = 0;
+    for (int start = 0; position < partitionIndexes.size(); start += blockSize) {
       for (List<Integer> partitions : nodes) {
-        int end = Math.min(start + blockSize, partitions.size());
-        order.addAll(partitions.subList(Math.min(start, end), end));
+        for (int index = start; index < Math.min(start + blockSize, partitions.size()); index++) {
+          partitionIndexes.set(position++, partitions.get(index));
+        }
       }
     }
-    return new PlannedSample(Ints.toArray(order), targetCount);
   }
 
   int getSize() {
@@ -128,9 +136,10 @@ final class PlannedSample {
     return addedCount;
   }
 
-  /** Makes further partitions a simple random sample, which spreads them over all nodes. */
-  void shuffleRemainder(RandomGenerator random) {
-    Collections.shuffle(Ints.asList(permutation).subList(prefixLength, permutation.length), random);
+  /** Makes further partitions come from random nodes in turn, {@code blockSize} from each. */
+  void reorderRemainder(Placement placement, int blockSize, RandomGenerator random) {
+    List<Integer> remainder = Ints.asList(permutation).subList(prefixLength, permutation.length);
+    orderByNode(remainder, placement, blockSize, random);
   }
 
   private void swapPositions(int first, int second) {

@@ -46,6 +46,7 @@ final class QueryRounds implements AdmissionController.Applicant {
   private BitSet preferredPartitions = new BitSet();
   private boolean allowsExtraPartitions;
   private boolean hasApplied;
+  private boolean hasReturnedSample;
   private int maxSampleSize;
   private long finishedPartitionCount;
 
@@ -154,6 +155,11 @@ final class QueryRounds implements AdmissionController.Applicant {
     return (double) includedCount / partitionCount;
   }
 
+  @Override
+  public boolean hasReturnedSample() {
+    return hasReturnedSample;
+  }
+
   private void checkRounds() {
     List<Round> partitioned =
         rounds.stream().filter(round -> round.dispatch instanceof TreeDispatch).toList();
@@ -205,7 +211,7 @@ final class QueryRounds implements AdmissionController.Applicant {
   }
 
   private QueryContext createContext() {
-    return new QueryContext(requester, health, state, health.getTopology(state));
+    return new QueryContext(requester, health, admission, state, health.getTopology(state));
   }
 
   /** Ends a dispatch when it finishes or fails, or at its deadline. */
@@ -271,11 +277,12 @@ final class QueryRounds implements AdmissionController.Applicant {
         future.complete(new Outcome(List.of(), PartitionSet.EMPTY, missing, Usage.NONE));
         return;
       }
+      hasReturnedSample = dispatch.isFinished();
       Outcome outcome = dispatch.closeDispatch();
       int includedCount = outcome.included().getCount();
       if (!task.isReplicatedOnly() && includedCount > 0) {
         finishedPartitionCount += includedCount;
-        admission.recordCost(demand.user(), (double) outcome.usage().busyNanos() / includedCount);
+        admission.recordCost(demand.user(), (double) outcome.usage().cpuNanos() / includedCount);
       }
       RemoteError error = dispatch.getError();
       if (error != null) {

@@ -183,7 +183,7 @@ final class TreeDispatch implements Dispatch {
       unavailable.addPartitions(attempt.getProgress().unavailable());
       downNodeIds.addAll(attempt.getProgress().downNodeIds());
     }
-    if (!hasCheckedShortfall && query.getTimeNanos() - shortfallCheckNanos > 0) {
+    if (!hasCheckedShortfall && query.getTimeNanos() - shortfallCheckNanos > 0 && !query.admission().isCongested()) {
       hasCheckedShortfall = true;
       coverShortfall();
     }
@@ -200,7 +200,12 @@ final class TreeDispatch implements Dispatch {
     if (shortfallCount <= 0) {
       return;
     }
-    sample.shuffleRemainder(query.requester().getRandom());
+    // The query's own cost so far corrects an outdated estimate.
+    double nanosPerPartition = (double) group.getUsage().cpuNanos() / Math.max(1, getIncludedCount());
+    sample.reorderRemainder(
+        query.state().placement(),
+        Math.min(PlannedSample.computeBlockSize(nanosPerPartition), Math.ceilDiv(shortfallCount, 2)),
+        query.requester().getRandom());
     Set<Integer> lateNodeIds = new HashSet<>();
     for (int partitionIndex : group.getPending().toIndexes()) {
       lateNodeIds.add(getFirstReplicaId(partitionIndex));

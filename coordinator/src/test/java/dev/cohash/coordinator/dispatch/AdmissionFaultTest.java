@@ -85,9 +85,9 @@ class AdmissionFaultTest {
   @Test
   void answersAreExactAsSoonAsSlowNodesRecover() {
     SimulatedCluster cluster = createCluster(36);
-    cluster.setCapacity(0.25, 1_000_000);
+    cluster.setCapacity(0.25, 20_000);
     assertAnswered(cluster, runPeak(cluster, ofSeconds(10)));
-    cluster.setCapacity(20, 1_000_000);
+    cluster.setCapacity(20, 20_000);
     List<SimulatedQuery> burst =
         IntStream.range(0, 8).mapToObj(_ -> cluster.submitQuery()).toList();
     assertExact(cluster, burst);

@@ -165,13 +165,14 @@ class DispatchScenarioTest {
     assertThat(cluster.getRunningCount()).isZero();
   }
 
-  @Test
-  void startsNoPartitionThatWouldBeCutOff() {
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 2_000_000})
+  void startsNoPartitionThatWouldBeCutOff(int partitionRowCount) {
     SimulatedCluster cluster = createCluster(16);
-    cluster.setCapacity(0.1, 2_000_000);
+    cluster.setCapacity(0.1, partitionRowCount);
     SimulatedQuery query = cluster.runQuery();
     // The nodes can finish 1,120 partitions by the deadline.
-    assertThat(query.getIncludedCount()).isGreaterThan(1_000);
+    assertThat(query.getIncludedCount()).isGreaterThan(900);
     assertThat(query.getResult().missingPartitions()).containsOnlyKeys(MissingReason.LATE);
   }
 

@@ -68,7 +68,7 @@ class OverloadTest {
     for (int sampleIndex = 0; sampleIndex < 8_000; sampleIndex++) {
       int[] indexes =
           PlannedSample.drawByNode(
-                  cluster.state.placement(), 20, 1_000, cluster.simulation.getRandom())
+                  cluster.state.placement(), 20, 6e6, cluster.simulation.getRandom())
               .getPartitions()
               .toIndexes();
       assertThat(Arrays.stream(indexes).map(index -> index % NODE_COUNT).distinct()).hasSize(2);
@@ -110,6 +110,17 @@ class OverloadTest {
     cluster.simulation.runFor(ofSeconds(3));
     assertThat(queries.stream().filter(query -> query.getIncludedCount() == PARTITION_COUNT))
         .hasSizeGreaterThan(50);
+  }
+
+  @Test
+  void smallestSamplesBeyondCapacityStillCompleteAtCapacity() {
+    setCapacity(1);
+    List<SimulatedQuery> queries =
+        cluster.scheduleQueries(200, ofSeconds(10), index -> "user" + index % 300, PARTITIONED_FRAGMENT);
+    cluster.simulation.runFor(ofSeconds(13));
+    // The nodes can finish 80 smallest samples a second.
+    assertThat(queries.stream().filter(query -> query.getIncludedCount() >= PARTITION_COUNT / 100))
+        .hasSizeGreaterThan(600);
   }
 
   @Test

@@ -95,12 +95,16 @@ final class SimulatedBackend implements QueryBackend {
     }
 
     @Override
-    public CompletableFuture<byte[]> executePartitions(int[] partitionIndexes, long[] contentIds) {
-      executionCount += contentIds.length;
+    public CompletableFuture<ChunkResult> executePartitions(int[] allIndexes, long[] allContentIds, Duration timeSlice) {
+      long nanos = partitionNanos.applyAsLong(task);
+      int partitionCount = Math.clamp(Math.ceilDiv(timeSlice.toNanos(), Math.max(1, nanos)), 1, allContentIds.length);
+      int[] partitionIndexes = Arrays.stream(allIndexes).limit(partitionCount).toArray();
+      long[] contentIds = Arrays.copyOf(allContentIds, partitionCount);
+      executionCount += partitionCount;
       runningCount++;
       CompletableFuture<Void> work = new CompletableFuture<>();
       boolean hangs = containsAny(hangingPartitions, partitionIndexes);
-      runSlice(partitionNanos.applyAsLong(task) * contentIds.length, hangs, work);
+      runSlice(nanos * partitionCount, hangs, work);
       return work.thenApply(
           _ -> {
             runningCount--;
@@ -113,7 +117,7 @@ final class SimulatedBackend implements QueryBackend {
             }
             List<List<Long>> rows = new ArrayList<>();
             Arrays.stream(contentIds).forEach(contentId -> rows.add(List.of(contentId)));
-            return encodeResult(Batch.fromRows(TYPES, rows));
+            return new ChunkResult(Batch.fromRows(TYPES, rows).toBytes(), partitionCount, nanos * partitionCount);
           });
     }
 

@@ -16,7 +16,7 @@ public final class PartitionLoopOperator implements Operator {
   private final int inputColumnCount;
   private final List<PartitionAttribute> attributes;
   private final List<GatherBuffer> attributeBuffers;
-  private final Supplier<List<PartitionSnapshot>> partitions;
+  private final Supplier<PartitionSequence> partitions;
   private final PartitionCursor cursor;
   private Iterator<PartitionSnapshot> remainingPartitions = Collections.emptyIterator();
   private int rowCount;
@@ -24,7 +24,7 @@ public final class PartitionLoopOperator implements Operator {
   public PartitionLoopOperator(
       Operator input,
       PlanNode.ForEachPartition loop,
-      Supplier<List<PartitionSnapshot>> partitions,
+      Supplier<PartitionSequence> partitions,
       PartitionCursor cursor) {
     this.input = input;
     this.partitions = partitions;

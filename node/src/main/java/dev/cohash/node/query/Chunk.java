@@ -1,5 +1,6 @@
 package dev.cohash.node.query;
 
+import java.util.Arrays;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.query.PartitionSet;
 import java.util.ArrayList;
@@ -14,19 +15,35 @@ final class Chunk {
     FINISHED,
   }
 
-  final PartitionSet partitions;
-  final long[] contentIds;
+  /** In order of execution, as are {@code contentIds}. */
+  int[] partitionIndexes;
+
+  long[] contentIds;
+  PartitionSet partitions;
 
   /** The attempts that require this chunk, which run when it finishes. */
   final List<Runnable> subscribers = new ArrayList<>();
 
   State state = State.QUEUED;
-  long busyNanos;
+  long cpuNanos;
   byte @Nullable [] rows;
   @Nullable RemoteError error;
 
-  Chunk(PartitionSet partitions, long[] contentIds) {
-    this.partitions = partitions;
+  Chunk(int[] partitionIndexes, long[] contentIds) {
+    this.partitionIndexes = partitionIndexes;
     this.contentIds = contentIds;
+    partitions = PartitionSet.fromIndexes(partitionIndexes);
+  }
+
+  /** Moves the partitions from position {@code keptCount} on to a new chunk. */
+  Chunk splitOffTail(int keptCount) {
+    Chunk tail =
+        new Chunk(
+            Arrays.copyOfRange(partitionIndexes, keptCount, partitionIndexes.length),
+            Arrays.copyOfRange(contentIds, keptCount, contentIds.length));
+    partitionIndexes = Arrays.copyOf(partitionIndexes, keptCount);
+    contentIds = Arrays.copyOf(contentIds, keptCount);
+    partitions = partitions.minus(tail.partitions);
+    return tail;
   }
 }

@@ -1,5 +1,9 @@
 package dev.cohash.node.query;
 
+import dev.cohash.engine.operator.PartitionSequence;
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -35,6 +39,8 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   private static final int MAX_DEFERRED_PARTITION_COUNT = 4;
 
   private static final int MAX_SMALL_MERGE_BYTES = 1 << 20;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final ReplicaStore store;
   private final LongFunction<CompletableFuture<?>> versionWaiter;
@@ -89,12 +95,12 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   @Override
   public CompletableFuture<byte[]> mergeResults(Task task, List<byte[]> results) {
     long byteCount = results.stream().mapToLong(Batch::getDecodedByteCount).sum();
-    return computeBatch(
+    return submitComputation(
         () ->
             Engine.mergeResults(
                 fragments.getUnchecked(task).decodeMergeFragment(),
                 results.stream().map(Batch::fromBytes).toList(),
-                ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)),
+                ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)).toPackedBytes(),
         byteCount < MAX_SMALL_MERGE_BYTES ? smallMergeWorker : mergeWorkers);
   }
 
@@ -109,12 +115,12 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
         .forEach(ExecutorService::shutdown);
   }
 
-  private static CompletableFuture<byte[]> computeBatch(
-      Supplier<Batch> computation, ExecutorService executor) {
+  private static <T> CompletableFuture<T> submitComputation(
+      Supplier<T> computation, ExecutorService executor) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return computation.get().toPackedBytes();
+            return computation.get();
           } catch (OutOfMemoryError error) {
             String message =
                 "concurrent queries exhausted a data node's heap of %d bytes"
@@ -171,16 +177,24 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<byte[]> executePartitions(int[] partitionIndexes, long[] contentIds) {
-      return computeBatch(
+    public CompletableFuture<ChunkResult> executePartitions(
+        int[] partitionIndexes, long[] contentIds, Duration timeSlice) {
+      return submitComputation(
           () -> {
+            long startCpuNanos = THREADS.getCurrentThreadCpuTime();
             List<PartitionSnapshot> snapshots = new ArrayList<>();
             for (int index = 0; index < partitionIndexes.length; index++) {
               snapshots.add(getSnapshot(partitionIndexes[index], contentIds[index]));
             }
+            long endNanos = System.nanoTime() + timeSlice.toNanos();
+PartitionSequence slice = new PartitionSequence(snapshots, () -> System.nanoTime() - endNanos > 0);
             Supplier<PreparedFragment> fragment =
                 snapshots.size() <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared;
-            return store.readSnapshots(() -> fragment.get().execute(snapshots));
+            Batch rows = store.readSnapshots(() -> fragment.get().execute(slice));
+            return new ChunkResult(
+                rows.toPackedBytes(),
+                slice.getCoveredCount(),
+                THREADS.getCurrentThreadCpuTime() - startCpuNanos);
           },
           workers);
     }

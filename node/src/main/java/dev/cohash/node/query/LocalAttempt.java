@@ -1,5 +1,6 @@
 package dev.cohash.node.query;
 
+import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.node.query.Chunk.State;
@@ -49,7 +50,7 @@ final class LocalAttempt implements ResultSource {
 
   private boolean hasAwaitedVersion;
   private int executionCount;
-  private long droppedBusyNanos;
+  private long droppedCpuNanos;
   private @Nullable RemoteError error;
 
   LocalAttempt(
@@ -117,13 +118,13 @@ final class LocalAttempt implements ResultSource {
     }
     // A blocked partition counts as requested, although a cancellation may precede its execution.
     int requestedCount = executionCount + delayed.plus(awaitingVersion).getCount();
-    long busyNanos = droppedBusyNanos + chunks.stream().mapToLong(chunk -> chunk.busyNanos).sum();
+    long cpuNanos = droppedCpuNanos + chunks.stream().mapToLong(chunk -> chunk.cpuNanos).sum();
     return new Progress(
         running,
         stalled.intersectWith(required),
         unavailable,
         List.of(),
-        new Usage(requestedCount, 0, busyNanos));
+        new Usage(requestedCount, 0, cpuNanos));
   }
 
   @Override
@@ -157,7 +158,7 @@ final class LocalAttempt implements ResultSource {
       }
       if (chunk.error != null || !required.containsAll(chunk.partitions)) {
         chunks.remove(chunk);
-        droppedBusyNanos += chunk.busyNanos;
+        droppedCpuNanos += chunk.cpuNanos;
         chunk.subscribers.remove(chunkSubscriber);
         hasDroppedChunk = true;
       }
@@ -197,7 +198,7 @@ final class LocalAttempt implements ResultSource {
     OptionalLong replicatedRowCount =
         backend.findRowCount(PartitionEntry.REPLICATED_PARTITION_INDEX, task.replicatedContentId());
     BitSet absent = new BitSet();
-    BitSet members = new BitSet();
+    List<Integer> members = new ArrayList<>();
     long chunkRowCount = 0;
     int[] indexes = partitions.toIndexes();
     // A random start keeps the same partitions from being last, and so late, in every query.
@@ -218,20 +219,20 @@ final class LocalAttempt implements ResultSource {
         members.clear();
         chunkRowCount = 0;
       }
-      members.set(partitionIndex);
+      members.add(partitionIndex);
       chunkRowCount += weight;
     }
     addChunk(members);
     handleAbsentPartitions(PartitionSet.fromBits(absent));
   }
 
-  private void addChunk(BitSet members) {
+  private void addChunk(List<Integer> members) {
     if (!members.isEmpty()) {
       Chunk chunk =
           new Chunk(
-              PartitionSet.fromBits(members),
+              Ints.toArray(members),
               members.stream().mapToLong(this::getContentId).toArray());
-      executionCount += members.cardinality();
+      executionCount += members.size();
       localTask.addChunk(chunk);
       subscribeToChunk(chunk);
     }

@@ -1,5 +1,6 @@
 package dev.cohash.node.query;
 
+import dev.cohash.node.query.QueryBackend.ChunkResult;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.node.query.Chunk.State;
 import dev.cohash.node.query.QueryBackend.Execution;
@@ -23,16 +24,18 @@ final class LocalTask {
 
   private static final long MAX_RESULT_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-  /** A chunk starts only if this multiple of its predicted time fits before the deadline. */
-  private static final int DURATION_MARGIN = 2;
+  /** A chunk yields its worker after this time, with the partitions that it has finished. */
+  private static final long TIME_SLICE_NANOS = Duration.ofMillis(250).toNanos();
 
-  private record ChunkTiming(int partitionCount, long busyNanos) {}
+  /** The most time that is kept before the deadline for results to reach the coordinator. */
+  private static final long MAX_DELIVERY_NANOS = Duration.ofMillis(300).toNanos();
 
   private final Task task;
   private final QueryBackend backend;
   private final EventLoop eventLoop;
   private final long startNanos;
   private final long deadlineNanos;
+  private final long executionDeadlineNanos;
   private final List<Chunk> chunks = new ArrayList<>();
   private @Nullable Execution execution;
   private int attemptCount;
@@ -40,8 +43,8 @@ final class LocalTask {
   private long busyNanos;
   private long activityTimeNanos;
 
-  /** The finished chunk that took the least time. */
-  private @Nullable ChunkTiming fastestChunk;
+  /** The least time per partition of a finished chunk; 0 before the first. */
+  private long minPartitionNanos;
 
   LocalTask(Task task, long timeoutNanos, QueryBackend backend, EventLoop eventLoop) {
     this.task = task;
@@ -50,6 +53,7 @@ final class LocalTask {
     startNanos = eventLoop.getTimeNanos();
     activityTimeNanos = startNanos;
     deadlineNanos = startNanos + timeoutNanos;
+    executionDeadlineNanos = deadlineNanos - Math.min(timeoutNanos / 10, MAX_DELIVERY_NANOS);
   }
 
   Task getTask() {
@@ -80,7 +84,7 @@ final class LocalTask {
 
   /** Drops queued chunks that no attempt requires, and cancels if no running one is required. */
   void stopUnneededWork() {
-    chunks.removeIf(chunk -> chunk.state == State.QUEUED && chunk.subscribers.isEmpty());
+    dropUnneededChunks();
     List<Chunk> running = chunks.stream().filter(chunk -> chunk.state == State.RUNNING).toList();
     if (execution != null
         && !running.isEmpty()
@@ -91,6 +95,10 @@ final class LocalTask {
     }
   }
 
+  private void dropUnneededChunks() {
+    chunks.removeIf(chunk -> chunk.state == State.QUEUED && chunk.subscribers.isEmpty());
+  }
+
   boolean hasQueuedChunk() {
     return findQueuedChunk().isPresent();
   }
@@ -99,15 +107,13 @@ final class LocalTask {
    * Predicts from the other partitions only. A partition that is never started is then missing at
    * random, whereas one that is cut off is likely to be large. See journal/admission.md.
    */
-  boolean canFinishNextChunk() {
-    if (fastestChunk == null) {
-      return true;
-    }
-    // A smaller chunk's time is mostly fixed cost, so it is not scaled up.
-    int partitionCount = findQueuedChunk().orElseThrow().contentIds.length;
-    double sizeRatio = Math.min(1, (double) partitionCount / fastestChunk.partitionCount());
-    return DURATION_MARGIN * sizeRatio * fastestChunk.busyNanos()
-        < deadlineNanos - eventLoop.getTimeNanos();
+  boolean canFinishPartition() {
+    return getStartSlackNanos() > 0;
+  }
+
+  /** Returns for how much longer partitions may start. */
+  private long getStartSlackNanos() {
+    return executionDeadlineNanos - minPartitionNanos - eventLoop.getTimeNanos();
   }
 
   private Optional<Chunk> findQueuedChunk() {
@@ -141,27 +147,45 @@ final class LocalTask {
     runningCount++;
     long chunkStartNanos = eventLoop.getTimeNanos();
     activityTimeNanos = chunkStartNanos;
-    int[] partitionIndexes = task.isReplicatedOnly() ? new int[0] : chunk.partitions.toIndexes();
+    int[] partitionIndexes = task.isReplicatedOnly() ? new int[0] : chunk.partitionIndexes;
+    Duration timeSlice = Duration.ofNanos(Math.min(TIME_SLICE_NANOS, getStartSlackNanos()));
     execution
-        .executePartitions(partitionIndexes, chunk.contentIds)
+        .executePartitions(partitionIndexes, chunk.contentIds, timeSlice)
         .whenCompleteAsync(
-            (rows, failure) -> {
+            (result, failure) -> {
               runningCount--;
               activityTimeNanos = eventLoop.getTimeNanos();
-              chunk.busyNanos = activityTimeNanos - chunkStartNanos;
-              busyNanos += chunk.busyNanos;
-              finishChunk(chunk, rows, failure);
-              listener.accept(rows == null ? 0 : rows.length);
+              long elapsedNanos = activityTimeNanos - chunkStartNanos;
+              busyNanos += elapsedNanos;
+              if (result != null) {
+                recordResult(chunk, result, elapsedNanos);
+              }
+              finishChunk(chunk, failure);
+              listener.accept(result == null ? 0 : result.rows().length);
             },
             eventLoop);
   }
 
-  private void finishChunk(Chunk chunk, byte @Nullable [] rows, @Nullable Throwable failure) {
-    chunk.state = State.FINISHED;
-    chunk.rows = rows;
-    if (failure == null && (fastestChunk == null || chunk.busyNanos < fastestChunk.busyNanos())) {
-      fastestChunk = new ChunkTiming(chunk.contentIds.length, chunk.busyNanos);
+  private void recordResult(Chunk chunk, ChunkResult result, long elapsedNanos) {
+    chunk.rows = result.rows();
+    chunk.cpuNanos = result.cpuNanos();
+    int finishedCount = task.isReplicatedOnly() ? 1 : result.partitionCount();
+    long partitionNanos = elapsedNanos / finishedCount;
+    if (minPartitionNanos == 0 || partitionNanos < minPartitionNanos) {
+      minPartitionNanos = partitionNanos;
     }
+    int remainingCount = chunk.partitionIndexes.length - finishedCount;
+    if (remainingCount > 1) {
+      // Two halves can use two workers.
+      chunks.add(chunk.splitOffTail(finishedCount + remainingCount / 2));
+    }
+    if (remainingCount > 0) {
+      chunks.add(chunk.splitOffTail(finishedCount));
+    }
+  }
+
+  private void finishChunk(Chunk chunk, @Nullable Throwable failure) {
+    chunk.state = State.FINISHED;
     if (failure != null) {
       chunk.error = RemoteError.fromThrowable(failure);
     } else if (getResultBytes() > MAX_RESULT_BYTES) {
@@ -178,6 +202,7 @@ final class LocalTask {
       chunks.remove(chunk);
     }
     List.copyOf(chunk.subscribers).forEach(Runnable::run);
+    dropUnneededChunks();
   }
 
   long getResultBytes() {

@@ -1,5 +1,6 @@
 package dev.cohash.node.query;
 
+import java.time.Duration;
 import dev.cohash.rpc.query.Task;
 import java.util.List;
 import java.util.OptionalLong;
@@ -7,13 +8,20 @@ import java.util.concurrent.CompletableFuture;
 
 /** The storage, engine and threads behind a {@link QueryService}. No method blocks. */
 public interface QueryBackend {
+  /**
+   * The encoded result of the first {@code partitionCount} partitions of an execution.
+   *
+   * @param cpuNanos the CPU time of one worker, which other queries do not lengthen
+   */
+  record ChunkResult(byte[] rows, int partitionCount, long cpuNanos) {}
+
   /** The executions of one task, which share their lookups and are canceled together. */
   interface Execution {
     /**
-     * Returns the encoded result of some partitions. It fails with {@code DATA_CORRUPTED} or {@code
+     * Executes partitions in order, and starts none but the first after {@code timeSlice}. It fails with {@code DATA_CORRUPTED} or {@code
      * IO_ERROR} if one of them cannot be read.
      */
-    CompletableFuture<byte[]> executePartitions(int[] partitionIndexes, long[] contentIds);
+    CompletableFuture<ChunkResult> executePartitions(int[] partitionIndexes, long[] contentIds, Duration timeSlice);
 
     /** Returns whether an execution has processed rows since the previous call. */
     boolean pollActivity();

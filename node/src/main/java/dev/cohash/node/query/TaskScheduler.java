@@ -83,7 +83,7 @@ final class TaskScheduler {
     for (LocalTask task : runnableTasks) {
       if ((runningCount < workerCount || !task.isRunning())
           && (best == null || task.getPriorityNanos() - best.getPriorityNanos() < 0)
-          && task.canFinishNextChunk()) {
+          && task.canFinishPartition()) {
         best = task;
       }
     }

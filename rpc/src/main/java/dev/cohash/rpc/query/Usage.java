@@ -5,15 +5,15 @@ package dev.cohash.rpc.query;
  *
  * @param executionCount partition executions requested, except those served from a kept result
  * @param hedgeCount the executions that duplicated a late one
- * @param busyNanos the time that workers spent on the finished executions
+ * @param cpuNanos the CPU time that workers spent on the finished executions
  */
-public record Usage(int executionCount, int hedgeCount, long busyNanos) {
+public record Usage(int executionCount, int hedgeCount, long cpuNanos) {
   public static final Usage NONE = new Usage(0, 0, 0);
 
   public Usage plus(Usage other) {
     return new Usage(
         executionCount + other.executionCount,
         hedgeCount + other.hedgeCount,
-        busyNanos + other.busyNanos);
+        cpuNanos + other.cpuNanos);
   }
 }
