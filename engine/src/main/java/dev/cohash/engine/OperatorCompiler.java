@@ -1,6 +1,5 @@
 package dev.cohash.engine;
 
-import dev.cohash.engine.operator.PartitionSequence;
 import com.google.common.math.LongMath;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -23,6 +22,7 @@ import dev.cohash.engine.operator.LimitOperator;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.operator.PartitionCursor;
 import dev.cohash.engine.operator.PartitionLoopOperator;
+import dev.cohash.engine.operator.PartitionSequence;
 import dev.cohash.engine.operator.ProjectOperator;
 import dev.cohash.engine.operator.Sink;
 import dev.cohash.engine.operator.UnionOperator;
@@ -35,7 +35,6 @@ import dev.cohash.engine.scan.SequentialScan;
 import dev.cohash.engine.scan.SliceFilter;
 import dev.cohash.engine.sort.Sort;
 import dev.cohash.engine.window.Window;
-import dev.cohash.storage.PartitionSnapshot;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.cohash.engine;
 
-import dev.cohash.engine.operator.PartitionSequence;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.column.ExecutionLimits;
@@ -8,6 +7,7 @@ import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
+import dev.cohash.engine.operator.PartitionSequence;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.List;
 import java.util.Queue;

@@ -2,7 +2,6 @@ package dev.cohash.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.engine.operator.PartitionSequence;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.plan.PlanNode;
@@ -14,6 +13,7 @@ import dev.cohash.engine.join.JoinTable;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
+import dev.cohash.engine.operator.PartitionSequence;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -105,6 +105,7 @@ final class SharedState {
   }
 
   private Operator compileInvariantPlan(PlanNode plan) {
-    return new OperatorCompiler(this, () -> new PartitionSequence(List.of(), () -> false)).compilePlan(plan);
+    return new OperatorCompiler(this, () -> new PartitionSequence(List.of(), () -> false))
+        .compilePlan(plan);
   }
 }

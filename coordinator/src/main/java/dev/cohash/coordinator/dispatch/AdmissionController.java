@@ -1,12 +1,12 @@
 package dev.cohash.coordinator.dispatch;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.query.PartitionSet;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,10 @@ final class AdmissionController {
     /** Returns their fraction of all partitions, summed over the rounds. */
     double getOutstandingFraction();
 
-    /** Returns the fraction of all partitions that have returned, summed over the rounds. */
+    /** Returns whether responsive nodes still execute or merge a quarter of the sample. */
+    boolean isInFlight();
+
+    /** Returns the fraction of all partitions that have been executed, summed over the rounds. */
     double getCompletedFraction();
 
     /** Returns whether the last round ended before its deadline. */
@@ -55,6 +58,16 @@ final class AdmissionController {
   /** A query leaves the queue after this share of its timeout, even if the window is full. */
   private static final double MAX_WAIT_SHARE = 0.35;
 
+  /**
+   * Below this mean utilization, a short queue is chance or one heavy query, not overload. An
+   * estimate in average queries is meaningless for so few, so they run whole.
+   */
+  private static final double MAX_UNSATURATED_UTILIZATION = 0.9;
+
+  private static final int MAX_UNSATURATED_QUEUE_LENGTH = 8;
+  private static final Duration SATURATION_PERIOD = Duration.ofSeconds(2);
+  private static final int UNSATURATED_CONCURRENCY = 3;
+
   /** So many queries may occupy the nodes whatever the estimate, which they then correct. */
   private static final int MIN_CONCURRENCY = 2;
 
@@ -75,6 +88,7 @@ final class AdmissionController {
     final double weight;
     final long arrivalNanos;
     long admissionNanos;
+    boolean hasMetRunningLimit;
     double sampleFraction;
     double completedFraction;
 
@@ -116,6 +130,9 @@ final class AdmissionController {
    */
   private double utilization;
 
+  /** Until this time, a queue that was long marks the nodes as saturated. */
+  private long saturationEndNanos;
+
   private long measurementTimeNanos;
   private boolean isTickScheduled;
 
@@ -123,11 +140,15 @@ final class AdmissionController {
     this.servingNodes = servingNodes;
     this.eventLoop = eventLoop;
     measurementTimeNanos = eventLoop.getTimeNanos();
+    saturationEndNanos = measurementTimeNanos;
   }
 
   void addQuery(Applicant applicant, Demand demand) {
     double weight = userCosts.getWeight(demand.user());
     waiting.add(new Entry(applicant, demand, weight, eventLoop.getTimeNanos()));
+    if (waiting.size() > MAX_UNSATURATED_QUEUE_LENGTH) {
+      saturationEndNanos = eventLoop.getTimeNanos() + SATURATION_PERIOD.toNanos();
+    }
     admitQueries();
   }
 
@@ -135,7 +156,8 @@ final class AdmissionController {
   void removeQuery(Applicant applicant) {
     measureProgress();
     waiting.removeIf(entry -> entry.applicant.equals(applicant));
-    if (running.removeIf(entry -> entry.applicant.equals(applicant)) && applicant.hasReturnedSample()) {
+    if (running.removeIf(entry -> entry.applicant.equals(applicant))
+        && applicant.hasReturnedSample()) {
       completionTimesNanos.addLast(eventLoop.getTimeNanos());
     }
     measureUtilization();
@@ -147,7 +169,8 @@ final class AdmissionController {
 
   /** Returns whether so many queries run that the load explains a late one, not a slow node. */
   boolean isCongested() {
-    return running.stream().filter(Entry::occupiesNodes).count() > MIN_RUNNING_LIMIT / 2
+    return running.stream().filter(entry -> entry.applicant.isInFlight()).count()
+            > MIN_RUNNING_LIMIT / 2
         && waiting.stream().anyMatch(entry -> entry.isOverdue(eventLoop.getTimeNanos()));
   }
 
@@ -199,7 +222,8 @@ final class AdmissionController {
   private void admitQueries() {
     measureProgress();
     long nowNanos = eventLoop.getTimeNanos();
-    completionTimesNanos.removeIf(timeNanos -> nowNanos - timeNanos > RUNNING_LIMIT_PERIOD.toNanos());
+    completionTimesNanos.removeIf(
+        timeNanos -> nowNanos - timeNanos > RUNNING_LIMIT_PERIOD.toNanos());
     admitOverdueQueries(nowNanos);
     while (!waiting.isEmpty()) {
       Entry next =
@@ -212,7 +236,8 @@ final class AdmissionController {
       // Counting a user's own work twice leaves half of the window to the others.
       boolean isWindowFull =
           outstandingWork + getOutstandingWork(next) > 2 * WINDOW_SECONDS * getCapacity()
-              && running.stream().filter(Entry::occupiesNodes).count() >= MIN_CONCURRENCY;
+              && running.stream().filter(Entry::occupiesNodes).count()
+                  >= (isUnsaturated() ? UNSATURATED_CONCURRENCY : MIN_CONCURRENCY);
       if (isWindowFull || isAtRunningLimit(next)) {
         break;
       }
@@ -230,7 +255,9 @@ final class AdmissionController {
             .sorted(Comparator.comparingDouble(this::getOutstandingWork))
             .toList();
     for (Entry entry : overdue) {
-      if (!isAtRunningLimit(entry) && (!entry.demand.requiresExact() || hasSpareExactSlot())) {
+      if (isAtRunningLimit(entry)) {
+        entry.hasMetRunningLimit = true;
+      } else if (!entry.demand.requiresExact() || hasSpareExactSlot()) {
         admitEntry(entry);
       }
     }
@@ -245,9 +272,17 @@ final class AdmissionController {
     long nowNanos = eventLoop.getTimeNanos();
     long occupyingCount =
         running.stream()
-            .filter(entry -> nowNanos - entry.admissionNanos < timeoutNanos && entry.occupiesNodes())
+            .filter(
+                entry ->
+                    nowNanos - entry.admissionNanos < timeoutNanos && entry.applicant.isInFlight())
             .count();
     return occupyingCount >= Math.max(MIN_RUNNING_LIMIT, completionTimesNanos.size());
+  }
+
+  private boolean isUnsaturated() {
+    return eventLoop.getTimeNanos() - saturationEndNanos >= 0
+        && throughput.getMeanUtilization()
+            < MAX_UNSATURATED_UTILIZATION * servingNodes.get().getUpShare();
   }
 
   /** An exact query cannot shrink, so admitting every overdue one would let none of them finish. */
@@ -277,8 +312,11 @@ final class AdmissionController {
 
   /** Divides the spare work among the waiting users with max-min fairness. */
   private double computeFraction(Entry entry) {
-    if (waiting.size() == 1 && outstandingWork == 0) {
-      // The throughput of earlier queries says little about this one, and nobody competes with it.
+    if (entry.hasMetRunningLimit) {
+      // The limit also sees merges and fixed costs, which the throughput of executions omits.
+      return entry.demand.minFraction();
+    }
+    if (isUnsaturated() || (waiting.size() == 1 && outstandingWork == 0)) {
       return entry.demand.maxFraction();
     }
     Map<String, Double> demandByUser = new HashMap<>();

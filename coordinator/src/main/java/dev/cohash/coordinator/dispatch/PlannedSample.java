@@ -24,7 +24,6 @@ final class PlannedSample {
   /** The smallest sample of 4,000 partitions. */
   private static final int MAX_BLOCK_SIZE = 50;
 
-
   private final int[] permutation;
   private final BitSet selected = new BitSet();
   private final BitSet replaced = new BitSet();

@@ -5,7 +5,11 @@ import dev.cohash.rpc.query.Requester;
 
 /** What the fragments of one query share. Confined to the event loop. */
 record QueryContext(
-    Requester requester, HealthMonitor health, AdmissionController admission, ClusterState state, Topology topology) {
+    Requester requester,
+    HealthMonitor health,
+    AdmissionController admission,
+    ClusterState state,
+    Topology topology) {
   int getPartitionCount() {
     return state.manifest().partitions().size();
   }

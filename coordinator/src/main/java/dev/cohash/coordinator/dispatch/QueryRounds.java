@@ -40,6 +40,10 @@ final class QueryRounds implements AdmissionController.Applicant {
   private final ClusterState state;
   private final Demand demand;
   private final int partitionCount;
+
+  /** A round with too few partitions at its own deadline continues until this time. */
+  private final long finalDeadlineNanos;
+
   private final List<Round> rounds = new ArrayList<>();
   private @Nullable PlannedSample sample;
   private @Nullable SqlException failure;
@@ -67,6 +71,9 @@ final class QueryRounds implements AdmissionController.Applicant {
     this.state = state;
     this.demand = demand;
     eventLoop = requester.getTransport().getEventLoop();
+    // The rest is for the final plan, which is small if the sample is.
+    finalDeadlineNanos =
+        demand.deadlineNanos() - (demand.deadlineNanos() - eventLoop.getTimeNanos()) / 10;
     partitionCount = state.manifest().partitions().size();
   }
 
@@ -91,7 +98,8 @@ final class QueryRounds implements AdmissionController.Applicant {
     Round round = new Round(task, endNanos, future);
     rounds.add(round);
     round.deadlineTimer =
-        eventLoop.scheduleTask(Duration.ofNanos(endNanos - round.startNanos), round::finishRound);
+        eventLoop.scheduleTask(
+            Duration.ofNanos(endNanos - round.startNanos), round::handleDeadline);
     round.startIfAdmitted();
     if (!task.isReplicatedOnly() && !hasApplied) {
       hasApplied = true;
@@ -147,12 +155,21 @@ final class QueryRounds implements AdmissionController.Applicant {
   }
 
   @Override
+  public boolean isInFlight() {
+    return rounds.stream()
+        .anyMatch(
+            round ->
+                round.dispatch instanceof TreeDispatch tree
+                    && 4 * tree.getInFlight().getCount() > requireNonNull(sample).getSize());
+  }
+
+  @Override
   public double getCompletedFraction() {
-    long includedCount = finishedPartitionCount;
+    long executedCount = finishedPartitionCount;
     for (Round round : rounds) {
-      includedCount += round.dispatch instanceof TreeDispatch tree ? tree.getIncludedCount() : 0;
+      executedCount += round.dispatch instanceof TreeDispatch tree ? tree.getExecutedCount() : 0;
     }
-    return (double) includedCount / partitionCount;
+    return (double) executedCount / partitionCount;
   }
 
   @Override
@@ -221,6 +238,7 @@ final class QueryRounds implements AdmissionController.Applicant {
     private final long deadlineNanos;
     private final CompletableFuture<Outcome> future;
     private @Nullable Dispatch dispatch;
+    private boolean isExtended;
     private EventLoop.Timer deadlineTimer = () -> {};
 
     Round(Task task, long deadlineNanos, CompletableFuture<Outcome> future) {
@@ -256,7 +274,21 @@ final class QueryRounds implements AdmissionController.Applicant {
     }
 
     boolean isFinished() {
-      return dispatch != null && dispatch.isFinished();
+      return dispatch != null && (dispatch.isFinished() || (isExtended && !hasTooFewPartitions()));
+    }
+
+    private boolean hasTooFewPartitions() {
+      return dispatch instanceof TreeDispatch tree && tree.hasTooFewPartitions();
+    }
+
+    void handleDeadline() {
+      long extensionNanos = finalDeadlineNanos - eventLoop.getTimeNanos();
+      if (extensionNanos > 0 && hasTooFewPartitions()) {
+        isExtended = true;
+        deadlineTimer = eventLoop.scheduleTask(Duration.ofNanos(extensionNanos), this::finishRound);
+      } else {
+        finishRound();
+      }
     }
 
     boolean hasError() {
@@ -278,10 +310,12 @@ final class QueryRounds implements AdmissionController.Applicant {
         return;
       }
       hasReturnedSample = dispatch.isFinished();
+      if (dispatch instanceof TreeDispatch tree) {
+        finishedPartitionCount += tree.getExecutedCount();
+      }
       Outcome outcome = dispatch.closeDispatch();
       int includedCount = outcome.included().getCount();
       if (!task.isReplicatedOnly() && includedCount > 0) {
-        finishedPartitionCount += includedCount;
         admission.recordCost(demand.user(), (double) outcome.usage().cpuNanos() / includedCount);
       }
       RemoteError error = dispatch.getError();

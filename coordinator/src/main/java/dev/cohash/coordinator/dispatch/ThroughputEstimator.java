@@ -9,6 +9,9 @@ final class ThroughputEstimator {
   /** The weight that old measurements keep through any idle period. */
   private static final double MIN_BUSY_SECONDS = 0.2;
 
+  private static final double UTILIZATION_DECAY_SECONDS = 8;
+
+  private double meanUtilization;
   private double work;
   private double busySeconds = MIN_BUSY_SECONDS;
 
@@ -20,8 +23,14 @@ final class ThroughputEstimator {
   void recordInterval(Duration interval, double utilization, double completedWork) {
     double seconds = interval.toNanos() / 1e9;
     double decay = Math.max(Math.exp(-seconds / DECAY_SECONDS), MIN_BUSY_SECONDS / busySeconds);
+    meanUtilization +=
+        (utilization - meanUtilization) * -Math.expm1(-seconds / UTILIZATION_DECAY_SECONDS);
     work = work * decay + completedWork;
     busySeconds = busySeconds * decay + utilization * seconds;
+  }
+
+  double getMeanUtilization() {
+    return meanUtilization;
   }
 
   double getWorkPerSecond() {

@@ -48,9 +48,10 @@ final class TreeDispatch implements Dispatch {
   /** At this time, a sample that has not returned enough partitions for an answer gets others. */
   private final long shortfallCheckNanos;
 
+  private final int minIncludedCount;
   private final int maxSampleSize;
   private PartitionSet requested = PartitionSet.EMPTY;
-  private PartitionSet outstanding = PartitionSet.EMPTY;
+  private PartitionSet inFlight = PartitionSet.EMPTY;
 
   /** The partitions that were running when the sample replaced them. */
   private PartitionSet interrupted = PartitionSet.EMPTY;
@@ -70,6 +71,7 @@ final class TreeDispatch implements Dispatch {
     long timeoutNanos = deadlineNanos - query.getTimeNanos();
     stallDeadlineNanos = query.getTimeNanos() + timeoutNanos / 4;
     shortfallCheckNanos = query.getTimeNanos() + timeoutNanos / 2;
+    minIncludedCount = query.countPartitions(demand.requiresExact() ? 1 : MIN_INCLUDED_FRACTION);
     maxSampleSize = query.countPartitions(demand.maxFraction());
     earlyEndNanos = demand.requiresExact() ? deadlineNanos : deadlineNanos - timeoutNanos / 3;
     group =
@@ -95,7 +97,7 @@ final class TreeDispatch implements Dispatch {
     return awaited.isEmpty()
         || (query.getTimeNanos() - earlyEndNanos > 0
             && 100 * awaited.getCount() < getIncludedCount()
-            && getIncludedCount() >= query.countPartitions(MIN_INCLUDED_FRACTION)
+            && !hasTooFewPartitions()
             && getStalled().minus(group.getRunning()).containsAll(awaited));
   }
 
@@ -133,13 +135,28 @@ final class TreeDispatch implements Dispatch {
     return new Outcome(group.getResults(), group.getIncluded(), missing, group.getUsage());
   }
 
-  int getIncludedCount() {
+  private int getIncludedCount() {
     return group.getIncluded().getCount();
   }
 
-  /** Returns the partitions that occupy nodes, as opposed to waiting for one that is stalled. */
+  /** Returns whether ending now would fail the query. */
+  boolean hasTooFewPartitions() {
+    return getIncludedCount() < minIncludedCount;
+  }
+
+  /** Returns how many partitions have been executed, including those that are being merged. */
+  int getExecutedCount() {
+    return group.getFinished().getCount();
+  }
+
+  /** Returns the partitions that responsive nodes are executing, merging or have queued. */
+  PartitionSet getInFlight() {
+    return inFlight;
+  }
+
+  /** Returns those of {@link #getInFlight} that have yet to be executed. */
   PartitionSet getOutstanding() {
-    return outstanding;
+    return inFlight.minus(group.getFinished());
   }
 
   /** Adds up to {@code partitionCount} reachable partitions to the sample; returns their count. */
@@ -166,13 +183,13 @@ final class TreeDispatch implements Dispatch {
       }
     }
     unavailable.recordUnreachable(unreachable, query.getTimeNanos());
-    outstanding = PartitionSet.collectUnion(group.getActiveAttempts(), this::findOutstanding);
+    inFlight = PartitionSet.collectUnion(group.getActiveAttempts(), this::findInFlight);
     if (requestSample()) {
       startAttempts();
     }
   }
 
-  private PartitionSet findOutstanding(Attempt attempt) {
+  private PartitionSet findInFlight(Attempt attempt) {
     return detector.getStatus(attempt.getPeer()) == PeerStatus.SUSPECTED
         ? PartitionSet.EMPTY
         : attempt.getPartitions().minus(attempt.getProgress().stalled());
@@ -183,7 +200,9 @@ final class TreeDispatch implements Dispatch {
       unavailable.addPartitions(attempt.getProgress().unavailable());
       downNodeIds.addAll(attempt.getProgress().downNodeIds());
     }
-    if (!hasCheckedShortfall && query.getTimeNanos() - shortfallCheckNanos > 0 && !query.admission().isCongested()) {
+    if (!hasCheckedShortfall
+        && query.getTimeNanos() - shortfallCheckNanos > 0
+        && !query.admission().isCongested()) {
       hasCheckedShortfall = true;
       coverShortfall();
     }
@@ -196,15 +215,17 @@ final class TreeDispatch implements Dispatch {
    * ones show that the remaining time suffices.
    */
   private void coverShortfall() {
-    int shortfallCount = query.countPartitions(MIN_INCLUDED_FRACTION) - getIncludedCount();
+    int shortfallCount = minIncludedCount - getIncludedCount();
     if (shortfallCount <= 0) {
       return;
     }
     // The query's own cost so far corrects an outdated estimate.
-    double nanosPerPartition = (double) group.getUsage().cpuNanos() / Math.max(1, getIncludedCount());
+    double nanosPerPartition =
+        (double) group.getUsage().cpuNanos() / Math.max(1, getIncludedCount());
     sample.reorderRemainder(
         query.state().placement(),
-        Math.min(PlannedSample.computeBlockSize(nanosPerPartition), Math.ceilDiv(shortfallCount, 2)),
+        Math.min(
+            PlannedSample.computeBlockSize(nanosPerPartition), Math.ceilDiv(shortfallCount, 2)),
         query.requester().getRandom());
     Set<Integer> lateNodeIds = new HashSet<>();
     for (int partitionIndex : group.getPending().toIndexes()) {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.rpc.simulation.SimulatedTransport;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +108,21 @@ class AdmissionFaultTest {
     assertThat(queries)
         .allMatch(query -> query.getIncludedCount() <= samplePercent * PARTITION_COUNT / 100)
         .anyMatch(query -> !query.getMissing(MissingReason.CUT_OFF).isEmpty());
+  }
+
+  @Test
+  void roundWithTooFewPartitionsContinuesPastItsOwnDeadline() {
+    SimulatedCluster cluster = createCluster(36);
+    cluster.configureBackends(backend -> backend.partitionNanos = _ -> ofMillis(700).toNanos());
+    long startNanos = cluster.simulation.getTimeNanos();
+    CompletableFuture<FragmentResult> round =
+        cluster
+            .dispatcher
+            .openQuery(cluster.state, "analyst", 100, startNanos + ofSeconds(3).toNanos())
+            .runFragment(PARTITIONED_FRAGMENT, startNanos + ofSeconds(1).toNanos());
+    assertThat(cluster.simulation.runUntil(round::isDone, ofSeconds(2))).isTrue();
+    assertThat(round.resultNow().includedPartitions().cardinality())
+        .isGreaterThanOrEqualTo(MIN_INCLUDED_COUNT);
   }
 
   /** The shorter timeout is that of the first of two rounds. */

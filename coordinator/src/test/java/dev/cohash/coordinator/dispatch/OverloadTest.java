@@ -86,6 +86,27 @@ class OverloadTest {
     assertThat(getIncludedShare(queries)).isEqualTo(1.0);
   }
 
+  /** One query in twelve is heavy, in its execution or in its merges. */
+  @ParameterizedTest(name = "merges take {1} ms")
+  @CsvSource({"40, 0", "200, 900"})
+  void heavyQueriesBelowCapacityCauseNoSampling(int lightQueriesPerSecond, int mergeMillis) {
+    setCapacity(lightQueriesPerSecond);
+    cluster.configureBackends(
+        backend -> {
+          backend.partitionRowCount = 1_000;
+          backend.mergeNanos =
+              task -> task.fragment().length > 1_000 ? mergeMillis * 1_000_000L : 0;
+        });
+    List<SimulatedQuery> heavy =
+        cluster.scheduleQueries(5.6 / 12, ofSeconds(100), _ -> "analyst", HEAVY_FRAGMENT);
+    List<SimulatedQuery> light =
+        cluster.scheduleQueries(
+            5.6 * 11 / 12, ofSeconds(100), _ -> "analyst", PARTITIONED_FRAGMENT);
+    cluster.simulation.runFor(ofSeconds(103));
+    assertThat(light).allMatch(query -> query.getIncludedCount() == PARTITION_COUNT);
+    assertThat(getIncludedShare(heavy)).isGreaterThan(0.97);
+  }
+
   @Test
   void oneSlowNodeDoesNotShrinkSamples() {
     setCapacity(40);
@@ -102,7 +123,7 @@ class OverloadTest {
     setCapacity(10);
     List<SimulatedQuery> queries = new ArrayList<>();
     for (int index = 0; index < 500; index++) {
-      long deadlineNanos = cluster.simulation.getTimeNanos() + ofSeconds(3).toNanos();
+      long deadlineNanos = cluster.simulation.getTimeNanos() + cluster.timeout.toNanos();
       DispatchedQuery runner = cluster.dispatcher.openExactQuery(cluster.state, "a", deadlineNanos);
       queries.add(cluster.submitOnlyRound(runner, PARTITIONED_FRAGMENT));
       cluster.simulation.runFor(Duration.ofMillis(10));
@@ -116,7 +137,8 @@ class OverloadTest {
   void smallestSamplesBeyondCapacityStillCompleteAtCapacity() {
     setCapacity(1);
     List<SimulatedQuery> queries =
-        cluster.scheduleQueries(200, ofSeconds(10), index -> "user" + index % 300, PARTITIONED_FRAGMENT);
+        cluster.scheduleQueries(
+            200, ofSeconds(10), index -> "user" + index % 300, PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(13));
     // The nodes can finish 80 smallest samples a second.
     assertThat(queries.stream().filter(query -> query.getIncludedCount() >= PARTITION_COUNT / 100))

@@ -31,6 +31,7 @@ final class SimulatedBackend implements QueryBackend {
   final Set<Integer> hangingPartitions = new HashSet<>();
   final Set<Integer> failingPartitions = new HashSet<>();
   ToLongFunction<Task> partitionNanos = _ -> 20_000;
+  ToLongFunction<Task> mergeNanos = _ -> 1_000_000;
   long partitionRowCount = 1_000;
 
   /** Results are padded to this size, as if every partition had the same large set of groups. */
@@ -71,7 +72,8 @@ final class SimulatedBackend implements QueryBackend {
   public CompletableFuture<byte[]> mergeResults(Task task, List<byte[]> results) {
     CompletableFuture<byte[]> future = new CompletableFuture<>();
     Batch merged = Batch.concatenateBatches(TYPES, results.stream().map(Batch::fromBytes).toList());
-    eventLoop.scheduleTask(Duration.ofMillis(1), () -> future.complete(encodeResult(merged)));
+    eventLoop.scheduleTask(
+        Duration.ofNanos(mergeNanos.applyAsLong(task)), () -> future.complete(merged.toBytes()));
     return future;
   }
 
@@ -95,9 +97,12 @@ final class SimulatedBackend implements QueryBackend {
     }
 
     @Override
-    public CompletableFuture<ChunkResult> executePartitions(int[] allIndexes, long[] allContentIds, Duration timeSlice) {
+    public CompletableFuture<ChunkResult> executePartitions(
+        int[] allIndexes, long[] allContentIds, Duration timeSlice) {
       long nanos = partitionNanos.applyAsLong(task);
-      int partitionCount = Math.clamp(Math.ceilDiv(timeSlice.toNanos(), Math.max(1, nanos)), 1, allContentIds.length);
+      int partitionCount =
+          Math.clamp(
+              Math.ceilDiv(timeSlice.toNanos(), Math.max(1, nanos)), 1, allContentIds.length);
       int[] partitionIndexes = Arrays.stream(allIndexes).limit(partitionCount).toArray();
       long[] contentIds = Arrays.copyOf(allContentIds, partitionCount);
       executionCount += partitionCount;
@@ -117,7 +122,8 @@ final class SimulatedBackend implements QueryBackend {
             }
             List<List<Long>> rows = new ArrayList<>();
             Arrays.stream(contentIds).forEach(contentId -> rows.add(List.of(contentId)));
-            return new ChunkResult(Batch.fromRows(TYPES, rows).toBytes(), partitionCount, nanos * partitionCount);
+            return new ChunkResult(
+                Batch.fromRows(TYPES, rows).toBytes(), partitionCount, nanos * partitionCount);
           });
     }
 

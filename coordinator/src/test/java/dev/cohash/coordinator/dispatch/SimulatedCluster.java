@@ -183,7 +183,9 @@ final class SimulatedCluster {
   }
 
   SimulatedQuery submitQuery(String user, double samplePercent, Fragment fragment) {
-    return submitOnlyRound(openQuery(user, samplePercent), fragment);
+    long deadlineNanos = simulation.getTimeNanos() + timeout.toNanos();
+    return submitOnlyRound(
+        dispatcher.openQuery(state, user, samplePercent, deadlineNanos), fragment);
   }
 
   /** Closes {@code runner} when the round ends. */

@@ -1,15 +1,15 @@
 package dev.cohash.engine.operator;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.collect.AbstractIterator;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The partitions that an execution starts before it is told to stop, and at least one. Every iterator
- * returns the same prefix. Whether a partition is in it does not depend on its own data.
+ * The partitions that an execution starts before it is told to stop, and at least one. Every
+ * iterator returns the same prefix. Whether a partition is in it does not depend on its own data.
  */
 public final class PartitionSequence implements Iterable<PartitionSnapshot> {
   private final List<PartitionSnapshot> partitions;

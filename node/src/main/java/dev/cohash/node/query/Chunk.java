@@ -1,9 +1,9 @@
 package dev.cohash.node.query;
 
-import java.util.Arrays;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.query.PartitionSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -88,6 +88,8 @@ final class LocalAttempt implements ResultSource {
   public void setRequired(PartitionSet partitions) {
     required = partitions;
     updateChunks();
+    // A poll after the deadline resumes the chunks that the deadline held back.
+    scheduler.submitTask(localTask);
   }
 
   @Override
@@ -121,6 +123,7 @@ final class LocalAttempt implements ResultSource {
     long cpuNanos = droppedCpuNanos + chunks.stream().mapToLong(chunk -> chunk.cpuNanos).sum();
     return new Progress(
         running,
+        getPartitions(State.FINISHED),
         stalled.intersectWith(required),
         unavailable,
         List.of(),
@@ -230,8 +233,7 @@ final class LocalAttempt implements ResultSource {
     if (!members.isEmpty()) {
       Chunk chunk =
           new Chunk(
-              Ints.toArray(members),
-              members.stream().mapToLong(this::getContentId).toArray());
+              Ints.toArray(members), members.stream().mapToLong(this::getContentId).toArray());
       executionCount += members.size();
       localTask.addChunk(chunk);
       subscribeToChunk(chunk);

@@ -1,8 +1,8 @@
 package dev.cohash.node.query;
 
-import dev.cohash.node.query.QueryBackend.ChunkResult;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.node.query.Chunk.State;
+import dev.cohash.node.query.QueryBackend.ChunkResult;
 import dev.cohash.node.query.QueryBackend.Execution;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
@@ -111,9 +111,15 @@ final class LocalTask {
     return getStartSlackNanos() > 0;
   }
 
-  /** Returns for how much longer partitions may start. */
+  /**
+   * Returns for how much longer partitions may start. A task that is still required after its
+   * deadline has too few partitions for an answer, and continues.
+   */
   private long getStartSlackNanos() {
-    return executionDeadlineNanos - minPartitionNanos - eventLoop.getTimeNanos();
+    long nowNanos = eventLoop.getTimeNanos();
+    return nowNanos - deadlineNanos > 0
+        ? TIME_SLICE_NANOS / 10
+        : executionDeadlineNanos - minPartitionNanos - nowNanos;
   }
 
   private Optional<Chunk> findQueuedChunk() {

@@ -1,7 +1,7 @@
 package dev.cohash.node.query;
 
-import java.time.Duration;
 import dev.cohash.rpc.query.Task;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +18,11 @@ public interface QueryBackend {
   /** The executions of one task, which share their lookups and are canceled together. */
   interface Execution {
     /**
-     * Executes partitions in order, and starts none but the first after {@code timeSlice}. It fails with {@code DATA_CORRUPTED} or {@code
-     * IO_ERROR} if one of them cannot be read.
+     * Executes partitions in order, and starts none but the first after {@code timeSlice}. It fails
+     * with {@code DATA_CORRUPTED} or {@code IO_ERROR} if one of them cannot be read.
      */
-    CompletableFuture<ChunkResult> executePartitions(int[] partitionIndexes, long[] contentIds, Duration timeSlice);
+    CompletableFuture<ChunkResult> executePartitions(
+        int[] partitionIndexes, long[] contentIds, Duration timeSlice);
 
     /** Returns whether an execution has processed rows since the previous call. */
     boolean pollActivity();

@@ -18,7 +18,6 @@ import dev.cohash.rpc.query.ResultSource;
 import dev.cohash.rpc.query.Usage;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -75,9 +74,7 @@ public final class QueryService {
       sendProgress(sender, poll, null);
     } else if (responders.size() >= MAX_ATTEMPT_COUNT) {
       // The requester fails over, or answers without these partitions.
-      PartitionSet none = PartitionSet.EMPTY;
-      sendProgress(
-          sender, poll, new Progress(none, none, poll.partitions(), List.of(), Usage.NONE));
+      sendProgress(sender, poll, Progress.createIdle(poll.partitions(), Usage.NONE));
     } else {
       responder =
           new PollResponder(

@@ -2,7 +2,6 @@ package dev.cohash.rpc.query;
 
 import dev.cohash.rpc.Address;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Function;
 
 /** A request for some partitions from one peer. It has one outstanding {@link Poll}. */
@@ -35,8 +34,7 @@ public final class Attempt {
     this.deadlineNanos = deadlineNanos;
     this.assignmentFactory = assignmentFactory;
     id = requester.getRandom().nextLong();
-    PartitionSet none = PartitionSet.EMPTY;
-    progress = new Progress(none, none, none, List.of(), new Usage(partitions.getCount(), 0, 0));
+    progress = Progress.createIdle(PartitionSet.EMPTY, new Usage(partitions.getCount(), 0, 0));
   }
 
   long getId() {
@@ -77,7 +75,7 @@ public final class Attempt {
   void sendNextPoll(long nowNanos) {
     // Shorter polls near the deadline bring the last finished partitions in time.
     long remainingMillis = Duration.ofNanos(deadlineNanos - nowNanos).toMillis();
-    long waitMillis = Math.clamp(remainingMillis / 4, MIN_WAIT_MILLIS, MAX_WAIT_MILLIS);
+    long waitMillis = Math.clamp(Math.abs(remainingMillis) / 4, MIN_WAIT_MILLIS, MAX_WAIT_MILLIS);
     sequenceNumber++;
     dueNanos = nowNanos + Duration.ofMillis(waitMillis).toNanos();
     retransmitDelayNanos = MIN_RETRANSMIT_NANOS;

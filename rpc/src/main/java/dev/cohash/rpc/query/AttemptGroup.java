@@ -110,6 +110,15 @@ public final class AttemptGroup {
         .intersectWith(getPending());
   }
 
+  /**
+   * Returns the required partitions that have been executed, whether or not a result has arrived.
+   */
+  public PartitionSet getFinished() {
+    return PartitionSet.collectUnion(activeAttempts, attempt -> attempt.getProgress().finished())
+        .intersectWith(required)
+        .plus(getIncluded());
+  }
+
   /** Starts an attempt, which {@code peer} aggregates if {@code layoutFactory} returns a layout. */
   public void startAttempt(
       Address peer,

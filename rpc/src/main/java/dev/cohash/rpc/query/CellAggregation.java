@@ -108,6 +108,7 @@ public final class CellAggregation implements ResultSource {
     }
     return new Progress(
         group.getRunning(),
+        group.getFinished(),
         stalled.plus(findSilentPartitions()),
         unavailable.getPartitions().intersectWith(group.getPending()),
         downNodeIds,

@@ -3,16 +3,24 @@ package dev.cohash.rpc.query;
 import java.util.List;
 
 /**
- * The state of the unfinished partitions of an attempt. Those in none of the sets are queued.
+ * The state of the undelivered partitions of an attempt. Those in none of the sets are queued.
  *
  * @param running partitions whose execution has started
+ * @param finished partitions whose result is being merged or has yet to be sent
  * @param stalled partitions that make no progress, for a reason other than a busy node
  * @param unavailable partitions that this attempt will never return
  * @param downNodeIds the members that an aggregator has stopped waiting for
  */
 public record Progress(
     PartitionSet running,
+    PartitionSet finished,
     PartitionSet stalled,
     PartitionSet unavailable,
     List<Integer> downNodeIds,
-    Usage usage) {}
+    Usage usage) {
+  /** Returns the progress of an attempt on which nothing runs. */
+  public static Progress createIdle(PartitionSet unavailable, Usage usage) {
+    PartitionSet none = PartitionSet.EMPTY;
+    return new Progress(none, none, none, unavailable, List.of(), usage);
+  }
+}
