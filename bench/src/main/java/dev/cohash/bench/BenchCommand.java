@@ -1,10 +1,10 @@
 package dev.cohash.bench;
 
-import dev.cohash.bench.overload.OverloadCommand;
 import dev.cohash.bench.coverage.CoverageCommand;
 import dev.cohash.bench.depth.DepthCommand;
 import dev.cohash.bench.depth.ScaleCommand;
 import dev.cohash.bench.load.LoadBenchCommand;
+import dev.cohash.bench.overload.OverloadCommand;
 import dev.cohash.bench.peak.CapacityCommand;
 import dev.cohash.bench.peak.LocalTarget;
 import dev.cohash.bench.peak.PeakOptions;

@@ -31,6 +31,10 @@ final class TreeDispatch implements Dispatch {
   /** The share of all partitions without which a query is refused. */
   private static final double MIN_INCLUDED_FRACTION = 0.01;
 
+  /** The speed at which the coordinator decodes, merges and estimates: 100 MB/s per core. */
+  private static final double FINAL_PLAN_BYTES_PER_NANO =
+      0.1 * Runtime.getRuntime().availableProcessors();
+
   private final QueryContext query;
   private final PlannedSample sample;
   private final FailureDetector detector;
@@ -42,12 +46,16 @@ final class TreeDispatch implements Dispatch {
   /** From this time on, the sample replaces stalled partitions as well as unavailable ones. */
   private final long stallDeadlineNanos;
 
-  /** From this time on, the round does not wait for a few partitions that are only stalled. */
+  /**
+   * From this time on, the round does not wait for a few partitions that are only stalled, and
+   * leaves a large result more time for the final plan.
+   */
   private final long earlyEndNanos;
 
   /** At this time, a sample that has not returned enough partitions for an answer gets others. */
   private final long shortfallCheckNanos;
 
+  private final long deadlineNanos;
   private final int minIncludedCount;
   private final int maxSampleSize;
   private PartitionSet requested = PartitionSet.EMPTY;
@@ -67,6 +75,7 @@ final class TreeDispatch implements Dispatch {
       Runnable listener) {
     this.query = query;
     this.sample = sample;
+    this.deadlineNanos = deadlineNanos;
     detector = query.requester().getDetector();
     long timeoutNanos = deadlineNanos - query.getTimeNanos();
     stallDeadlineNanos = query.getTimeNanos() + timeoutNanos / 4;
@@ -94,11 +103,18 @@ final class TreeDispatch implements Dispatch {
   @Override
   public boolean isFinished() {
     PartitionSet awaited = group.getPending().minus(unavailable.getPartitions());
-    return awaited.isEmpty()
-        || (query.getTimeNanos() - earlyEndNanos > 0
-            && 100 * awaited.getCount() < getIncludedCount()
-            && !hasTooFewPartitions()
-            && getStalled().minus(group.getRunning()).containsAll(awaited));
+    if (awaited.isEmpty()) {
+      return true;
+    }
+    long nowNanos = query.getTimeNanos();
+    if (nowNanos - earlyEndNanos <= 0 || hasTooFewPartitions()) {
+      return false;
+    }
+    boolean awaitsOnlyFewStalled =
+        100 * awaited.getCount() < getIncludedCount()
+            && getStalled().minus(group.getRunning()).containsAll(awaited);
+    return awaitsOnlyFewStalled
+        || group.getResultBytes() / FINAL_PLAN_BYTES_PER_NANO > deadlineNanos - nowNanos;
   }
 
   private PartitionSet getStalled() {

@@ -73,7 +73,8 @@ final class SimulatedBackend implements QueryBackend {
     CompletableFuture<byte[]> future = new CompletableFuture<>();
     Batch merged = Batch.concatenateBatches(TYPES, results.stream().map(Batch::fromBytes).toList());
     eventLoop.scheduleTask(
-        Duration.ofNanos(mergeNanos.applyAsLong(task)), () -> future.complete(merged.toBytes()));
+        Duration.ofNanos(mergeNanos.applyAsLong(task)),
+        () -> future.complete(encodeResult(merged)));
     return future;
   }
 
@@ -123,7 +124,7 @@ final class SimulatedBackend implements QueryBackend {
             List<List<Long>> rows = new ArrayList<>();
             Arrays.stream(contentIds).forEach(contentId -> rows.add(List.of(contentId)));
             return new ChunkResult(
-                Batch.fromRows(TYPES, rows).toBytes(), partitionCount, nanos * partitionCount);
+                encodeResult(Batch.fromRows(TYPES, rows)), partitionCount, nanos * partitionCount);
           });
     }
 

@@ -1,9 +1,5 @@
 package dev.cohash.node.query;
 
-import dev.cohash.engine.operator.PartitionSequence;
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -16,9 +12,13 @@ import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.engine.PreparedFragment;
+import dev.cohash.engine.operator.PartitionSequence;
 import dev.cohash.rpc.query.Task;
 import dev.cohash.storage.PartitionSnapshot;
 import dev.cohash.storage.ReplicaStore;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -98,9 +98,10 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     return submitComputation(
         () ->
             Engine.mergeResults(
-                fragments.getUnchecked(task).decodeMergeFragment(),
-                results.stream().map(Batch::fromBytes).toList(),
-                ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)).toPackedBytes(),
+                    fragments.getUnchecked(task).decodeMergeFragment(),
+                    results.stream().map(Batch::fromBytes).toList(),
+                    ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES))
+                .toPackedBytes(),
         byteCount < MAX_SMALL_MERGE_BYTES ? smallMergeWorker : mergeWorkers);
   }
 
@@ -187,7 +188,8 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
               snapshots.add(getSnapshot(partitionIndexes[index], contentIds[index]));
             }
             long endNanos = System.nanoTime() + timeSlice.toNanos();
-PartitionSequence slice = new PartitionSequence(snapshots, () -> System.nanoTime() - endNanos > 0);
+            PartitionSequence slice =
+                new PartitionSequence(snapshots, () -> System.nanoTime() - endNanos > 0);
             Supplier<PreparedFragment> fragment =
                 snapshots.size() <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared;
             Batch rows = store.readSnapshots(() -> fragment.get().execute(slice));

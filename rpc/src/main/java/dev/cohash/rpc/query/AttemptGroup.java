@@ -83,6 +83,11 @@ public final class AttemptGroup {
     return results.getResults();
   }
 
+  /** Returns the memory that the results need once they are decoded. */
+  public long getResultBytes() {
+    return results.getByteCount();
+  }
+
   public @Nullable RemoteError getError() {
     return error;
   }
