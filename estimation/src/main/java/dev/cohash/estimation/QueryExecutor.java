@@ -22,10 +22,11 @@ import dev.cohash.estimation.round.RoundResult;
 import dev.cohash.estimation.round.RoundScheduler;
 import dev.cohash.estimation.round.Stage;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Runs planned queries and labels their answers. */
@@ -137,31 +138,22 @@ public final class QueryExecutor {
     }
   }
 
-  /** A partition is included only if every round counted it. */
+  /**
+   * The label describes the fragment that included the fewest partitions. Each fragment is
+   * estimated from its own partitions, so it does not matter how many of them the fragments have in
+   * common.
+   */
   private AnswerLabel createLabel(List<RoundResult> rounds, boolean groupsPossiblyMissing) {
     int partitionCount = environment.catalog().partitionCount();
-    BitSet included = new BitSet();
-    included.set(0, partitionCount);
-    Map<MissingReason, Integer> missingCounts = new EnumMap<>(MissingReason.class);
-    for (RoundResult round : rounds) {
-      if (round.isPartitioned()) {
-        round
-            .result()
-            .missingPartitions()
-            .forEach(
-                (reason, partitions) ->
-                    missingCounts.merge(
-                        reason,
-                        (int) partitions.stream().filter(included::get).count(),
-                        Integer::sum));
-        included.and(round.result().includedPartitions());
-      }
-    }
-    missingCounts.values().removeIf(count -> count == 0);
+    Optional<RoundStatistics> smallest =
+        rounds.stream()
+            .filter(RoundResult::isPartitioned)
+            .map(QueryExecutor::summarizeRound)
+            .min(Comparator.comparingInt(RoundStatistics::includedPartitionCount));
     return new AnswerLabel(
-        included.cardinality(),
+        smallest.map(RoundStatistics::includedPartitionCount).orElse(partitionCount),
         partitionCount,
-        missingCounts,
+        smallest.map(RoundStatistics::missingPartitionCounts).orElse(Map.of()),
         environment.manifest().loadVersion(),
         environment.versionStatus(),
         groupsPossiblyMissing || environment.versionStatus().incompletePartitionCount() > 0);

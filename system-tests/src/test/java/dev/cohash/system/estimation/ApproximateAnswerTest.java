@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -95,6 +96,22 @@ final class ApproximateAnswerTest {
             Map.of(MissingReason.DOWN, createSet(1, 2), MissingReason.LATE, createSet(3)));
     assertThat(requireNonNull(answer.label()).formatNotice())
         .startsWith("approximate answer: 197 of 200 partitions at load version 1 (2 down, 1 late)");
+  }
+
+  @Test
+  void labelStatesTheSmallestOfDisjointSamples() {
+    Iterator<BitSet> missing =
+        List.of(
+                createSet(IntStream.range(10, PARTITION_COUNT).toArray()),
+                createSet(IntStream.range(0, PARTITION_COUNT - 4).toArray()))
+            .iterator();
+    Answer answer =
+        warehouse.executeRounds(
+            "SELECT count(*) FROM orders WHERE amount > (SELECT avg(amount) FROM orders)",
+            AnswerMode.BEST_EFFORT,
+            () -> Map.of(MissingReason.LATE, missing.next()));
+    assertThat(requireNonNull(answer.label()).formatNotice())
+        .startsWith("approximate answer: 4 of 200 partitions at load version 1 (196 late)");
   }
 
   @Test

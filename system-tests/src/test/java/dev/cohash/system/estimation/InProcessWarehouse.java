@@ -67,6 +67,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -206,8 +207,13 @@ final class InProcessWarehouse implements AutoCloseable {
   }
 
   Answer executeQuery(String sql, AnswerMode mode, Map<MissingReason, BitSet> missing) {
+    return executeRounds(sql, mode, () -> missing);
+  }
+
+  /** {@code missing} is called once for each fragment. */
+  Answer executeRounds(String sql, AnswerMode mode, Supplier<Map<MissingReason, BitSet>> missing) {
     FragmentRunner runner =
-        (fragment, _) -> CompletableFuture.completedFuture(runFragment(fragment, missing));
+        (fragment, _) -> CompletableFuture.completedFuture(runFragment(fragment, missing.get()));
     long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(10);
     return QueryExecutor.executeQuery(
         planQuery(sql),
