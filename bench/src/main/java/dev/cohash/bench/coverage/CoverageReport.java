@@ -152,7 +152,7 @@ public final class CoverageReport {
     addShare(table, "answers within ±5%, %", tally -> tally.getShareWithin(USEFUL_HALF_WIDTH));
     addRow(
         table,
-        "groups absent without a flag or shown as zero",
+        "groups unflagged or shown as zero; wrong labels",
         level -> combineTallies(level).getViolations().size());
     addShare(table, "coverage of possibly missing rows, %", CoverageTally::getMissingRowCoverage);
     addShare(table, "present rows that are wrong, %", CoverageTally::getWrongPresentShare);

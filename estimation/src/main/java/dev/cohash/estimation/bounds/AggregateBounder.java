@@ -4,7 +4,6 @@ import static dev.cohash.common.expression.Expressions.createAnd;
 import static dev.cohash.common.expression.Expressions.createBigint;
 import static dev.cohash.common.expression.Expressions.createCoalesce;
 import static dev.cohash.common.expression.Expressions.createDouble;
-import static dev.cohash.common.expression.Expressions.createIsNull;
 import static dev.cohash.common.expression.Expressions.createNot;
 import static dev.cohash.common.expression.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
@@ -15,7 +14,6 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
@@ -36,7 +34,6 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +64,7 @@ public final class AggregateBounder {
   private final Map<Expression, BoundedValue> values = new LinkedHashMap<>();
   private final ProjectionBuilder inputColumns;
   private final List<UnaryOperator<PlanNode>> inputWindows = new ArrayList<>();
+  private final UnseenGroups unseenGroups;
   private final RowState rowState;
   private final RowState groupState;
 
@@ -80,6 +78,7 @@ public final class AggregateBounder {
     this.aggregate = aggregate;
     this.input = input;
     this.context = context;
+    unseenGroups = new UnseenGroups(aggregate, input, context);
     inputColumns = new ProjectionBuilder(context);
     List<Expression> certainties = new ArrayList<>();
     for (Variable key : aggregate.keys()) {
@@ -92,7 +91,8 @@ public final class AggregateBounder {
     hasCertainKeys = inputColumns.bindExpression(createAnd(certainties));
     rowState = inputColumns.bindState(input.state().restrictRows(Literal.TRUE, hasCertainKeys));
     Reduction reduction =
-        new Reduction(this::reduceTerm, rowState, input.unseenRows(), findExclusions());
+        new Reduction(
+            this::reduceTerm, rowState, input.unseenRows(), unseenGroups.findExclusions());
     groupState =
         aggregate.keys().isEmpty() || rowState.isCertain()
             ? RowState.CERTAIN
@@ -144,64 +144,16 @@ public final class AggregateBounder {
     RowState state = columns.bindState(groupState);
     List<UnseenRows> unseenRows = new ArrayList<>();
     if (!aggregate.keys().isEmpty()) {
-      input.unseenRows().forEach(rows -> unseenRows.add(aggregateUnseenRows(rows)));
+      input.unseenRows().forEach(rows -> unseenRows.add(unseenGroups.aggregateUnseenRows(rows)));
       if (!hasCertainKeys.equals(Literal.TRUE)) {
-        describeRegroupedRows().ifPresent(unseenRows::add);
+        unseenGroups
+            .describeRegroupedRows(
+                Plans.createFilter(
+                    inputColumns.buildPlan(input.node()), negatePredicate(hasCertainKeys)))
+            .ifPresent(unseenRows::add);
       }
     }
     return new BoundedPlan(columns.buildPlan(node), boundValues, state, unseenRows, List.of());
-  }
-
-  /**
-   * Describes the groups that the true keys of the rows may form, and the estimated keys do not.
-   */
-  private Optional<UnseenRows> describeRegroupedRows() {
-    UnseenRows groups = UnseenRows.UNKNOWN;
-    if (context.canExecute()) {
-      PlanNode rows =
-          Plans.createFilter(inputColumns.buildPlan(input.node()), negatePredicate(hasCertainKeys));
-      long rowCount = context.countRows(rows, Literal.TRUE);
-      if (rowCount == 0) {
-        return Optional.empty();
-      }
-      Map<Expression, Range> ranges =
-          RangeEvaluator.measureRanges(
-              input.replaceNode(rows).replaceUnseenRows(List.of()),
-              List.copyOf(Plans.getReferencedVariables(aggregate)),
-              context);
-      groups =
-          aggregateUnseenRows(
-              new UnseenRows(ranges, UnseenRows.Frequency.createLimited((double) rowCount), null));
-    }
-    // The bounds of the seen groups already allow for these rows, so a new group is not expected.
-    return Optional.of(
-        context.requiresHardBounds()
-            ? groups
-            : groups.replaceFrequency(UnseenRows.Frequency.createLimited(0)));
-  }
-
-  /**
-   * A branch of a UnionAll that is grouped by the same keys has one row per group, so a group that
-   * has a seen row from that branch has no unseen one.
-   */
-  private Map<UnseenRows, Expression> findExclusions() {
-    IdentityHashMap<UnseenRows, Expression> exclusions = new IdentityHashMap<>();
-    for (UnseenRows rows : input.unseenRows()) {
-      UnseenRows.Branch branch = rows.branch();
-      if (branch != null
-          && aggregate.input() instanceof PlanNode.UnionAll union
-          && !rows.frequency().isSample()) {
-        PlanNode branchPlan = union.inputs().get(branch.index());
-        List<Variable> branchKeys =
-            aggregate.keys().stream()
-                .map(key -> branchPlan.getOutputs().get(union.outputs().indexOf(key)))
-                .toList();
-        if (context.isUnique(branchPlan, branchKeys)) {
-          exclusions.put(rows, isEqual(branch.column(), createBigint(branch.index())));
-        }
-      }
-    }
-    return exclusions;
   }
 
   private BoundedValue boundCall(AggregateCall call, Reduction reduction) {
@@ -443,29 +395,5 @@ public final class AggregateBounder {
             "side", side == Reduction.Side.ESTIMATE ? output.type() : DataType.DOUBLE);
     placeholders.add(new Placeholder(placeholder, output, side));
     return placeholder;
-  }
-
-  /** Returns the groups that consist only of {@code rows}. */
-  private UnseenRows aggregateUnseenRows(UnseenRows rows) {
-    Map<Expression, Range> ranges = new HashMap<>();
-    aggregate.keys().forEach(key -> ranges.put(key, rows.getRange(key)));
-    double count = Math.max(1, rows.frequency().maxCount());
-    for (AggregateCall call : aggregate.calls()) {
-      Expression argument = Reduction.getAggregatedValue(call.arguments(), call.filter());
-      Range range = rows.getRange(argument);
-      ranges.put(
-          call.output(),
-          switch (call.function()) {
-            case COUNT -> new Range(0, count);
-            case SUM -> range.isEmpty() ? range : range.spanRange(range.scaleRange(count));
-            default -> range;
-          });
-      ranges.put(
-          createIsNull(call.output()),
-          call.function() == AggregateFunction.COUNT
-              ? Range.ZERO
-              : rows.getRange(createIsNull(argument)));
-    }
-    return new UnseenRows(ranges, rows.frequency().dropSample(), null);
   }
 }

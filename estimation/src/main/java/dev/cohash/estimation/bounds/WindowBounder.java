@@ -1,6 +1,5 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createAnd;
 import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.common.expression.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
@@ -15,7 +14,6 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
@@ -32,11 +30,9 @@ import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 
 /** Bounds the window functions of one Window. */
@@ -108,51 +104,9 @@ final class WindowBounder {
             input.state().limitDeviations(PLUS_INFINITY),
             input.unseenRows(),
             List.of());
-    return input.unseenRows().isEmpty() || !context.canExecute() ? result : boundUnseenRows(result);
-  }
-
-  /**
-   * Bounds the functions in the unseen rows, so that for example a filter on a rank excludes them.
-   */
-  private BoundedPlan boundUnseenRows(BoundedPlan result) {
-    Map<Expression, Range> inputRanges =
-        RangeEvaluator.measureRanges(input, window.input().getOutputs(), context);
-    List<UnseenRows> unseenRows = new ArrayList<>();
-    for (UnseenRows rows : input.unseenRows()) {
-      double precedingCount = 0;
-      if (window.partitionBy().isEmpty() && !window.orderBy().isEmpty()) {
-        SortKey key = window.orderBy().getFirst();
-        Expression latest = PrecedingRows.getLatestPosition(key, input.getValue(key.variable()));
-        precedingCount =
-            (double)
-                context.countRows(
-                    input.node(),
-                    createAnd(
-                        input.state().certain(),
-                        isLess(latest, createDouble(rows.getEarliestPosition(key)))));
-      }
-      Map<Variable, Range> ranges = new HashMap<>();
-      for (WindowCall call : window.calls()) {
-        ranges.put(call.output(), getUnseenRange(call, precedingCount, inputRanges));
-      }
-      unseenRows.add(rows.addRanges(ranges));
-    }
-    return result.replaceUnseenRows(unseenRows);
-  }
-
-  private static Range getUnseenRange(
-      WindowCall call, double precedingCount, Map<Expression, Range> inputRanges) {
-    IntFunction<Range> argument =
-        index -> RangeEvaluator.evaluateRange(call.arguments().get(index), inputRanges);
-    return switch (call.function()) {
-      case RANK, ROW_NUMBER -> new Range(precedingCount + 1, Double.POSITIVE_INFINITY);
-      case DENSE_RANK, COUNT -> new Range(0, Double.POSITIVE_INFINITY);
-      case PERCENT_RANK, CUME_DIST -> new Range(0, 1);
-      case NTILE -> new Range(1, argument.apply(0).high());
-      case LAG, LEAD -> argument.apply(0).spanRange(argument.apply(2));
-      case FIRST_VALUE, LAST_VALUE, NTH_VALUE, MIN, MAX -> argument.apply(0);
-      case SUM -> argument.apply(0).spanRange(Range.ZERO).scaleRange(Double.POSITIVE_INFINITY);
-    };
+    return input.unseenRows().isEmpty() || !context.canExecute()
+        ? result
+        : result.replaceUnseenRows(new UnseenWindowRows(window, input, context).boundUnseenRows());
   }
 
   private BoundedValue boundCall(WindowCall call) {

@@ -2,38 +2,23 @@ package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.expression.Expressions.createBigint;
 import static dev.cohash.common.expression.Expressions.createCoalesce;
-import static dev.cohash.common.expression.Expressions.createDouble;
-import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
-import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
-import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
-import dev.cohash.common.plan.PartitionAttribute;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.Reduction;
-import dev.cohash.estimation.bounds.ValueEncoding;
-import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * as a <em>value set</em>, grouped also by that value; set 0 holds the other calls.
  */
 public final class AggregateDecomposition {
-  /** Squares of doubles outside this range would raise an overflow or underflow error. */
-  private static final double MAX_MAGNITUDE = 1e100;
-
   /** A column that merges: {@code partial} on the nodes, and {@code output} in the final result. */
   private record MergedColumn(Variable output, Variable partial, AggregateFunction mergeFunction) {}
 
@@ -344,82 +326,26 @@ public final class AggregateDecomposition {
       Map<Variable, Variable> partitionValues,
       MomentDesign design,
       List<AggregateCall> calls) {
-    List<PartitionAttribute> attributes = new ArrayList<>();
-    Expression isOutlier = Literal.FALSE;
-    if (!design.outliers().all().isEmpty()) {
-      attributes.add(
-          new PartitionAttribute.PartitionIndex(
-              variables.createVariable("partition", DataType.INTEGER)));
-      List<Expression> operands = new ArrayList<>(List.of(attributes.getFirst().output()));
-      design.outliers().all().stream()
-          .forEach(partition -> operands.add(new Literal(DataType.INTEGER, (long) partition)));
-      isOutlier = new Call(DataType.BOOLEAN, ScalarFunction.IN, operands);
-    }
-    Map<Covariate, Variable> covariates = new HashMap<>();
-    Map<Variable, Variable> scaledValues = new HashMap<>();
-    List<Assignment> assignments = new ArrayList<>();
+    MomentColumns moments =
+        new MomentColumns(
+            design,
+            variables,
+            (output, function, term) -> addColumn(calls, output, function, term, null));
     for (AggregateCall call : partitionCalls) {
-      if (getMergeFunction(call.function()) != AggregateFunction.SUM
-          || (call.output().equals(rowCount) && !aggregate.calls().contains(call))) {
-        continue;
+      if (getMergeFunction(call.function()) == AggregateFunction.SUM
+          && (!call.output().equals(rowCount) || aggregate.calls().contains(call))) {
+        measures.put(
+            call.output(),
+            moments.addMeasure(call, requireNonNull(partitionValues.get(call.output()))));
       }
-      Expression encoded = encodeSafely(requireNonNull(partitionValues.get(call.output())));
-      Variable value = variables.createVariable("y", DataType.DOUBLE);
-      assignments.add(new Assignment(value, keepWhere(negatePredicate(isOutlier), encoded)));
-      scaledValues.put(call.output(), value);
-      Covariate covariate = design.getCovariate(call.output());
-      Variable size =
-          covariates.computeIfAbsent(
-              covariate, _ -> variables.createVariable("x", DataType.DOUBLE));
-      measures.put(
-          call.output(),
-          new Measure(
-              call.output(),
-              covariate,
-              addMoment(calls, "yy", AggregateFunction.SUM, createProduct(value, value)),
-              addMoment(calls, "xy", AggregateFunction.SUM, createProduct(size, value)),
-              addMoment(
-                  calls,
-                  "max_y",
-                  AggregateFunction.MAX,
-                  call.function() == AggregateFunction.COUNT
-                      ? value
-                      : applyFunction(ScalarFunction.ABS, value)),
-              design.outliers().all().isEmpty()
-                  ? null
-                  : addMoment(
-                      calls, "outlier_y", AggregateFunction.SUM, keepWhere(isOutlier, encoded))));
     }
-    design.smoothExpressions().forEach(expression -> addProducts(expression, scaledValues, calls));
+    products.putAll(moments.addProducts());
     Expression hasRows =
         rowCount == null
             ? null
             : isLess(createBigint(0), requireNonNull(partitionValues.get(rowCount)));
     addColumn(calls, support, AggregateFunction.COUNT, null, hasRows);
-    covariates.forEach((covariate, output) -> attributes.add(covariate.createAttribute(output)));
-    return Plans.appendAssignments(new PlanNode.ForEachPartition(local, attributes), assignments);
-  }
-
-  private void addProducts(
-      Expression expression, Map<Variable, Variable> scaledValues, List<AggregateCall> calls) {
-    for (Set<Variable> pair : Sets.combinations(Expressions.getVariables(expression), 2)) {
-      Expression[] factors = pair.stream().map(scaledValues::get).toArray(Expression[]::new);
-      products.computeIfAbsent(
-          Set.copyOf(pair),
-          _ ->
-              addMoment(
-                  calls,
-                  "yz",
-                  AggregateFunction.SUM,
-                  applyFunction(ScalarFunction.MULTIPLY, factors)));
-    }
-  }
-
-  private Variable addMoment(
-      List<AggregateCall> calls, String name, AggregateFunction function, Expression term) {
-    Variable output = variables.createVariable(name, DataType.DOUBLE);
-    addColumn(calls, output, function, term, null);
-    return output;
+    return moments.readPartitions(local);
   }
 
   private void addColumn(
@@ -439,18 +365,6 @@ public final class AggregateDecomposition {
             filter,
             List.of()));
     columns.add(new MergedColumn(output, partial, getMergeFunction(function)));
-  }
-
-  private static Expression encodeSafely(Variable value) {
-    Expression encoded = ValueEncoding.encodeExpression(value);
-    if (!value.type().kind().isFloatingPoint()) {
-      return encoded;
-    }
-    Expression magnitude = applyFunction(ScalarFunction.ABS, encoded);
-    return selectCase(
-        isLess(magnitude, createDouble(1 / MAX_MAGNITUDE)),
-        ZERO,
-        selectCase(isLess(createDouble(MAX_MAGNITUDE), magnitude), PLUS_INFINITY, encoded));
   }
 
   private static AggregateFunction getMergeFunction(AggregateFunction function) {

@@ -1,0 +1,96 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createBigint;
+import static dev.cohash.common.expression.Expressions.createIsNull;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The groups of an Aggregate over uncertain rows that its seen rows do not form. */
+record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingContext context) {
+  /** Returns the groups that consist only of {@code rows}. */
+  UnseenRows aggregateUnseenRows(UnseenRows rows) {
+    Map<Expression, Range> ranges = new HashMap<>();
+    aggregate.keys().forEach(key -> ranges.put(key, rows.getRange(key)));
+    double count = Math.max(1, rows.frequency().maxCount());
+    for (AggregateCall call : aggregate.calls()) {
+      Expression argument = Reduction.getAggregatedValue(call.arguments(), call.filter());
+      Range range = rows.getRange(argument);
+      ranges.put(
+          call.output(),
+          switch (call.function()) {
+            case COUNT -> new Range(0, count);
+            case SUM -> range.isEmpty() ? range : range.spanRange(range.scaleRange(count));
+            default -> range;
+          });
+      ranges.put(
+          createIsNull(call.output()),
+          call.function() == AggregateFunction.COUNT
+              ? Range.ZERO
+              : rows.getRange(createIsNull(argument)));
+    }
+    return new UnseenRows(ranges, rows.frequency().dropSample(), null);
+  }
+
+  /**
+   * Describes the groups that the true keys of {@code rows} may form, and their estimated keys do
+   * not.
+   */
+  Optional<UnseenRows> describeRegroupedRows(PlanNode rows) {
+    UnseenRows groups = UnseenRows.UNKNOWN;
+    if (context.canExecute()) {
+      long rowCount = context.countRows(rows, Literal.TRUE);
+      if (rowCount == 0) {
+        return Optional.empty();
+      }
+      Map<Expression, Range> ranges =
+          RangeEvaluator.measureRanges(
+              input.replaceNode(rows).replaceUnseenRows(List.of()),
+              List.copyOf(Plans.getReferencedVariables(aggregate)),
+              context);
+      groups =
+          aggregateUnseenRows(
+              new UnseenRows(ranges, UnseenRows.Frequency.createLimited((double) rowCount), null));
+    }
+    // The bounds of the seen groups already allow for these rows, so a new group is not expected.
+    return Optional.of(
+        context.requiresHardBounds()
+            ? groups
+            : groups.replaceFrequency(UnseenRows.Frequency.createLimited(0)));
+  }
+
+  /**
+   * A branch of a UnionAll that is grouped by the same keys has one row per group, so a group that
+   * has a seen row from that branch has no unseen one.
+   */
+  Map<UnseenRows, Expression> findExclusions() {
+    IdentityHashMap<UnseenRows, Expression> exclusions = new IdentityHashMap<>();
+    for (UnseenRows rows : input.unseenRows()) {
+      UnseenRows.Branch branch = rows.branch();
+      if (branch != null
+          && aggregate.input() instanceof PlanNode.UnionAll union
+          && !rows.frequency().isSample()) {
+        PlanNode branchPlan = union.inputs().get(branch.index());
+        List<Variable> branchKeys =
+            aggregate.keys().stream()
+                .map(key -> branchPlan.getOutputs().get(union.outputs().indexOf(key)))
+                .toList();
+        if (context.isUnique(branchPlan, branchKeys)) {
+          exclusions.put(rows, isEqual(branch.column(), createBigint(branch.index())));
+        }
+      }
+    }
+    return exclusions;
+  }
+}

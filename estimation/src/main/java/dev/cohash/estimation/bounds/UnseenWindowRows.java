@@ -1,0 +1,63 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/** The values of the functions of a Window in the unseen rows of its materialized input. */
+record UnseenWindowRows(PlanNode.Window window, BoundedPlan input, BoundingContext context) {
+  /**
+   * Bounds the functions in the unseen rows, so that for example a filter on a rank excludes them.
+   */
+  List<UnseenRows> boundUnseenRows() {
+    Map<Expression, Range> inputRanges =
+        RangeEvaluator.measureRanges(input, window.input().getOutputs(), context);
+    List<UnseenRows> unseenRows = new ArrayList<>();
+    for (UnseenRows rows : input.unseenRows()) {
+      double precedingCount = 0;
+      if (window.partitionBy().isEmpty() && !window.orderBy().isEmpty()) {
+        SortKey key = window.orderBy().getFirst();
+        Expression latest = PrecedingRows.getLatestPosition(key, input.getValue(key.variable()));
+        precedingCount =
+            (double)
+                context.countRows(
+                    input.node(),
+                    createAnd(
+                        input.state().certain(),
+                        isLess(latest, createDouble(rows.getEarliestPosition(key)))));
+      }
+      Map<Variable, Range> ranges = new HashMap<>();
+      for (WindowCall call : window.calls()) {
+        ranges.put(call.output(), getUnseenRange(call, precedingCount, inputRanges));
+      }
+      unseenRows.add(rows.addRanges(ranges));
+    }
+    return unseenRows;
+  }
+
+  private static Range getUnseenRange(
+      WindowCall call, double precedingCount, Map<Expression, Range> inputRanges) {
+    IntFunction<Range> argument =
+        index -> RangeEvaluator.evaluateRange(call.arguments().get(index), inputRanges);
+    return switch (call.function()) {
+      case RANK, ROW_NUMBER -> new Range(precedingCount + 1, Double.POSITIVE_INFINITY);
+      case DENSE_RANK, COUNT -> new Range(0, Double.POSITIVE_INFINITY);
+      case PERCENT_RANK, CUME_DIST -> new Range(0, 1);
+      case NTILE -> new Range(1, argument.apply(0).high());
+      case LAG, LEAD -> argument.apply(0).spanRange(argument.apply(2));
+      case FIRST_VALUE, LAST_VALUE, NTH_VALUE, MIN, MAX -> argument.apply(0);
+      case SUM -> argument.apply(0).spanRange(Range.ZERO).scaleRange(Double.POSITIVE_INFINITY);
+    };
+  }
+}

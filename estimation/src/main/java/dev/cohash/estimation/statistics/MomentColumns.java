@@ -1,0 +1,144 @@
+package dev.cohash.estimation.statistics;
+
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+
+import com.google.common.collect.Sets;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.expression.VariableAllocator;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.PartitionAttribute;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.manifest.Covariate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Builds the aggregates that reduce the per-partition values of totals to their moments. */
+final class MomentColumns {
+  /** Squares of doubles outside this range would raise an overflow or underflow error. */
+  private static final double MAX_MAGNITUDE = 1e100;
+
+  /** Receives each column, which is {@code function(term)} over the partitions. */
+  interface ColumnSink {
+    void addColumn(Variable output, AggregateFunction function, Expression term);
+  }
+
+  private final MomentDesign design;
+  private final VariableAllocator variables;
+  private final ColumnSink sink;
+  private final Expression isOutlier;
+  private final List<PartitionAttribute> attributes = new ArrayList<>();
+  private final List<Assignment> assignments = new ArrayList<>();
+  private final Map<Covariate, Variable> covariates = new HashMap<>();
+
+  /** For each total, its value in a partition as a double; NULL in an outlier partition. */
+  private final Map<Variable, Variable> scaledValues = new HashMap<>();
+
+  MomentColumns(MomentDesign design, VariableAllocator variables, ColumnSink sink) {
+    this.design = design;
+    this.variables = variables;
+    this.sink = sink;
+    isOutlier = design.outliers().all().isEmpty() ? Literal.FALSE : createOutlierTest();
+  }
+
+  /** Adds the moments of {@code call}, whose result in one partition is {@code partitionValue}. */
+  Measure addMeasure(AggregateCall call, Variable partitionValue) {
+    Expression encoded = encodeSafely(partitionValue);
+    Variable value = variables.createVariable("y", DataType.DOUBLE);
+    assignments.add(new Assignment(value, keepWhere(negatePredicate(isOutlier), encoded)));
+    scaledValues.put(call.output(), value);
+    Covariate covariate = design.getCovariate(call.output());
+    Variable size = covariates.computeIfAbsent(covariate, this::addAttribute);
+    Expression magnitude =
+        call.function() == AggregateFunction.COUNT
+            ? value
+            : applyFunction(ScalarFunction.ABS, value);
+    return new Measure(
+        call.output(),
+        covariate,
+        addMoment("yy", AggregateFunction.SUM, createProduct(value, value)),
+        addMoment("xy", AggregateFunction.SUM, createProduct(size, value)),
+        addMoment("max_y", AggregateFunction.MAX, magnitude),
+        design.outliers().all().isEmpty()
+            ? null
+            : addMoment("outlier_y", AggregateFunction.SUM, keepWhere(isOutlier, encoded)));
+  }
+
+  /**
+   * Adds, after all measures, the sum of products of each pair of totals in a smooth expression.
+   */
+  Map<Set<Variable>, Variable> addProducts() {
+    Map<Set<Variable>, Variable> products = new HashMap<>();
+    for (Expression expression : design.smoothExpressions()) {
+      for (Set<Variable> pair : Sets.combinations(Expressions.getVariables(expression), 2)) {
+        Expression[] factors = pair.stream().map(scaledValues::get).toArray(Expression[]::new);
+        products.computeIfAbsent(
+            Set.copyOf(pair),
+            _ ->
+                addMoment(
+                    "yz", AggregateFunction.SUM, applyFunction(ScalarFunction.MULTIPLY, factors)));
+      }
+    }
+    return products;
+  }
+
+  /**
+   * Returns the rows of {@code local} in all partitions, with the variables that the terms read.
+   */
+  PlanNode readPartitions(PlanNode local) {
+    return Plans.appendAssignments(new PlanNode.ForEachPartition(local, attributes), assignments);
+  }
+
+  private Expression createOutlierTest() {
+    Variable index = variables.createVariable("partition", DataType.INTEGER);
+    attributes.add(new PartitionAttribute.PartitionIndex(index));
+    List<Expression> operands = new ArrayList<>(List.of(index));
+    design.outliers().all().stream()
+        .forEach(partition -> operands.add(new Literal(DataType.INTEGER, (long) partition)));
+    return new Call(DataType.BOOLEAN, ScalarFunction.IN, operands);
+  }
+
+  private Variable addAttribute(Covariate covariate) {
+    Variable output = variables.createVariable("x", DataType.DOUBLE);
+    attributes.add(covariate.createAttribute(output));
+    return output;
+  }
+
+  private Variable addMoment(String name, AggregateFunction function, Expression term) {
+    Variable output = variables.createVariable(name, DataType.DOUBLE);
+    sink.addColumn(output, function, term);
+    return output;
+  }
+
+  private static Expression encodeSafely(Variable value) {
+    Expression encoded = ValueEncoding.encodeExpression(value);
+    if (!value.type().kind().isFloatingPoint()) {
+      return encoded;
+    }
+    Expression magnitude = applyFunction(ScalarFunction.ABS, encoded);
+    return selectCase(
+        isLess(magnitude, createDouble(1 / MAX_MAGNITUDE)),
+        ZERO,
+        selectCase(isLess(createDouble(MAX_MAGNITUDE), magnitude), PLUS_INFINITY, encoded));
+  }
+}
