@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>cohash-cli</artifactId>
-  <description>The cohash command and the local cluster launcher.</description>
+  <description>The cohash command, with its SQL shell and file loader.</description>
 
   <dependencies>
     <dependency>
@@ -28,6 +28,10 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

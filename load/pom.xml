@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.cohash</groupId>
-      <artifactId>cohash-engine</artifactId>
+      <artifactId>cohash-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
