@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -121,7 +122,11 @@ final class ClusterCommand {
       description = "Starts processes that were killed, with or without their data directory.")
   void startProcesses(
       @Mixin DirectoryOption directory,
-      @Parameters(arity = "1..*", paramLabel = "ID") List<String> processIds)
+      @Parameters(
+              arity = "1..*",
+              paramLabel = "ID",
+              description = "Such as node-7 or coordinator-0.")
+          List<String> processIds)
       throws IOException {
     LocalCluster cluster = directory.openCluster();
     List<String> startedIds = cluster.startProcesses(processIds);
@@ -147,7 +152,9 @@ final class ClusterCommand {
   }
 
   @Command(name = "add-nodes", description = "Starts further nodes; replicas then move to them.")
-  void addNodes(@Mixin DirectoryOption directory, @Parameters(paramLabel = "COUNT") int nodeCount)
+  void addNodes(
+      @Mixin DirectoryOption directory,
+      @Parameters(paramLabel = "COUNT", showDefaultValue = Visibility.NEVER) int nodeCount)
       throws IOException {
     checkArgument(nodeCount > 0, "the node count is %s, not positive", nodeCount);
     directory.openCluster().addNodes(nodeCount).forEach(id -> getOutput().println(id + " joined"));
@@ -158,7 +165,7 @@ final class ClusterCommand {
       description = "Moves a node's replicas to other nodes, then stops it.")
   void removeNode(
       @Mixin DirectoryOption directory,
-      @Parameters(paramLabel = "ID") String processId,
+      @Parameters(paramLabel = "ID", description = "Such as node-7.") String processId,
       @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "3600")
           int timeoutSeconds)
       throws IOException {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import javax.net.ssl.SSLContext;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -21,25 +22,43 @@ import picocli.CommandLine.Option;
 final class CoordinatorCommand implements Callable<Integer> {
   @Mixin private ServerOptions server;
 
-  @Option(names = "--sql-port", description = "The port for PostgreSQL clients.")
+  @Option(
+      names = "--sql-port",
+      paramLabel = "PORT",
+      description = "The port for PostgreSQL clients.")
   private int sqlPort = 5433;
 
-  @Option(names = "--http-port", description = "The port for the web console, the API and metrics.")
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      description = "The port for the web console, the API and metrics.")
   private int httpPort = 8433;
 
-  @Option(names = "--admin-password-file", required = true, paramLabel = "FILE")
+  @Option(
+      names = "--admin-password-file",
+      required = true,
+      paramLabel = "FILE",
+      description = "Holds the password of the role admin.")
   private Path adminPasswordFile;
 
   @Option(
       names = "--nodes",
+      paramLabel = "COUNT",
+      showDefaultValue = Visibility.NEVER,
       required = true,
       description = "A new cluster places its partitions once this many nodes have registered.")
   private int nodeCount;
 
-  @Option(names = "--partitions", description = "The partition count of a new cluster.")
+  @Option(
+      names = "--partitions",
+      paramLabel = "COUNT",
+      description = "The partition count of a new cluster.")
   private int partitionCount = ClusterCommand.DEFAULT_PARTITION_COUNT;
 
-  @Option(names = "--replication-factor", description = "2 or 3, for a new cluster.")
+  @Option(
+      names = "--replication-factor",
+      paramLabel = "COUNT",
+      description = "2 or 3, for a new cluster.")
   private int replicationFactor = MetadataConfig.DEFAULT_REPLICATION_FACTOR;
 
   @Option(

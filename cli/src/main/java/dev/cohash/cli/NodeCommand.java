@@ -17,10 +17,13 @@ import picocli.CommandLine.Option;
 final class NodeCommand implements Callable<Integer> {
   @Mixin private ServerOptions server;
 
-  @Option(names = "--host", description = "The address to listen on and to register.")
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "The address to listen on and to register.")
   private String host = Address.LOOPBACK_HOST;
 
-  @Option(names = "--port", description = "0 binds any free port.")
+  @Option(names = "--port", paramLabel = "PORT", description = "0 binds any free port.")
   private int port;
 
   @Option(

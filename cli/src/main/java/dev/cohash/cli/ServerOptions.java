@@ -27,6 +27,7 @@ final class ServerOptions {
 
   @Option(
       names = "--id",
+      paramLabel = "ID",
       required = true,
       showDefaultValue = Help.Visibility.NEVER,
       description =

@@ -27,12 +27,14 @@ public final class SqlCommand implements Callable<Integer> {
   static final class Script {
     @Option(
         names = {"-c", "--command"},
-        paramLabel = "SQL")
+        paramLabel = "SQL",
+        description = "Statements to run. -c and -f may be repeated, and run in order.")
     @Nullable String text;
 
     @Option(
         names = {"-f", "--file"},
-        paramLabel = "FILE")
+        paramLabel = "FILE",
+        description = "A file of statements to run.")
     @Nullable Path file;
   }
 
