@@ -254,8 +254,10 @@ final class AdmissionController {
             .filter(entry -> entry.isOverdue(nowNanos))
             .sorted(Comparator.comparingDouble(this::getOutstandingWork))
             .toList();
+    boolean isAtLimit = false;
     for (Entry entry : overdue) {
-      if (isAtRunningLimit(entry)) {
+      isAtLimit = isAtLimit || isAtRunningLimit(entry);
+      if (isAtLimit) {
         entry.hasMetRunningLimit = true;
       } else if (!entry.demand.requiresExact() || hasSpareExactSlot()) {
         admitEntry(entry);

@@ -235,7 +235,7 @@ final class QueryRounds implements AdmissionController.Applicant {
   private final class Round {
     private final Task task;
     private final long startNanos = eventLoop.getTimeNanos();
-    private final long deadlineNanos;
+    private long deadlineNanos;
     private final CompletableFuture<Outcome> future;
     private @Nullable Dispatch dispatch;
     private boolean isExtended;
@@ -278,13 +278,15 @@ final class QueryRounds implements AdmissionController.Applicant {
     }
 
     private boolean hasTooFewPartitions() {
-      return dispatch instanceof TreeDispatch tree && tree.hasTooFewPartitions();
+      return dispatch == null
+          || (dispatch instanceof TreeDispatch tree && tree.hasTooFewPartitions());
     }
 
     void handleDeadline() {
       long extensionNanos = finalDeadlineNanos - eventLoop.getTimeNanos();
       if (extensionNanos > 0 && hasTooFewPartitions()) {
         isExtended = true;
+        deadlineNanos = finalDeadlineNanos;
         deadlineTimer = eventLoop.scheduleTask(Duration.ofNanos(extensionNanos), this::finishRound);
       } else {
         finishRound();
