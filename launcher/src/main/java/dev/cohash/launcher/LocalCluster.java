@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.launcher.ProcessEntry.Role;
 import dev.cohash.rpc.ChannelSecurity;
-import dev.cohash.rpc.Credentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -73,7 +72,7 @@ public final class LocalCluster {
               if (previous.isEmpty()
                   || previous.get().processes().stream()
                       .allMatch(process -> process.findProcess().isEmpty())) {
-                cluster
+                new ProcessPlanner(cluster.directory)
                     .planProcesses(spec, previous.map(ClusterFile::processes).orElse(List.of()))
                     .writeFile(cluster.directory);
               }
@@ -146,7 +145,7 @@ public final class LocalCluster {
                   IntStream.range(firstIndex, firstIndex + nodeCount)
                       .mapToObj(Role.NODE::formatId)
                       .toList();
-              ids.forEach(id -> processes.add(createNodeEntry(id)));
+              ids.forEach(id -> processes.add(new ProcessPlanner(directory).createNodeEntry(id)));
               new ClusterFile(getSpec().withNodeCount(firstIndex + nodeCount), processes)
                   .writeFile(directory);
               return launchProcesses(ids);
@@ -348,51 +347,6 @@ public final class LocalCluster {
       new ClusterFile(cluster.spec(), processes).writeFile(directory);
     }
     return stopped.stream().map(ProcessEntry::id).toList();
-  }
-
-  /** Assigns directories and ports. A coordinator keeps its previous ports if they are free. */
-  private ClusterFile planProcesses(ClusterSpec spec, List<ProcessEntry> previous)
-      throws IOException {
-    Credentials credentials = ProcessLauncher.getCredentials(directory);
-    CredentialsGenerator.createCredentials(credentials, List.of());
-    String password = Files.readString(CredentialsGenerator.getPasswordFile(credentials)).strip();
-    FreePorts ports = new FreePorts();
-    List<ProcessEntry> processes = new ArrayList<>();
-    for (int index = 0; index < spec.coordinatorCount(); index++) {
-      String id = Role.COORDINATOR.formatId(index);
-      Optional<ProcessEntry> old =
-          previous.stream().filter(process -> process.id().equals(id)).findFirst();
-      processes.add(
-          new ProcessEntry(
-              id,
-              Role.COORDINATOR,
-              null,
-              directory.resolve(id).toString(),
-              ports.choosePort(old.map(ProcessEntry::rpcPort).orElse(null)),
-              "postgresql://admin:%s@%s:%d/cohash"
-                  .formatted(
-                      password,
-                      HOST,
-                      ports.choosePort(
-                          old.map(ProcessEntry::sqlUrl).map(SqlUrl::getPort).orElse(null))),
-              "http://%s:%d"
-                  .formatted(
-                      HOST,
-                      ports.choosePort(
-                          old.map(ProcessEntry::httpUrl).map(SqlUrl::getPort).orElse(null)))));
-    }
-    for (int index = 0; index < spec.nodeCount(); index++) {
-      String id = Role.NODE.formatId(index);
-      if (previous.isEmpty() || previous.stream().anyMatch(process -> process.id().equals(id))) {
-        processes.add(createNodeEntry(id));
-      }
-    }
-    return new ClusterFile(spec, processes);
-  }
-
-  private ProcessEntry createNodeEntry(String id) {
-    return new ProcessEntry(
-        id, Role.NODE, null, directory.resolve(id).toString(), null, null, null);
   }
 
   /** Excludes other threads, and other programs, from changing {@code cluster.json}. */
