@@ -101,7 +101,7 @@ abstract class ReplicaRequests<R, A> {
     while (!targets.isEmpty()) {
       if (System.nanoTime() - progressNanos > context.availabilityTimeout().toNanos()) {
         throw LoadContext.createRetryableError(
-            "%s: %d partitions had no current replica for %d s"
+            "%s: %d partitions had no current replica for %d s; see cohash.lost_partitions"
                 .formatted(problem, targets.size(), context.availabilityTimeout().toSeconds()));
       }
       releaseSlowRequests();

@@ -27,8 +27,4 @@ public record ClusterHealth(
   public int getUnavailablePartitionCount() {
     return unavailablePartitionIndexes.size();
   }
-
-  public boolean isFullyReplicated() {
-    return quorumAvailable && healthyPartitionCount == partitionCount;
-  }
 }

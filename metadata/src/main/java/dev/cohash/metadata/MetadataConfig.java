@@ -43,21 +43,4 @@ public record MetadataConfig(
         "replicationFactor is %s, not 2 or 3",
         replicationFactor);
   }
-
-  /** Uses the default replication factor and grace period. */
-  public MetadataConfig(
-      int coordinatorIndex,
-      List<Address> coordinatorAddresses,
-      Path dataDirectory,
-      int partitionCount,
-      int initialNodeCount) {
-    this(
-        coordinatorIndex,
-        coordinatorAddresses,
-        dataDirectory,
-        partitionCount,
-        initialNodeCount,
-        DEFAULT_REPLICATION_FACTOR,
-        DEFAULT_REPAIR_GRACE_PERIOD);
-  }
 }

@@ -66,11 +66,6 @@ public final class MetadataService implements AutoCloseable {
     return new MetadataService(config, transport);
   }
 
-  /** Waits until partitions are placed and reads are linearizable; returns false on timeout. */
-  public boolean awaitReady(Duration timeout) {
-    return waitUntil(() -> confirmState(Duration.ofSeconds(1)), timeout);
-  }
-
   /**
    * Returns the latest state, or the last known one if no quorum confirms it within {@code
    * timeout}. Fails with 57P03 until partitions are placed.

@@ -93,7 +93,10 @@ class CoordinatorFailureTest {
     cluster.wipeCoordinator(2);
     cluster.startCoordinator(0);
     cluster.startCoordinator(2);
-    assertThat(cluster.getCoordinator(0).awaitReady(Duration.ofSeconds(4))).isFalse();
+    for (int attemptIndex = 0; attemptIndex < 4; attemptIndex++) {
+      // Each call waits a second for a quorum.
+      assertThat(cluster.getCoordinator(0).checkHealth().quorumAvailable()).isFalse();
+    }
 
     cluster.startCoordinator(1);
     cluster.awaitReady();

@@ -94,7 +94,14 @@ final class InProcessCluster implements AutoCloseable {
         coordinatorTransports.computeIfAbsent(
             index, _ -> new NettyTransport(addresses.get(index), security));
     MetadataConfig config =
-        new MetadataConfig(index, addresses, getDirectory(index), partitionCount, nodeCount);
+        new MetadataConfig(
+            index,
+            addresses,
+            getDirectory(index),
+            partitionCount,
+            nodeCount,
+            MetadataConfig.DEFAULT_REPLICATION_FACTOR,
+            MetadataConfig.DEFAULT_REPAIR_GRACE_PERIOD);
     Transport filtered =
         new PartitionableTransport(
             transport,
@@ -180,11 +187,21 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   void awaitReady() {
-    coordinators.values().forEach(service -> assertThat(service.awaitReady(TIMEOUT)).isTrue());
+    coordinators.values().forEach(service -> waitUntil(() -> isReady(service)));
+  }
+
+  private static boolean isReady(MetadataService service) {
+    return service.getLastKnownState().placement().isAssigned()
+        && service.readState(Duration.ofSeconds(1)).linearizable();
+  }
+
+  boolean isFullyReplicated(int coordinatorIndex) {
+    ClusterHealth health = getCoordinator(coordinatorIndex).checkHealth();
+    return health.quorumAvailable() && health.healthyPartitionCount() == partitionCount;
   }
 
   void awaitFullReplication(int coordinatorIndex) {
-    waitUntil(() -> getCoordinator(coordinatorIndex).checkHealth().isFullyReplicated());
+    waitUntil(() -> isFullyReplicated(coordinatorIndex));
   }
 
   /** Stages one row in every partition and in the replicated tables, on two running nodes. */

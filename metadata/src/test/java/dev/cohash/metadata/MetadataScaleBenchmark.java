@@ -63,7 +63,7 @@ public final class MetadataScaleBenchmark {
     IntStream.range(0, nodeCount).forEach(cluster::startNode);
     long startNanos = System.nanoTime();
     MetadataService coordinator = cluster.getCoordinator(0);
-    while (!coordinator.checkHealth().isFullyReplicated()) {
+    while (!cluster.isFullyReplicated(0)) {
       if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
         throw new IllegalStateException(
             "not fully replicated after %s, with %d nodes registered"

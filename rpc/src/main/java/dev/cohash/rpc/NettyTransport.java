@@ -267,7 +267,11 @@ public final class NettyTransport implements Transport {
           channel.newPromise().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       Address address = route.destination();
       Thread.startVirtualThread(
-          () -> channel.connect(new InetSocketAddress(address.host(), address.port()), connected));
+          () -> {
+            InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+            // The event loop discards the task if the transport has closed meanwhile.
+            eventLoop.execute(() -> channel.connect(resolved, connected));
+          });
       return connection;
     }
   }

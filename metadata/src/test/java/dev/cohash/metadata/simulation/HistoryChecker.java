@@ -7,6 +7,7 @@ import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.MemoryReplicaStorage.Replica;
+import dev.cohash.metadata.PartitionLoss;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.PendingDelta;
@@ -49,6 +50,8 @@ final class HistoryChecker {
   private final Set<Long> stagingIdsAtDiskLoss = new HashSet<>();
   private final Map<Integer, Integer> commitCountsBeforeMove = new HashMap<>();
   private List<PartitionPlacement> partitions = List.of();
+  private final Set<Replica> discardedReplicas = new HashSet<>();
+  private long lastDiscardVersion;
   private boolean isDiskLost;
   private long loadVersion;
   private long checkedWriteCount = -1;
@@ -67,6 +70,7 @@ final class HistoryChecker {
 
   /** Records the commit, if any, that the latest log entry made. */
   void recordState(MetadataState state) {
+    state.losses().forEach(this::recordDiscard);
     checkMoves(state);
     for (int index : commitsByPartition.keySet()) {
       TableStatistics table =
@@ -110,6 +114,23 @@ final class HistoryChecker {
                   .isEqualTo(commits.size());
             });
     checkedWriteCount = -1;
+  }
+
+  boolean hasDiscardAfter(long version) {
+    return lastDiscardVersion > version;
+  }
+
+  /** Forgets the commits of a partition that the latest log entry discarded. */
+  private void recordDiscard(int partitionIndex, PartitionLoss loss) {
+    if (loss.loadVersion() > loadVersion) {
+      lastDiscardVersion = loss.loadVersion();
+      commitsByPartition
+          .getOrDefault(partitionIndex, List.of())
+          .forEach(
+              commit -> discardedReplicas.add(new Replica(commit.contentId, commit.allDeltas)));
+      commitsByPartition.remove(partitionIndex);
+      commitCountsBeforeMove.remove(partitionIndex);
+    }
   }
 
   /** Checks that a node enters service only with all that had committed when its move began. */
@@ -190,8 +211,8 @@ final class HistoryChecker {
     }
   }
 
-  private static int countAppliedCommits(Replica replica, List<Commit> commits) {
-    if (replica.contentId() == 0) {
+  private int countAppliedCommits(Replica replica, List<Commit> commits) {
+    if (replica.contentId() == 0 || discardedReplicas.contains(replica)) {
       return 0;
     }
     for (int index = commits.size() - 1; index >= 0; index--) {

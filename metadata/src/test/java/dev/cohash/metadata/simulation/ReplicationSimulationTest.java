@@ -75,6 +75,9 @@ class ReplicationSimulationTest {
             Duration.ofSeconds(5)));
     for (int step = 0; step < STEP_COUNT; step++) {
       loader.sendRandomBatch();
+      if (random.nextInt(40) == 0) {
+        loader.sendDiscard(random.nextInt(cluster.settings.partitionCount()));
+      }
       cluster.simulation.runFor(
           Duration.ofMillis(random.nextInt(random.nextBoolean() ? 5 : 3_000)));
       injectFault(cluster.pickNode());

@@ -3,6 +3,7 @@ package dev.cohash.metadata.simulation;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.metadata.BatchCommit;
 import dev.cohash.metadata.BatchIdentity;
@@ -12,8 +13,12 @@ import dev.cohash.metadata.KeyRanges;
 import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.metadata.TableWrite;
 import dev.cohash.metadata.repair.CommitSubmitter;
+import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.simulation.HistoryChecker.Batch;
 import dev.cohash.metadata.simulation.SimulatedCluster.Coordinator;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.CommandResult;
+import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.Futures;
 import java.time.Duration;
@@ -35,6 +40,7 @@ final class SimulatedLoader {
   private final SimulatedCluster cluster;
   private final List<Batch> sentBatches = new ArrayList<>();
   private int acknowledgedCount;
+  private int discardCount;
 
   SimulatedLoader(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -61,6 +67,44 @@ final class SimulatedLoader {
     sendBatch(createBatch(null, 1), false);
   }
 
+  /** Discards a partition although its replicas may be alive, moving or being copied. */
+  void sendDiscard(int partitionIndex) {
+    String batchId = "discard" + ++discardCount;
+    Batch batch = new Batch(batchId, null, Map.of(partitionIndex, List.of(batchId)));
+    Coordinator coordinator = pickCoordinator();
+    Consensus consensus = coordinator.submitter().consensus();
+    OpenBatches openBatches = coordinator.submitter().openBatches();
+    openBatches
+        .beginBatch(cluster.random.nextInt(), TIMEOUT)
+        .thenAccept(
+            stagingId -> {
+              cluster.checker.recordStaging(stagingId, batch);
+              consensus
+                  .readLatestState(TIMEOUT)
+                  .thenCompose(state -> commitDiscard(coordinator, state, stagingId, batch))
+                  .whenComplete((_, _) -> openBatches.abortBatch(stagingId));
+            });
+  }
+
+  private CompletableFuture<CommandResult> commitDiscard(
+      Coordinator coordinator, MetadataState state, long stagingId, Batch batch) {
+    int partitionIndex = Iterables.getOnlyElement(batch.deltas().keySet());
+    return stagePartition(coordinator, state, stagingId, batch, partitionIndex)
+        .thenApply(
+            ids ->
+                new PartitionDelta(
+                    partitionIndex, Fixtures.createRowStatistics(1, partitionIndex), ids))
+        .thenApply(
+            delta ->
+                new Command.DiscardPartitions(stagingId, state.getLoadVersion(), List.of(delta)))
+        .thenCompose(
+            command -> coordinator.submitter().consensus().submitCommand(command, TIMEOUT));
+  }
+
+  private Coordinator pickCoordinator() {
+    return cluster.coordinators.get(cluster.random.nextInt(SimulatedCluster.COORDINATOR_COUNT));
+  }
+
   private Batch createBatch(Long key, double partitionFraction) {
     String batchId = "b" + sentBatches.size();
     Map<Integer, List<String>> deltas = new TreeMap<>();
@@ -82,8 +126,7 @@ final class SimulatedLoader {
   /** {@code isAborted} makes an abort race with the commit, as when its coordinator seems dead. */
   private void sendBatch(Batch batch, boolean isAborted) {
     sentBatches.add(batch);
-    Coordinator coordinator =
-        cluster.coordinators.get(cluster.random.nextInt(SimulatedCluster.COORDINATOR_COUNT));
+    Coordinator coordinator = pickCoordinator();
     coordinator
         .submitter()
         .openBatches()
@@ -201,7 +244,10 @@ final class SimulatedLoader {
                 case CommitResult.Committed(long version) -> acknowledgeBatch(batch, version);
                 case CommitResult.Duplicate(long version) -> acknowledgeBatch(batch, version);
                 case CommitResult.Conflict(long version) ->
-                    assertThat(cluster.checker.hasKey(batch.key(), version)).isTrue();
+                    assertThat(
+                            cluster.checker.hasKey(batch.key(), version)
+                                || cluster.checker.hasDiscardAfter(state.getLoadVersion()))
+                        .isTrue();
                 case CommitResult.DigestMismatch _ -> throw new AssertionError(result);
               }
             });

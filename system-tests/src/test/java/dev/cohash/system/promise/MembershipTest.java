@@ -2,7 +2,9 @@ package dev.cohash.system.promise;
 
 import static dev.cohash.system.Sql.assertSqlState;
 import static dev.cohash.system.Sql.execute;
+import static dev.cohash.system.Sql.queryColumn;
 import static dev.cohash.system.Sql.queryRows;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -10,8 +12,11 @@ import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.ClusterStatus;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.system.ProcessCluster;
+import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +38,7 @@ class MembershipTest {
         workload.awaitProgress();
         cluster.wipeProcess(processId);
         workload.awaitProgress();
+        assertMultiHostUrlConnects(cluster);
         cluster.restartProcesses(processId);
       }
       workload.awaitProgress();
@@ -103,6 +109,20 @@ class MembershipTest {
       cluster.killProcesses("node-2");
       workload.resumeLoads();
       workload.awaitProgress();
+    }
+  }
+
+  private static void assertMultiHostUrlConnects(ProcessCluster cluster)
+      throws IOException, SQLException {
+    List<URI> urls = cluster.processes().getSqlUrls().stream().map(URI::create).toList();
+    String hosts =
+        urls.stream().map(url -> url.getHost() + ":" + url.getPort()).collect(joining(","));
+    String password = urls.getFirst().getUserInfo().substring("admin:".length());
+    try (Connection connection =
+        DriverManager.getConnection(
+            "jdbc:postgresql://%s/cohash".formatted(hosts), "admin", password)) {
+      assertThat(queryColumn(connection, "SELECT partition_count FROM cohash.cluster"))
+          .containsExactly("16");
     }
   }
 }
