@@ -194,9 +194,10 @@ final class QueryRunner {
   private Answer dispatchPlan(
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
     ClusterState state = read.state();
+    FinalPlanDeadline deadline = new FinalPlanDeadline(System::nanoTime, deadlineNanos);
     ExecutionContext context =
         new ExecutionContext(
-            () -> cancelled || System.nanoTime() - deadlineNanos > 0,
+            () -> cancelled || deadline.checkExpiry(),
             Runtime.getRuntime().maxMemory() / MEMORY_LIMIT_DIVISOR,
             ForkJoinPool.commonPool(),
             ForkJoinPool.getCommonPoolParallelism());

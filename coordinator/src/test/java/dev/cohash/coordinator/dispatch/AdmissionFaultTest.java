@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * P3 under load: neither admission nor sampling refuses a query that 1% of partitions can answer.
@@ -84,12 +85,13 @@ class AdmissionFaultTest {
     assertExact(cluster, runPeak(cluster, ofSeconds(5)));
   }
 
-  @Test
-  void answersAreExactAsSoonAsSlowNodesRecover() {
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 1_000_000})
+  void answersAreExactAsSoonAsSlowNodesRecover(int partitionRowCount) {
     SimulatedCluster cluster = createCluster(36);
-    cluster.setCapacity(0.25, 20_000);
+    cluster.setCapacity(0.25, partitionRowCount);
     assertAnswered(cluster, runPeak(cluster, ofSeconds(10)));
-    cluster.setCapacity(20, 20_000);
+    cluster.setCapacity(20, partitionRowCount);
     List<SimulatedQuery> burst =
         IntStream.range(0, 8).mapToObj(_ -> cluster.submitQuery()).toList();
     assertExact(cluster, burst);

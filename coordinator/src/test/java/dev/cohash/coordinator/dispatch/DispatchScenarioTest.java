@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One fault at a time. All durations are simulated, so they do not depend on the machine. */
@@ -166,13 +167,14 @@ class DispatchScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1_000, 2_000_000})
-  void startsNoPartitionThatWouldBeCutOff(int partitionRowCount) {
+  @CsvSource({"2000000, 1000", "1000, 950"})
+  void startsNoPartitionThatWouldBeCutOff(int partitionRowCount, int minIncludedCount) {
     SimulatedCluster cluster = createCluster(16);
     cluster.setCapacity(0.1, partitionRowCount);
     SimulatedQuery query = cluster.runQuery();
-    // The nodes can finish 1,120 partitions by the deadline.
-    assertThat(query.getIncludedCount()).isGreaterThan(900);
+    // The nodes can finish 1,120 partitions by the deadline. Small ones begin as one chunk, on one
+    // worker.
+    assertThat(query.getIncludedCount()).isGreaterThan(minIncludedCount);
     assertThat(query.getResult().missingPartitions()).containsOnlyKeys(MissingReason.LATE);
   }
 

@@ -53,7 +53,7 @@ final class LocalTask {
     startNanos = eventLoop.getTimeNanos();
     activityTimeNanos = startNanos;
     deadlineNanos = startNanos + timeoutNanos;
-    executionDeadlineNanos = deadlineNanos - Math.min(timeoutNanos / 10, MAX_DELIVERY_NANOS);
+    executionDeadlineNanos = deadlineNanos - Math.min(timeoutNanos / 16, MAX_DELIVERY_NANOS);
   }
 
   Task getTask() {
