@@ -205,7 +205,7 @@ public final class LoadBatch implements AutoCloseable {
     return new BatchIdentity(batchId, isStoredUntrimmed ? untrimmedDigest : digest.formatDigest());
   }
 
-  private BatchContents getContents() {
+  BatchContents getContents() {
     return new BatchContents(deletions, chunks, readVersions);
   }
 

@@ -7,11 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import org.slf4j.LoggerFactory;
 
 /** Opens load batches on one coordinator, and bounds the threads and memory that they share. */
 public final class LoadService implements AutoCloseable {
@@ -23,6 +27,9 @@ public final class LoadService implements AutoCloseable {
   /** The heap that one encoding task may need, with a margin for queries and garbage. */
   private static final long HEAP_BYTES_PER_TASK = 192 << 20;
 
+  /** Leaves the cores of a starting coordinator to its first queries. */
+  private static final Duration WARM_UP_DELAY = Duration.ofSeconds(10);
+
   private final MetadataService metadata;
   private final Transport transport;
   private final NodeSuspicions nodes;
@@ -30,6 +37,10 @@ public final class LoadService implements AutoCloseable {
   private final int parallelism;
   private final ExecutorService cpuExecutor;
   private final Semaphore transferKibibytes = new Semaphore(MAX_TRANSFER_KIBIBYTES, true);
+  private final ScheduledExecutorService warmUpExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("load-warm-up").daemon().factory());
+  private volatile boolean hasOpenedBatch;
 
   public LoadService(
       MetadataService metadata, Transport transport, IntPredicate isNodeUp, Path spoolDirectory)
@@ -47,25 +58,40 @@ public final class LoadService implements AutoCloseable {
     this.cpuExecutor =
         Executors.newFixedThreadPool(
             parallelism, Thread.ofPlatform().name("load-", 0).daemon().factory());
+    var _ = warmUpExecutor.schedule(this::warmUp, WARM_UP_DELAY.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Opens a batch, whose methods fail with SQLSTATE 57014 once {@code isCancelled} is true. */
   public LoadBatch openBatch(BooleanSupplier isCancelled) {
-    return new LoadBatch(createContext(isCancelled));
+    hasOpenedBatch = true;
+    return new LoadBatch(createContext(cpuExecutor, isCancelled));
   }
 
   /** Empties partitions of which no copy is left. Fails with 55000 if a node may still have one. */
   public void discardPartitions(List<Integer> partitionIndexes, BooleanSupplier isCancelled) {
-    new PartitionDiscarder(createContext(isCancelled), partitionIndexes).discardPartitions();
+    new PartitionDiscarder(createContext(cpuExecutor, isCancelled), partitionIndexes)
+        .discardPartitions();
   }
 
-  private LoadContext createContext(BooleanSupplier isCancelled) {
+  /** Runs on one thread, and only until a client's batch does the same work. */
+  private void warmUp() {
+    BooleanSupplier isCancelled = () -> hasOpenedBatch || warmUpExecutor.isShutdown();
+    try {
+      LoadWarmUp.encodeBatches(createContext(Runnable::run, isCancelled));
+    } catch (RuntimeException e) {
+      if (!isCancelled.getAsBoolean()) {
+        LoggerFactory.getLogger(LoadService.class).warn("The load path was not warmed up", e);
+      }
+    }
+  }
+
+  private LoadContext createContext(Executor executor, BooleanSupplier isCancelled) {
     return new LoadContext(
         metadata,
         transport,
         nodes,
         spoolDirectory,
-        cpuExecutor,
+        executor,
         parallelism,
         transferKibibytes,
         AVAILABILITY_TIMEOUT,
@@ -74,6 +100,7 @@ public final class LoadService implements AutoCloseable {
 
   @Override
   public void close() {
+    warmUpExecutor.shutdownNow();
     cpuExecutor.shutdown();
   }
 }
