@@ -64,7 +64,8 @@ record DistinctKeys(int[] firstRowIndexes, int[] keyIndexes) {
             });
     int keyCount = 0;
     try (Arena arena = Arena.ofConfined()) {
-      KeyIndex index = new KeyIndex(keyIndexes.length, arena::allocate);
+      KeyIndex index =
+          new KeyIndex(keyIndexes.length, byteCount -> arena.allocate(byteCount, Long.BYTES));
       for (int rowIndex = 0; rowIndex < keyIndexes.length; rowIndex++) {
         keyIndexes[rowIndex] =
             hasNull[rowIndex] ? ABSENT : index.putIfAbsent(fingerprints, rowIndex, keyCount);

@@ -3,18 +3,20 @@ package dev.cohash.load;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.util.function.LongFunction;
 
 /**
  * A fixed-size, linearly probed map from keys to small integers. A slot holds 104 bits of a key's
  * fingerprint and a 24-bit value; among a billion keys, two collide with probability 2^-45. Reads
- * may be concurrent while nothing writes.
+ * may be concurrent while nothing writes, and so may calls of {@link #tryPutNewKey}.
  */
 final class KeyIndex {
   static final int ABSENT = -2;
 
-  static final int PREFETCH_COUNT = 256;
-
+  private static final int PREFETCH_COUNT = 256;
+  private static final VarHandle ALIGNED_LONG = ValueLayout.JAVA_LONG.varHandle();
   private static final int SLOT_BYTES = 16;
   private static final long VALUE_MASK = (1 << 24) - 1;
 
@@ -24,7 +26,7 @@ final class KeyIndex {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
   private long prefetchChecksum;
 
-  /** {@code allocator} returns a zeroed segment of the given size. */
+  /** {@code allocator} returns a zeroed, aligned segment of the given size. */
   KeyIndex(long maxKeyCount, LongFunction<MemorySegment> allocator) {
     slotCount = maxKeyCount + maxKeyCount / 2 + 1;
     slots = allocator.apply(slotCount * SLOT_BYTES);
@@ -34,9 +36,7 @@ final class KeyIndex {
   int[] getValues(KeyFingerprints keys) {
     int[] values = new int[keys.first().length];
     for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
-      if (rowIndex % PREFETCH_COUNT == 0) {
-        prefetchSlots(keys, rowIndex);
-      }
+      prefetchSlots(keys, rowIndex);
       values[rowIndex] =
           decodeValue(slots.get(JAVA_LONG_UNALIGNED, findSlot(keys, rowIndex) + Long.BYTES));
     }
@@ -49,19 +49,43 @@ final class KeyIndex {
     int previous = decodeValue(slots.get(JAVA_LONG_UNALIGNED, offset + Long.BYTES));
     if (previous == ABSENT) {
       slots.set(JAVA_LONG_UNALIGNED, offset, keys.first()[rowIndex]);
-      slots.set(
-          JAVA_LONG_UNALIGNED,
-          offset + Long.BYTES,
-          (keys.second()[rowIndex] & ~VALUE_MASK) | (value - ABSENT));
+      setTail(offset, keys, rowIndex, value);
     }
     return previous;
   }
 
   /**
-   * Loads the slots of keys {@code [start, start + PREFETCH_COUNT)} into the cache. These loads
-   * overlap, whereas those of insertions wait for each other.
+   * Stores {@code value} and returns true, unless the key may be present. After false, the caller
+   * must {@link #clearKeys} and use {@link #putIfAbsent}, which compares whole fingerprints.
+   */
+  boolean tryPutNewKey(KeyFingerprints keys, int rowIndex, int value) {
+    long first = keys.first()[rowIndex];
+    for (long slot = Math.unsignedMultiplyHigh(first, slotCount);
+        ;
+        slot = slot + 1 == slotCount ? 0 : slot + 1) {
+      long previous = (long) ALIGNED_LONG.compareAndExchange(slots, slot * SLOT_BYTES, 0L, first);
+      if (previous == first) {
+        return false;
+      }
+      if (previous == 0) {
+        setTail(slot * SLOT_BYTES, keys, rowIndex, value);
+        return true;
+      }
+    }
+  }
+
+  void clearKeys() {
+    slots.fill((byte) 0);
+  }
+
+  /**
+   * At every {@code start} that is a multiple of PREFETCH_COUNT, loads the slots of that many keys
+   * into the cache. These loads overlap, whereas those of insertions wait for each other.
    */
   void prefetchSlots(KeyFingerprints keys, int start) {
+    if (start % PREFETCH_COUNT != 0) {
+      return;
+    }
     long checksum = 0;
     for (int rowIndex = start;
         rowIndex < Math.min(start + PREFETCH_COUNT, keys.first().length);
@@ -72,6 +96,13 @@ final class KeyIndex {
               Math.unsignedMultiplyHigh(keys.first()[rowIndex], slotCount) * SLOT_BYTES);
     }
     prefetchChecksum += checksum;
+  }
+
+  private void setTail(long offset, KeyFingerprints keys, int rowIndex, int value) {
+    slots.set(
+        JAVA_LONG_UNALIGNED,
+        offset + Long.BYTES,
+        (keys.second()[rowIndex] & ~VALUE_MASK) | (value - ABSENT));
   }
 
   private long findSlot(KeyFingerprints keys, int rowIndex) {

@@ -11,7 +11,6 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.KeyGroups.NumberedKeys;
-import dev.cohash.metadata.KeyRanges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that replaces a stored one is routed to it, and one that ON CONFLICT DO NOTHING omits to ABSENT.
  */
 final class PrimaryKeyCheck {
-  private record ChunkKeys(long firstRowNumber, KeyFingerprints fingerprints, KeyRanges ranges) {}
+  private record ChunkKeys(long firstRowNumber, KeyFingerprints fingerprints) {}
 
   private final RoutingState state;
   private final TableRows rows;
@@ -37,6 +36,8 @@ final class PrimaryKeyCheck {
 
   /** The primary key, and then the columns of a {@link PlacementCheck}. */
   private final List<Integer> lookupColumns;
+
+  private volatile boolean mayHaveDuplicates;
 
   PrimaryKeyCheck(RoutingState state, TableRows rows, RowRoutes routes) {
     this.state = state;
@@ -61,10 +62,19 @@ final class PrimaryKeyCheck {
     rows.processChunks(
         (chunk, firstRowNumber) -> {
           Batch keys = chunk.readColumns(table.primaryKey());
-          return new ChunkKeys(
-              firstRowNumber, KeyFingerprints.hashKeys(keys), KeyLocator.coverKeys(keys));
+          indexNewKeys(new ChunkKeys(firstRowNumber, KeyFingerprints.hashKeys(keys)), index);
+          return KeyLocator.coverKeys(keys);
         },
-        keys -> indexKeys(keys, index));
+        ranges -> state.addKeyRanges(table, ranges));
+    if (mayHaveDuplicates) {
+      // Only one thread, in input order, can tell which row with a key is the first.
+      index.clearKeys();
+      rows.processChunks(
+          (chunk, firstRowNumber) ->
+              new ChunkKeys(
+                  firstRowNumber, KeyFingerprints.hashKeys(chunk.readColumns(table.primaryKey()))),
+          keys -> indexKeys(keys, index));
+    }
     state.addBatchKeys(rows, index);
   }
 
@@ -133,19 +143,29 @@ final class PrimaryKeyCheck {
         .forEach(index -> storedPartitions[positions[index]] = homePartitions[index]);
   }
 
+  /** Indexes the keys of one of many concurrent chunks, until any key may be a duplicate. */
+  private void indexNewKeys(ChunkKeys keys, KeyIndex index) {
+    KeyFingerprints fingerprints = keys.fingerprints();
+    int[] partitions = routes.getPartitions(keys.firstRowNumber(), fingerprints.first().length);
+    for (int rowIndex = 0; rowIndex < partitions.length && !mayHaveDuplicates; rowIndex++) {
+      index.prefetchSlots(fingerprints, rowIndex);
+      if (partitions[rowIndex] != ABSENT
+          && !index.tryPutNewKey(fingerprints, rowIndex, partitions[rowIndex])) {
+        mayHaveDuplicates = true;
+      }
+    }
+  }
+
   private void indexKeys(ChunkKeys keys, KeyIndex index) {
     KeyFingerprints fingerprints = keys.fingerprints();
     int[] partitions = routes.getPartitions(keys.firstRowNumber(), fingerprints.first().length);
     for (int rowIndex = 0; rowIndex < partitions.length; rowIndex++) {
-      if (rowIndex % KeyIndex.PREFETCH_COUNT == 0) {
-        index.prefetchSlots(fingerprints, rowIndex);
-      }
+      index.prefetchSlots(fingerprints, rowIndex);
       if (partitions[rowIndex] != ABSENT
           && index.putIfAbsent(fingerprints, rowIndex, partitions[rowIndex]) != ABSENT) {
         omitRow(keys.firstRowNumber() + rowIndex, "it occurs earlier in this batch");
       }
     }
-    state.addKeyRanges(table, keys.ranges());
   }
 
   /** Omits a row whose key is taken, or fails if its statement does not allow that. */

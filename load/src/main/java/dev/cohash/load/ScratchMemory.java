@@ -18,9 +18,12 @@ final class ScratchMemory implements AutoCloseable {
     spool = new SpoolFile(spoolDirectory);
   }
 
+  /** Returns memory that is aligned for longs. */
   MemorySegment allocateZeroes(long byteCount) {
     if (anonymousByteCount + byteCount > MAX_ANONYMOUS_BYTES) {
-      return spool.mapZeroes(byteCount, arena);
+      return spool
+          .mapZeroes(Math.ceilDiv(byteCount, Long.BYTES) * Long.BYTES, arena)
+          .asSlice(0, byteCount);
     }
     anonymousByteCount += byteCount;
     return arena.allocate(byteCount, Long.BYTES);
