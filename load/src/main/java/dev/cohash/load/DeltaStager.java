@@ -3,6 +3,8 @@ package dev.cohash.load;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.rpc.cluster.Placement;
@@ -28,6 +30,8 @@ import java.util.stream.Stream;
  */
 final class DeltaStager {
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MIN_TRANSFER_BYTES = 8 << 20;
+  private static final int MAX_TRANSFERS_PER_NODE = 4;
 
   private final LoadContext context;
   private final ClusterState state;
@@ -175,11 +179,32 @@ final class DeltaStager {
                         .put(partitionIndex, deltas.get(partitionIndex))));
     deltasByNode.forEach(
         (nodeId, nodeDeltas) -> {
-          DeltaTransfer transfer = new DeltaTransfer(context, stagingId, nodeId, nodeDeltas, spool);
-          var _ = transfer.getCompletion().whenComplete((_, _) -> completions.add(transfer));
-          transfers.add(transfer);
-          stragglers.recordRequest();
+          for (List<Integer> partitionIndexes : dividePartitions(nodeDeltas)) {
+            DeltaTransfer transfer =
+                new DeltaTransfer(
+                    context,
+                    stagingId,
+                    nodeId,
+                    Maps.toMap(partitionIndexes, index -> requireNonNull(nodeDeltas.get(index))),
+                    spool);
+            var _ = transfer.getCompletion().whenComplete((_, _) -> completions.add(transfer));
+            transfers.add(transfer);
+            stragglers.recordRequest();
+          }
         });
+  }
+
+  /** A transfer waits for each piece, so several are needed to keep a node and its link busy. */
+  private static List<List<Integer>> dividePartitions(
+      Map<Integer, DeltaBuilder.PartitionDeltas> nodeDeltas) {
+    long byteCount =
+        nodeDeltas.values().stream()
+            .flatMap(partition -> partition.extents().stream())
+            .mapToLong(SpoolFile.Extent::length)
+            .sum();
+    int transferCount = Math.clamp(byteCount / MIN_TRANSFER_BYTES, 1, MAX_TRANSFERS_PER_NODE);
+    return Lists.partition(
+        List.copyOf(nodeDeltas.keySet()), Math.ceilDiv(nodeDeltas.size(), transferCount));
   }
 
   private void consumeCompletion(DeltaTransfer transfer) {
