@@ -164,6 +164,35 @@ class LoadTest {
   }
 
   @Test
+  void findsKeyViolationsAcrossTheChunksOfALargeBatch() throws SQLException, IOException {
+    String rows =
+        IntStream.range(2, 200_002)
+            .mapToObj(position -> "1," + position + ",old,1\n")
+            .collect(joining());
+    assertRejected("entries", rows + "1,2,old,5\n", "23505", "line 200001");
+    assertRejected("entries", rows + "1,1,old,5\n", "23505", "line 200001");
+    assertRejected("entries", rows + "9,1,old,5\n", "23503", "line 200001");
+    assertRejected("entries", rows + "2,2,absent,5\n", "23503", "line 200001");
+
+    copyIn(
+        connection,
+        "COPY entries FROM STDIN (FORMAT csv, ON_CONFLICT nothing)",
+        rows + rows.replace(",old,1", ",old,7"));
+    assertThat(queryColumn(connection, "SELECT sum(amount) FROM entries"))
+        .containsExactly("200030.00");
+  }
+
+  @Test
+  void checksKeysBetweenThoseOfEarlierBatches() throws SQLException {
+    execute(connection, "INSERT INTO invoices VALUES (100, 7, 'fr'), (101, 7, 'fr')");
+    execute(connection, "INSERT INTO invoices VALUES (50, 7, 'fr')");
+
+    assertRejected("invoices", "49,7,de\n50,7,de\n", "23505", "line 2");
+    assertRejected("invoices", "101,7,de\n", "23505", "line 1");
+    assertRejected("entries", "50,1,old,1\n51,1,old,1\n", "23503", "line 2");
+  }
+
+  @Test
   void keepsAPinnedVersionStable() throws SQLException {
     execute(
         connection,
