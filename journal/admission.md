@@ -59,7 +59,99 @@ does not control that cost, so it is the next limit.
 **A sample could exceed its size.** A stalled partition was replaced but still awaited, and both could arrive.
 The sample now always has exactly its planned size.
 
+## Refusals on real machines
+
+In a fault run on real machines, 21 of 3,354 queries were refused although partitions were available. The log shows
+samples of exactly 50 partitions around each refusal, so the estimate had collapsed. `AdmissionFaultTest` reproduces
+three causes on the released code (36 nodes, capacity 20 queries a second):
+
+| Scenario | Released code | Cause |
+|---|---|---|
+| A coordinator resumes after 30 s to 55 queries | 3 queries' worth of partitions in all, of 27 possible | The pause counted as 30 s of busy nodes. |
+| A total outage ends | A sample of 50 on an idle cluster | A small sample counted as 100% utilization, so its fixed latency read as a tiny capacity, which kept the samples small. |
+| Nodes become 80 times slower | 18 of 55 queries under 1% | Refusal by estimate, and chunks that return all or nothing. |
+| One slow node, `sample_percent = 1` | 4 of 40 under 1% | Only blocked partitions were replaced, not slow ones. |
+
+Losing 50%, 95% or 99.45% of 2,000 nodes silently was already handled: the first queries include every available
+partition within 1.0 s, or 0.63 s with the timeout of a first round. That is now a test.
+
+A better estimator cannot be the fix, because some fault will always mislead it. The changes make an error cheap in
+both directions:
+
+- Nothing is refused on an estimate.
+- Throughput is measured per node that has work, and multiplied by the nodes that are up. Pauses and silent nodes are not load.
+- **A sample that returns early grows**, by extrapolating its own time, at most eightfold per step. This is the third
+  option of the first table, but paid only when the estimate was wrong. The stopping time depends on the included
+  partitions, as in online aggregation; each increment is still chosen before it runs. The first version grew only
+  when the queue was empty, and left 3 of a burst of 8 at 50 partitions, because they finished before the queue drained.
+- A sample that is short of 1% at half time gets partitions of other nodes.
+- A round that is short of 1% at its own deadline continues, since a refusal needs no time for a final plan. An
+  independent history check found refusals after 1.1 s of 3 s.
+
+## The first fix collapsed under overload
+
+Commit 8c61314 passed every simulation, and `bench overload` then failed almost every query. 16 nodes and 3
+coordinators on 4 shared cores, one run each, clients that retry twice:
+
+| Version | 300 in 2 s: failed | 10 times capacity: failed | Other users beside a heavy one: failed | Cores busy after the load |
+|---|---:|---:|---:|---:|
+| 8c61314 | 308 of 317 | 1,403 of 1,412 | 13 of 40 | 3.7 |
+| With the three changes below, and time slices | 2 of 317 | 129 of 1,764 | 0 of 53 | 0.2 |
+
+The old refusal had been the only bound on concurrency. Three feedback loops were then free, and they were fixed
+together, so their gains are not separate:
+
+1. Under overload every small sample is late at half time, and each was extended uniformly over all nodes, which
+   costs the fixed part of a whole query. The extension now uses two to four nodes, and none while the queue is congested.
+2. Block sizes came from wall time per partition. Starved nodes looked expensive, so blocks shrank, samples touched
+   more nodes and the fixed cost rose. Nodes now report CPU time, and a block may be a node's whole share.
+3. Polls queued in the aggregators' sockets for over 10 s. Timeouts are relative, so each was executed on arrival
+   as if it were new. The number of running queries is now limited to those that finished in the last 0.6 s. This is a
+   count of real completions, and its floor of 16 is above anything that the peak rate can reach.
+
+On those 4 cores the second row is still late for most queries. The floor of one query is about 10 ms in the
+coordinator's session (a flat profile: bounds 28%, planning 17%, parsing 8%, fragment optimization 8%, much of it
+waiting for C2) plus 10 ms on nodes and event loops. At 145 a second that is 3 of the 4 cores before the clients and the JIT.
+
+## Sampling below capacity
+
+On 250 real nodes at half of their capacity, 4.5% of the queries were sampled, behind the three queries with 100,000
+groups. Partitions that an aggregator was merging counted as work on the nodes. In simulation, with one query in
+twelve being heavy:
+
+| Light queries that were inexact, of 1,584 | Heavy in merging | Heavy in execution, 60% load |
+|---|---:|---:|
+| Before | 17 | 40 |
+| Reports name finished partitions | 0 | 36 |
+| Also no sampling below 90% utilization with at most 8 waiting | 0 | 28 |
+| The same at 95%, without remembering a long queue | 0 | 8 |
+
+The last row admitted the tail of a real overload whole, and failed two overload tests, as did a rule of 85% and 4 waiting.
+The remaining 28 arrive while three heavy queries overlap, which is a real overload of a few seconds. Most of the gain is from the first change.
+
+## A query that is too heavy for its deadline
+
+Its cost is unknown, so it was started whole and cut off. With small partitions a node's only chunk then returned
+nothing, and the query was refused. Options:
+
+| Option | Objection |
+|---|---|
+| Run a small pilot first | Every query pays a round trip. |
+| At half time, start a second small sample as insurance | It competes with the first for the same cores. |
+| **Stop starting partitions in time** | Chosen. |
+
+Whether a partition starts depends only on the partitions before it, so the started ones are a fair sample, provided
+that they all finish. A chunk returns its finished prefix after 250 ms, and the rest is split in two for two workers.
+No partition starts unless the fastest time per partition so far fits before the deadline, less a sixteenth of the
+timeout for delivery. A tenth was tried first, and included 992 of 1,120 possible partitions where a sixteenth includes over 1,000.
+On 16 real nodes, a join of each line with 5,000 products went from 0 partitions (3,000 cut off) to 556 with none cut off.
+
+A first rule scaled an earlier chunk's time up by its partition count. A one-partition hedge is mostly fixed cost, so
+that would have kept a later failover of 250 partitions from ever starting.
+
 ## Limits
 
-A single query that is too heavy for its deadline is not sampled, because its cost is unknown; it is cut off.
-Fairness is per coordinator.
+- Two large partitions of one node start together. If the node can finish only one in time, both are cut off.
+- Fairness is per coordinator.
+- Nodes run queries at the priority of their event loop. On an oversubscribed machine, heavy queries can make an
+  aggregator look silent. A lower priority for the workers was not tried.

@@ -61,4 +61,31 @@ and latencies from one random stream, so each policy met different faults.
   time to finish. A best-effort round now ends at two thirds of its timeout if less than 1% is missing and all
   of it is blocked. It forgoes the exact answers that would have arrived in the last third.
 
+## How long to wait for a partition that is blocked on every replica
+
+In simulation (40 nodes, one down, delays of 1 to 10 s, 400 s), for the queries that met such a partition:
+
+| The round ends at | Exact | Mean latency |
+|---|---:|---:|
+| two thirds of its timeout | 33 of 656 | 1,467 ms |
+| one third | 17 of 781 | 752 ms |
+
+Two thirds stays. Both are well inside the deadline, and an exact answer is always useful, which is the measured goal.
+A replica that is slow to apply a commit is also reported as blocked, and at one third a healthy pair would more often be given up.
+
+## Executions under machine faults
+
+One fault run on real machines had 1.076 executions per partition. The faults themselves do not explain that. In
+simulation (36 nodes, peak rate, a fault of 30 s in a run of 45 s):
+
+| Fault | Reported | Executed |
+|---|---:|---:|
+| Both aggregators paused | 1.004 | 1.004 |
+| Two other nodes paused | 0.999 | 0.999 |
+| Four nodes cut off, aggregators among them | 0.998 | 0.994 |
+| The aggregators' outgoing traffic lost | 1.004 | 1.000 |
+
+Local runs exceed 1.05 only when the cores are saturated (1.10 to 1.34). The likely cause is that starved nodes look
+silent, and failover, unlike hedging, has no budget. Three later fault runs on real machines had 0.980, 1.031 and 1.029.
+
 Delay injection is off by default, because it lets any peer slow every query.
