@@ -1,8 +1,6 @@
 package dev.cohash.common.codec;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.io.InputStream;
-import java.io.OutputStream;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
@@ -25,15 +23,7 @@ public final class Cbor {
     return MAPPER.writeValueAsBytes(value);
   }
 
-  public static void writeValue(OutputStream output, Object value) {
-    MAPPER.writeValue(output, value);
-  }
-
   public static <T> T decodeValue(byte[] bytes, Class<T> type) {
     return MAPPER.readValue(bytes, type);
-  }
-
-  public static <T> T readValue(InputStream input, Class<T> type) {
-    return MAPPER.readValue(input, type);
   }
 }

@@ -1,10 +1,8 @@
 package dev.cohash.common.plan;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.cohash.common.expression.Variable;
 
 /** A per-partition constant that {@link PlanNode.ForEachPartition} appends to its rows. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface PartitionAttribute {
   Variable output();
 

@@ -1,6 +1,5 @@
 package dev.cohash.common.plan;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.Batch;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Rows are unordered, except that the order of a {@link Sort} survives {@link Project}, {@link
  * Filter} and {@link Limit}.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface PlanNode {
   /** Reads column {@code columnIndexes[i]} of a table as {@code outputs[i]}. */
   record Scan(int tableId, List<Integer> columnIndexes, List<Variable> outputs)

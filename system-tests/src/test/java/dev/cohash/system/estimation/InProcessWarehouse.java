@@ -127,14 +127,6 @@ final class InProcessWarehouse implements AutoCloseable {
     return warehouse;
   }
 
-  int getPartitionCount() {
-    return partitionCount;
-  }
-
-  Manifest getManifest() {
-    return manifest;
-  }
-
   /** Loads lines of CSV without quoting, by table name. An empty field is NULL. */
   void loadBatch(Map<String, List<String>> linesByTable) {
     Map<Integer, Map<Integer, BatchBuilder>> rowsByPartition = new HashMap<>();
