@@ -82,6 +82,8 @@ be a committed version and every commit must have two copies (one after a lost d
 | A statistics refresh applies twice | 78 | 76 |
 | No deduplication of batch ids | 0 | 91 |
 | A commit succeeds after its abort | 0 | 95 |
+| A replica is reported current after a failed write | | 33 |
+| A replica from before a discard is kept | | 48 |
 | A move finishes before its target is current | 0 | 46 |
 | A copy accepts any content id | 1 | 0 |
 | Release ignores the count of current replicas | 0 | 0 |

@@ -90,12 +90,13 @@ The released admission controller did not refuse under this light workload in 12
 ## Split keys, schema changes, rebuilds and full disks
 
 None of these had run under faults. The workload gained a hierarchy with Zipf-distributed keys and a split threshold of 20, and a client that changes the schema. It found
-two bugs within minutes, both in schema changes and neither needing a fault:
+three bugs. The first two need no fault. The third broke no promise, and showed only as client timeouts in runs that passed:
 
 | Bug | Fix |
 |---|---|
 | A batch that was resent after `ADD COLUMN` failed with `23505`, "different rows". The digest covered the new column's NULLs, and for a `DELETE` the bound plan, which changes with the catalog and with every release. A client that then picks a new id applies the batch twice. | The digest omits each row's trailing NULLs, and covers a statement's text, parameters and embedded rows. Hashing only the supplied columns was the alternative, and needed the column list in every load path. The released row digest is computed too, in the same pass unless a row ends in NULL, so stored ids still match. |
 | A `DELETE` failed with `42P01` when a child table that it never named was dropped meanwhile | `40001`, as the manual says. Committing it anyway would change the outcome of entries in released logs. |
+| An upsert or delete waited out its 60 s although the cluster had recovered. It kept asking for the rows that its staged deltas replace, but the replicas had been substituted, moved or wiped and lacked those deltas; a key lookup does the same for a version that restarted replicas no longer have. | When every live replica has refused for 2 s, the batch starts over at the latest version. Waiting only for silent replicas keeps a large lookup from being restarted for being slow. |
 
 ## What the run cannot show
 

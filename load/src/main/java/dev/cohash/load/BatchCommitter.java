@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -51,7 +52,23 @@ final class BatchCommitter {
     this.identity = identity;
   }
 
+  /** Starts over while replicas refuse, since they may have a later version or take new deltas. */
   LoadResult commitBatch() {
+    Stopwatch sinceRefusal = Stopwatch.createUnstarted();
+    while (true) {
+      try {
+        return stageAndCommit();
+      } catch (ReplicaRefusalException refusal) {
+        if (!sinceRefusal.isRunning()) {
+          sinceRefusal.start();
+        } else if (sinceRefusal.elapsed().compareTo(context.availabilityTimeout()) > 0) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  private LoadResult stageAndCommit() {
     try {
       StagedBatch staged = null;
       for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {

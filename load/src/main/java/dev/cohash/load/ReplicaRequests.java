@@ -35,11 +35,15 @@ abstract class ReplicaRequests<R, A> {
   private static final long SLOW_NANOS_PER_KEY = 2_000;
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** How long replicas that refuse may take to catch up before the attempt is given up. */
+  private static final long REFUSAL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** Bounds the encoded requests in memory when every node is sent the same keys. */
   private static final int MAX_KEYS_IN_FLIGHT = 1 << 20;
 
   private static final class Target {
     final List<Integer> askedNodeIds = new ArrayList<>();
+    final Set<Integer> refusingNodeIds = new HashSet<>();
     int attemptCount;
     long nextAttemptNanos = System.nanoTime();
   }
@@ -104,10 +108,29 @@ abstract class ReplicaRequests<R, A> {
             "%s: %d partitions had no current replica for %d s; see cohash.lost_partitions"
                 .formatted(problem, targets.size(), context.availabilityTimeout().toSeconds()));
       }
+      if (System.nanoTime() - progressNanos > REFUSAL_TIMEOUT_NANOS) {
+        targets.forEach(
+            (partitionIndex, target) -> checkNotRefused(partitionIndex, target, problem));
+      }
       releaseSlowRequests();
       chooseReplicas();
       sendRequests();
       context.awaitCompletions(completedRequests).forEach(this::consumeResponse);
+    }
+  }
+
+  private void checkNotRefused(int partitionIndex, Target target, String problem) {
+    if (!target.refusingNodeIds.isEmpty()
+        && target.askedNodeIds.isEmpty()
+        && context
+            .metadata()
+            .getLastKnownState()
+            .placement()
+            .getReplicaNodeIds(partitionIndex)
+            .stream()
+            .filter(context.nodes()::isUp)
+            .allMatch(target.refusingNodeIds::contains)) {
+      throw new ReplicaRefusalException(problem, partitionIndex);
     }
   }
 
@@ -202,6 +225,9 @@ abstract class ReplicaRequests<R, A> {
     for (int partitionIndex : sent.request.partitionIndexes()) {
       Target unanswered = targets.get(partitionIndex);
       if (unanswered != null) {
+        if (!sent.response.isCompletedExceptionally()) {
+          unanswered.refusingNodeIds.add(sent.request.nodeId());
+        }
         unanswered.askedNodeIds.remove(Integer.valueOf(sent.request.nodeId()));
         unanswered.nextAttemptNanos =
             nowNanos + RETRY_DELAY_NANOS * Math.min(unanswered.attemptCount - 1, 10);

@@ -5,6 +5,7 @@ import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryRows;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.cohash.system.TestCluster;
 import java.io.IOException;
@@ -13,6 +14,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Repair of real stores. Each test ends by reading everything from the repaired copies. */
 class RepairTest {
   private static final int ROW_COUNT = 5_000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   @TempDir Path directory;
 
@@ -59,6 +65,48 @@ class RepairTest {
     }
   }
 
+  @Test
+  void commitsAnUpsertThatWasStagedOnlyOnSubstitutes() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 4, 32);
+        Connection connection = cluster.openConnection();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      loadRows(cluster);
+      for (int nodeId = 0; nodeId < 4; nodeId++) {
+        await().atMost(TIMEOUT).until(createStagingCheck(nodeId), hasFiles -> !hasFiles);
+      }
+      // Without these directories the pair answers key lookups, but cannot stage.
+      Files.delete(getStagingDirectory(0));
+      Files.delete(getStagingDirectory(1));
+      Future<Long> upsert =
+          executor.submit(
+              () ->
+                  copyIn(connection, "COPY events FROM STDIN (ON_CONFLICT update)", formatRows()));
+      await().atMost(TIMEOUT).until(createStagingCheck(2));
+      await().during(Duration.ofSeconds(1)).until(() -> !upsert.isDone());
+      Files.createDirectory(getStagingDirectory(0));
+      Files.createDirectory(getStagingDirectory(1));
+
+      assertThat(upsert.get()).isEqualTo(ROW_COUNT);
+      assertExactSum(cluster);
+    }
+  }
+
+  private Callable<Boolean> createStagingCheck(int nodeId) {
+    return () -> {
+      try (Stream<Path> files = Files.list(getStagingDirectory(nodeId))) {
+        return files.findAny().isPresent();
+      }
+    };
+  }
+
+  private Path getStagingDirectory(int nodeId) {
+    return directory.resolve("node-" + nodeId).resolve("staged");
+  }
+
+  private static String formatRows() {
+    return IntStream.rangeClosed(1, ROW_COUNT).mapToObj(id -> id + "\t1\n").collect(joining());
+  }
+
   private static void loadRows(TestCluster cluster) throws IOException, SQLException {
     try (Connection connection = cluster.openConnection()) {
       execute(
@@ -67,10 +115,7 @@ class RepairTest {
           connection,
           "CREATE TABLE events (id integer PRIMARY KEY, kind_id integer) DISTRIBUTED BY (id)");
       execute(connection, "INSERT INTO kinds VALUES (1)");
-      copyIn(
-          connection,
-          "COPY events FROM STDIN",
-          IntStream.rangeClosed(1, ROW_COUNT).mapToObj(id -> id + "\t1\n").collect(joining()));
+      copyIn(connection, "COPY events FROM STDIN", formatRows());
     }
     cluster.awaitReplication();
   }
