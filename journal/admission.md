@@ -126,8 +126,19 @@ twelve being heavy:
 | Also no sampling below 90% utilization with at most 8 waiting | 0 | 28 |
 | The same at 95%, without remembering a long queue | 0 | 8 |
 
-The last row admitted the tail of a real overload whole, and failed two overload tests, as did a rule of 85% and 4 waiting.
+The last row admitted the tail of a real overload whole, and failed two overload tests; a rule of 85% and 4 waiting failed one.
 The remaining 28 arrive while three heavy queries overlap, which is a real overload of a few seconds. Most of the gain is from the first change.
+
+## A burst on cold nodes
+
+A coordinator that resumed on real machines still refused 6 queries. With 16 cold nodes on 4 cores and 45 queries
+waiting in its sockets, 19 were refused; on warm nodes none. The pause was not the cause. The first three queries
+suggested a capacity of about 17 a second, because partly idle nodes that share cores look faster than they are. Sixteen
+queries were then admitted at 42% each, took twice as long as planned, and left no time for the smallest samples behind them.
+
+The capacity is now at most 1.5 times the rate of recent completions, as in TCP's slow start. And a round that has 1% ends at
+three quarters of its timeout while others wait for the running limit. (Ending at the planned 60% cut 15 planned samples short in an
+ordinary simulated overload.) With both, the same scenario refused none.
 
 ## A query that is too heavy for its deadline
 

@@ -207,7 +207,7 @@ final class AdmissionController {
 
   /** Returns the work per second of the nodes that are up. */
   private double getCapacity() {
-    return throughput.getWorkPerSecond() * servingNodes.get().getUpShare();
+    return throughput.getCapacity(servingNodes.get().getUpShare());
   }
 
   private void addOutstandingWork(Entry entry, double fraction) {

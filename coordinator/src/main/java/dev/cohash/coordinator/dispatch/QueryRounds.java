@@ -33,6 +33,9 @@ final class QueryRounds implements AdmissionController.Applicant {
   /** Preferred partitions enlarge a sample by at most its size divided by this. */
   private static final int PREFERRED_DIVISOR = 4;
 
+  /** From this share of its timeout, a round has clearly overrun its plan. */
+  private static final double YIELD_TIMEOUT_SHARE = 0.75;
+
   private final Requester requester;
   private final EventLoop eventLoop;
   private final HealthMonitor health;
@@ -274,7 +277,18 @@ final class QueryRounds implements AdmissionController.Applicant {
     }
 
     boolean isFinished() {
-      return dispatch != null && (dispatch.isFinished() || (isExtended && !hasTooFewPartitions()));
+      return dispatch != null
+          && (dispatch.isFinished() || (!hasTooFewPartitions() && (isExtended || mustYield())));
+    }
+
+    /**
+     * A sample that overruns its plan gives way to queries that would otherwise get no partition.
+     */
+    private boolean mustYield() {
+      return dispatch instanceof TreeDispatch
+          && eventLoop.getTimeNanos() - startNanos
+              > YIELD_TIMEOUT_SHARE * (deadlineNanos - startNanos)
+          && admission.isCongested();
     }
 
     private boolean hasTooFewPartitions() {
