@@ -24,6 +24,8 @@ final class LiveBatchRun {
   /** Short, so that most node failures fall within a batch. */
   private static final Duration PAUSE = Duration.ofMillis(250);
 
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
   @Option(
       names = "--live-batches",
       paramLabel = "COUNT",
@@ -66,11 +68,7 @@ final class LiveBatchRun {
         new NodeOutages(cluster, downPercent, downSeconds, generator.getSpec().seed())) {
       for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
         long startNanos = System.nanoTime();
-        try (Connection connection =
-            SqlUrl.openConnection(sqlUrls.get(batchIndex % sqlUrls.size()))) {
-          RetailLoader.loadBatch(
-              connection, generator, generator.getSpec().getLiveBatch(batchIndex, batchLineCount));
-        }
+        loadBatch(sqlUrls.get(batchIndex % sqlUrls.size()), generator, batchIndex);
         long endNanos = System.nanoTime();
         (outages.isEveryPartitionHealthy(startNanos, endNanos) ? healthyMillis : waitingMillis)
             .add(Duration.ofNanos(endNanos - startNanos).toMillis());
@@ -84,6 +82,22 @@ final class LiveBatchRun {
     addLatencies(report, "a partition without one", waitingMillis);
     return "Milliseconds in order, with a live replica of every partition: %s%n%sCPU of the cluster: %d ms a batch, node restarts included."
         .formatted(healthyMillis, report, cpuTime.toMillis() / batchCount);
+  }
+
+  /** Sends the batch again if it has waited too long for a partition. */
+  private void loadBatch(String sqlUrl, RetailGenerator generator, int batchIndex)
+      throws IOException, SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try (Connection connection = SqlUrl.openConnection(sqlUrl)) {
+        RetailLoader.loadBatch(
+            connection, generator, generator.getSpec().getLiveBatch(batchIndex, batchLineCount));
+        return;
+      } catch (SQLException e) {
+        if (attemptCount == MAX_ATTEMPT_COUNT || !"40001".equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static void addLatencies(TextTable report, String name, List<Long> millis) {
