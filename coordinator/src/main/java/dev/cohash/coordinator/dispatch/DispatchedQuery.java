@@ -8,16 +8,14 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
 import dev.cohash.engine.Engine;
+import dev.cohash.engine.ExecutionContext;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
-import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.Task;
 import java.util.BitSet;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,7 +23,8 @@ import java.util.concurrent.Executor;
 /** The {@link FragmentRunner} of one query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4;
-  private static final int MIN_PARALLEL_DECODING_BYTES = 8 << 20;
+  private static final ExecutionContext MERGE_CONTEXT =
+      ExecutionContext.createSerial(() -> false, Runtime.getRuntime().maxMemory() / 4);
 
   private final EventLoop eventLoop;
   private final Executor decoder;
@@ -58,6 +57,8 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     }
     boolean isReplicatedOnly = !readsPartitions(fragment.plan());
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    EarlyMerger merger =
+        new EarlyMerger(rows -> Engine.mergeResults(fragment, rows, MERGE_CONTEXT), decoder);
     eventLoop.execute(
         () -> {
           Task task =
@@ -67,9 +68,13 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
                   manifest.loadVersion(),
                   manifest.replicated().contentId(),
                   isReplicatedOnly);
-          rounds.addRound(task, deadlineNanos, outcome);
+          rounds.addRound(
+              task,
+              deadlineNanos,
+              fragment.mergePlan() == null ? _ -> {} : merger::observeResults,
+              outcome);
         });
-    return outcome.thenApplyAsync(DispatchedQuery::decodeOutcome, decoder);
+    return outcome.thenApplyAsync(finished -> decodeOutcome(finished, merger), decoder);
   }
 
   @Override
@@ -101,19 +106,12 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         || node.getInputs().stream().anyMatch(DispatchedQuery::readsPartitions);
   }
 
-  private static List<Batch> decodeResults(List<PartialResult> results) {
-    long byteCount = results.stream().mapToLong(PartialResult::getByteCount).sum();
-    return (byteCount < MIN_PARALLEL_DECODING_BYTES ? results.stream() : results.parallelStream())
-        .map(result -> Batch.fromBytes(result.rows()))
-        .toList();
-  }
-
-  private static FragmentResult decodeOutcome(Outcome outcome) {
+  private static FragmentResult decodeOutcome(Outcome outcome, EarlyMerger merger) {
     Map<MissingReason, BitSet> missing = new EnumMap<>(MissingReason.class);
     outcome.missing().forEach((reason, partitions) -> missing.put(reason, partitions.toBits()));
     missing.values().removeIf(BitSet::isEmpty);
     return new FragmentResult(
-        decodeResults(outcome.results()),
+        merger.collectRows(outcome.results()),
         outcome.included().toBits(),
         missing,
         outcome.usage().executionCount(),

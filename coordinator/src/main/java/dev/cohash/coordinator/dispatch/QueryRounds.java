@@ -9,6 +9,7 @@ import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.Requester;
 import dev.cohash.rpc.query.Task;
@@ -19,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,13 +94,17 @@ final class QueryRounds implements AdmissionController.Applicant {
     allowsExtraPartitions = true;
   }
 
-  void addRound(Task task, long deadlineNanos, CompletableFuture<Outcome> future) {
+  void addRound(
+      Task task,
+      long deadlineNanos,
+      Consumer<List<PartialResult>> largeResultListener,
+      CompletableFuture<Outcome> future) {
     if (failure != null) {
       future.completeExceptionally(failure);
       return;
     }
     long endNanos = deadlineNanos + Math.min(0, demand.deadlineNanos() - deadlineNanos);
-    Round round = new Round(task, endNanos, future);
+    Round round = new Round(task, endNanos, largeResultListener, future);
     rounds.add(round);
     round.deadlineTimer =
         eventLoop.scheduleTask(
@@ -239,12 +245,18 @@ final class QueryRounds implements AdmissionController.Applicant {
     private final Task task;
     private final long startNanos = eventLoop.getTimeNanos();
     private long deadlineNanos;
+    private final Consumer<List<PartialResult>> largeResultListener;
     private final CompletableFuture<Outcome> future;
     private @Nullable Dispatch dispatch;
     private boolean isExtended;
     private EventLoop.Timer deadlineTimer = () -> {};
 
-    Round(Task task, long deadlineNanos, CompletableFuture<Outcome> future) {
+    Round(
+        Task task,
+        long deadlineNanos,
+        Consumer<List<PartialResult>> largeResultListener,
+        CompletableFuture<Outcome> future) {
+      this.largeResultListener = largeResultListener;
       this.task = task;
       this.deadlineNanos = deadlineNanos;
       this.future = future;
@@ -259,7 +271,9 @@ final class QueryRounds implements AdmissionController.Applicant {
       if (task.isReplicatedOnly()) {
         dispatch = new ReplicatedDispatch(context, task, deadlineNanos, listener);
       } else if (sample != null) {
-        dispatch = new TreeDispatch(context, sample, task, deadlineNanos, demand, listener);
+        dispatch =
+            new TreeDispatch(
+                context, sample, task, deadlineNanos, demand, largeResultListener, listener);
       } else {
         return;
       }

@@ -10,6 +10,7 @@ import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
 import dev.cohash.rpc.query.Attempt;
 import dev.cohash.rpc.query.AttemptGroup;
 import dev.cohash.rpc.query.CellLayout;
+import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.Task;
 import dev.cohash.rpc.query.UnavailablePartitions;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,7 @@ final class TreeDispatch implements Dispatch {
       Task task,
       long deadlineNanos,
       Demand demand,
+      Consumer<List<PartialResult>> largeResultListener,
       Runnable listener) {
     this.query = query;
     this.sample = sample;
@@ -91,8 +94,15 @@ final class TreeDispatch implements Dispatch {
             partitionIndex -> query.state().manifest().getEntry(partitionIndex).contentId(),
             () -> {
               startAttempts();
+              reportLargeResults(largeResultListener);
               listener.run();
             });
+  }
+
+  private void reportLargeResults(Consumer<List<PartialResult>> largeResultListener) {
+    if (group.getResultBytes() >= EarlyMerger.MIN_RESULT_BYTES && !isFinished()) {
+      largeResultListener.accept(group.getResults());
+    }
   }
 
   @Override
