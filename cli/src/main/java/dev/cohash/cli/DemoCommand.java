@@ -16,6 +16,7 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +59,7 @@ final class DemoCommand implements Callable<Integer> {
       temporary.loadHistory(new RetailGenerator(DATA), 1);
       temporary.getCluster().awaitReplication(Duration.ofMinutes(2));
       output.printf("%n%s;%n%nWith every node up:%n", QUERY);
-      Map<String, String> trueValues = printExactAnswer(runQuery(connection, output), output);
+      Map<String, String> trueValues = printExactAnswer(runExactQuery(connection, output), output);
 
       LocalCluster cluster = temporary.getCluster();
       List<String> pausedIds =
@@ -76,6 +77,17 @@ final class DemoCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** The result serves as the true values, so it must be exact on a slow machine too. */
+  private static ResultTable runExactQuery(Connection connection, PrintWriter output)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET cohash.answer_mode = exact; SET cohash.deadline = '1min'");
+      ResultTable result = runQuery(connection, output);
+      statement.execute("RESET ALL");
+      return result;
+    }
   }
 
   private static ResultTable runQuery(Connection connection, PrintWriter output)
