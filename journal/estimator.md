@@ -45,7 +45,7 @@ With all six it covered 93.9% or more, but four further cases broke it. All are 
 |---|---:|---|
 | Average; five heavy keys pay half price | 0% | The allowance of each total goes through the gradient, so it acts on both sides |
 | Sum; five returns of 1% each | 5% | The allowance has the signs of the partition's value range |
-| A 0.2% segment holds a key just below the outlier threshold | 84% | A margin is at least the largest missing family plus 3/4 of itself |
+| A 0.2% segment holds a key just below the outlier threshold | 84% | A margin is at least the largest missing family plus a part of itself ([large-families.md](large-families.md)) |
 | Ten named keys, half of them down | 2.5% | Their partitions are known: no scaling, hard bounds |
 
 ## Each change by itself
@@ -75,6 +75,23 @@ and median half-width.
 
 A better covariate created a failure of its own. Where it explains the total almost exactly, the
 residuals are zero in most samples, and the rare event is a missing *absence*. Hence the third row.
+
+## Narrowing large groups
+
+Sums of ten regions were 1.16 to 1.27 times as wide as the textbook interval at 5%, and covered 98.7%. The excess was the jump. To second order
+the right jump is 3/4 of the third moment divided by the second, about 1.5 deviations for this data; the largest seen contribution is 4 to 5. A third
+moment would cost the nodes another column, so both changes use the existing ones. In one process, 1,000 partitions, 25,000 customers, seed 7,
+400 draws; each row switches off one change:
+
+| Change | Sums by region at 5%, without | With both |
+|---|---:|---:|
+| The jump is damped by the fourth root of the largest contribution's share of the squares: 1 for one contribution, about 0.6 for 200 | 98.2%, ±34.0% | 97.6%, ±31.5% |
+| Values that cannot be negative are skewed toward zero by at most mean − variance / mean | 98.0%, ±32.6% | |
+| Neither | 98.7%, ±35.4% | |
+
+A third change removed a discontinuity. The jump for an omitted family applies once the residuals are under 1% of the squares, which large
+partitions reach for any broad filter. For an expression its size was a loose bound from the manifest, capped at a whole partition. `discount_cost` on 20 million lines fell on
+either side of that limit, and was 1.37 times as wide with heavy keys as without. The jump is now also capped at the family's share of a partition's rows.
 
 ## Wrong guesses
 
@@ -149,10 +166,7 @@ The verdict is that the replacement is right, and that it does not clear the cel
 misses in three have a probability of 1.4%, which is expected among a few hundred cells, but a query that
 covers only half of the time also passes three draws in 7 runs of 8. Only more fault draws can decide it.
 
-The same command with `--fault-draws 12`, at `6201e29`, gave about ten approximate answers per query and kind
-of fault. Pooled coverage was 98.1% with paused and 98.0% with killed nodes. Two queries stayed under 93% with
-both: `enormous_row_group` (85.0% and 88.9%) and `heavy_keys_half_price` (90.0% and 88.9%). Ten answers from
-five nodes cannot tell that from chance, so the question is still open, and those two are where to look.
+The report at full size decided it; see [coverage-report.md](coverage-report.md).
 
 ## Partitions that were cut off
 
@@ -176,9 +190,7 @@ partition fall on one side. That avoids a second round and is conservative.
 
 ## Enormous rows
 
-They are bounded from the manifest. Keeping the largest rows on every node would remove the
-allowance, but needs their parents there too for any join, and a change to every load. It was not
-built, so there is no comparison.
+See [enormous-rows.md](enormous-rows.md).
 
 ## `cohash.max_error`
 
@@ -187,11 +199,3 @@ rather than an extension: extending until the interval is narrow stops on sample
 their variance. It is off by default, because it makes answers approximate that could be exact.
 For half of a total over 500 partitions and a target of 2% (`MaxErrorTest`, 200 queries), the final
 sample averaged 190 partitions, with a median half-width of 1.5% and 96.5% coverage.
-
-## Each construct with more draws
-
-`IntervalCoverageTest` draws 10 samples per construct and level, which detects only gross faults. One run at
-`27c824e` with that count raised to 100 (35 constructs, 200 partitions, in process) gave a lowest coverage of
-100.0%, 99.4%, 96.9% and 97.8% at 1%, 5%, 50% and 99% of the partitions. Open-ended intervals, which count as
-covering, were 6.3%, 1.9%, 0.7% and 0.7%; those of `order_frequency`, an aggregate grouped by a per-customer
-count, are open at every level.

@@ -61,6 +61,25 @@ Random queries on samples (`RandomApproximationTest`, 3,150 queries at 10%, 50% 
 crash and no false claim. The crash came from applying the deviation limit on the nodes, where its
 helper columns are themselves estimates; it now applies only on the coordinator.
 
+## Open bounds
+
+With 100 draws of each construct, 6.3% of the intervals were open at 1% of the partitions. Three causes, with the share of that query's intervals:
+
+| Query | Open | Cause | Fix |
+|---|---|---|---|
+| `order_frequency` | all, at every level | The guests' count is an uncertain key, so it may form a group that was not seen, and such groups had no bounds. | The coordinator counts the rows with uncertain keys and measures their ranges. If there is none, there is no such group. |
+| `correlation` | 50% at 1% | The divisor's interval contained zero. | The formula is recognized, and lies in [−1, 1]; a variance lies below half the squared range. |
+| `discount_elasticity` | 46% at 1% | The same, for a slope, which has no such range. | Further rows can only add to a sum of squared deviations, so the seen one bounds the divisor from below. |
+
+A formula counts as recognized only if all its totals read the same rows, since an analyst can write one that merely looks like a variance. The slope's
+bounds at 1% are closed but useless (±334,000%). An average above a per-product threshold is still open for a third of its intervals at 1%.
+
+## The label of several fragments
+
+The label first counted the partitions that every fragment had. After a power loss, two fragments replaced their late partitions with
+different ones, and an answer was labeled 0 of 400. Refusing it would have let sampling cause a refusal. Each fragment is estimated from its own partitions and
+checked against the 1% minimum by itself, so the label now states the smallest fragment's count.
+
 ## What stays wide
 
 Interval arithmetic ignores correlation. A second aggregate adds the half-widths of its rows: the

@@ -23,6 +23,9 @@ record HeavyKeyShares(
   /** The part of the allowance for oversized partitions that no evidence removes. */
   private static final double MIN_DEVIATION = 0.1;
 
+  /** Included keys that miss a group's proportional share by this much keep to their groups. */
+  private static final double CONCLUSIVE_DEVIATION = 0.5;
+
   /** The excess of some partitions together, and of the one that may contribute most. */
   record Excess(double sum, double max) {
     static final Excess NONE = new Excess(0, 0);
@@ -59,6 +62,8 @@ record HeavyKeyShares(
     // Small included keys say little about a large missing one.
     double minDeviation =
         Math.max(MIN_DEVIATION, oversized.max() / (oversized.max() + includedExcess));
-    return Double.isFinite(share) ? Math.clamp((share - 1) * (share - 1), minDeviation, 1) : 1;
+    return Double.isFinite(share)
+        ? Math.clamp(Math.pow((share - 1) / CONCLUSIVE_DEVIATION, 2), minDeviation, 1)
+        : 1;
   }
 }
