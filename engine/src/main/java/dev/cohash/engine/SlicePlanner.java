@@ -14,9 +14,12 @@ import java.util.function.Supplier;
  * state of a whole partition would be too large. See journal/engine.md.
  */
 final class SlicePlanner {
-  /** Estimates of the state of a group per root row, and of a buffered child row. */
+  /**
+   * Estimates of the state of a group per root row, of a key in a set, and of a buffered child row.
+   */
   private static final int BYTES_PER_ROOT_ROW = 64;
 
+  private static final int BYTES_PER_ROOT_KEY = 32;
   private static final int BYTES_PER_CHILD_ROW = 192;
 
   /** Each further worker shrinks the slices, and so adds scans. */
@@ -64,7 +67,16 @@ final class SlicePlanner {
   }
 
   private long estimateBytes(PartitionSnapshot partition) {
-    long bytes = (long) BYTES_PER_ROOT_ROW * partition.getTable(plan.tableId()).getOrdinalCount();
+    boolean holdsOnlyKeys =
+        !plan.localOperators().isEmpty()
+            && plan.localOperators().stream()
+                .allMatch(
+                    operator ->
+                        operator instanceof PlanNode.Join join
+                            && JoinTable.testsExistenceOnly(join));
+    long bytes =
+        (long) (holdsOnlyKeys ? BYTES_PER_ROOT_KEY : BYTES_PER_ROOT_ROW)
+            * partition.getTable(plan.tableId()).getOrdinalCount();
     for (PlanNode operator : plan.localOperators()) {
       boolean buffersRows =
           operator instanceof PlanNode.Window

@@ -74,12 +74,14 @@ public final class ScaleCommand implements Callable<Integer> {
         measureQueries("Warm-up", systems, node, queries, 1, false);
       }
       columns.remove("Warm-up");
-      if (evictsData) {
-        measureQueries("Evicted", systems, node, queries, 1, true);
-      }
+
       for (int coreCount : coreCounts) {
         node.restrictCores(cores.subList(0, coreCount));
         measureQueries(coreCount + " cores", systems, node, queries, options.executionCount, false);
+      }
+      if (evictsData) {
+        node.restrictCores(cores.subList(0, Collections.max(coreCounts)));
+        measureQueries("Evicted", systems, node, queries, 1, true);
       }
       commandSpec.commandLine().getOut().println(formatReport(queries));
       return violations.isEmpty() ? 0 : 1;

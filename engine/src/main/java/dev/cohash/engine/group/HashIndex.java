@@ -9,6 +9,7 @@ final class HashIndex {
   private static final int MAX_CACHED_BUCKET_COUNT = 1 << 15;
 
   private static final int MIN_BUCKET_COUNT = 16;
+  private static final int REBUILD_BATCH_SIZE = 256;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final PackedKeys keys;
@@ -18,6 +19,9 @@ final class HashIndex {
   private long[] buckets = {};
 
   private int bucketCount;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of a prefetch.
+  private long prefetchedBits;
 
   HashIndex(PackedKeys keys, ExecutionLimits limits) {
     this.keys = keys;
@@ -33,11 +37,17 @@ final class HashIndex {
     int newBucketCount = getBucketCount(keys.count + addedCount);
     buckets = limits.growArray(buckets, 2L * newBucketCount);
     bucketCount = newBucketCount;
-    for (int id = 0; id < keys.count; id++) {
-      long fingerprint = computeFingerprint(keys.words, id);
-      int bucket = findBucket(keys.words, id, fingerprint, getHomeBucket(fingerprint));
-      buckets[bucket] = fingerprint;
-      buckets[bucket + 1] = id + 1L;
+    for (int start = 0; start < keys.count; start += REBUILD_BATCH_SIZE) {
+      int end = Math.min(keys.count, start + REBUILD_BATCH_SIZE);
+      for (int id = start; id < end; id++) {
+        prefetchedBits |= buckets[getHomeBucket(computeFingerprint(keys.words, id))];
+      }
+      for (int id = start; id < end; id++) {
+        long fingerprint = computeFingerprint(keys.words, id);
+        int bucket = findBucket(keys.words, id, fingerprint, getHomeBucket(fingerprint));
+        buckets[bucket] = fingerprint;
+        buckets[bucket + 1] = id + 1L;
+      }
     }
   }
 

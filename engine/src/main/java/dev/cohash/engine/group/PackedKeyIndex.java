@@ -12,8 +12,10 @@ import dev.cohash.engine.kernel.Kernels;
 final class PackedKeyIndex {
   private static final int MAX_SLOT_BIT_COUNT = 30;
 
-  /** A direct index of fewer slots fits the L1 cache, as a bitmap of more would. */
-  private static final int MIN_FILTERED_SLOT_COUNT = 1 << 13;
+  /**
+   * A direct index of fewer slots fits the L2 cache, and takes fewer instructions than a bitmap.
+   */
+  private static final int MIN_FILTERED_SLOT_COUNT = 1 << 19;
 
   private static final int MAX_SPARSE_FILTER_SLOT_COUNT = 1 << 21;
   private static final int MAX_FILTER_SLOTS_PER_KEY = 128;

@@ -75,11 +75,7 @@ public final class LikePattern {
         return false;
       } else {
         tokenIndex = retryTokenIndex;
-        retryIndex = skipCharacter(bytes, retryIndex, end);
-        int firstToken = tokens[tokenIndex];
-        while (firstToken < ANY_CHARACTER && retryIndex < end && bytes[retryIndex] != firstToken) {
-          retryIndex++;
-        }
+        retryIndex = findCandidate(bytes, skipCharacter(bytes, retryIndex, end), end, tokenIndex);
         index = retryIndex;
       }
     }
@@ -87,6 +83,22 @@ public final class LikePattern {
       tokenIndex++;
     }
     return tokenIndex == tokens.length;
+  }
+
+  /**
+   * Skips to where the literal at {@code tokenIndex} may start. Two bytes rarely match by chance.
+   */
+  private int findCandidate(byte[] bytes, int start, int end, int tokenIndex) {
+    int first = tokens[tokenIndex];
+    int second = tokenIndex + 1 < tokens.length ? tokens[tokenIndex + 1] : ANY_CHARACTER;
+    int secondMask = second < ANY_CHARACTER ? -1 : 0;
+    int index = start;
+    while (first < ANY_CHARACTER
+        && index < end - 1
+        && ((bytes[index] ^ first) | ((bytes[index + 1] ^ second) & secondMask)) != 0) {
+      index++;
+    }
+    return index;
   }
 
   private static int skipCharacter(byte[] bytes, int index, int end) {
