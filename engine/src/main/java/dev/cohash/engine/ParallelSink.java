@@ -1,5 +1,6 @@
 package dev.cohash.engine;
 
+
 import com.google.common.base.Throwables;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.operator.Sink;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class ParallelSink<S extends Sink<S>> {
   /** A generous estimate of the state of a group, since workers share the memory limit. */
   private static final int BYTES_PER_GROUP = 512;
+
+  private static final int MIN_LIMITED_WORKER_COUNT = 4;
+  private static final int SAMPLED_CHUNK_COUNT = 48;
 
   /**
    * @param sink reads the morsel at {@code cursor}
@@ -50,16 +54,36 @@ final class ParallelSink<S extends Sink<S>> {
     Worker<S> primary = workers.getFirst();
     int workerCount =
         Math.min(context.parallelism(), morsels.getUsefulWorkerCount(context.minRowsPerWorker()));
+    primary.sink().clearState();
     if (workerCount == 1) {
       consumeMorsels(primary, Long.MAX_VALUE);
       return primary.sink().computeResult();
     }
     primary.sharedTableBuilder().run();
     usesCommonSink = false;
-    List<S> sinks = runWorkers(workerCount);
+    List<S> sinks = runWorkers(limitWorkerCount(primary, workerCount));
     S target = usesCommonSink ? getCommonSink() : sinks.removeFirst();
     sinks.forEach(target::mergeState);
     return target.computeResult();
+  }
+
+  /**
+   * Each worker holds most groups once more, so many groups get fewer workers. The primary worker
+   * runs alone for a moment to count them.
+   */
+  private int limitWorkerCount(Worker<S> primary, int workerCount) {
+    if (workerCount <= MIN_LIMITED_WORKER_COUNT) {
+      return workerCount;
+    }
+    S sink = primary.sink();
+    long endChunkCount = primary.cursor().getScannedChunkCount() + SAMPLED_CHUNK_COUNT;
+    while (primary.cursor().getScannedChunkCount() < endChunkCount
+        && morsels.takeMorsel(primary.cursor())) {
+      sink.consumeInput();
+    }
+    long workerBytes = 2L * BYTES_PER_GROUP * Math.max(1, sink.getMergeableRowCount());
+    return Math.clamp(
+        context.memoryLimitBytes() / workerBytes, MIN_LIMITED_WORKER_COUNT, workerCount);
   }
 
   /** Returns the sinks of the workers that took part. */
@@ -68,6 +92,7 @@ final class ParallelSink<S extends Sink<S>> {
     while (workers.size() < workerCount) {
       workers.add(workerFactory.get());
     }
+    workers.subList(1, workerCount).forEach(worker -> worker.sink().clearState());
     List<Task> tasks =
         workers.stream().limit(workerCount).map(worker -> new Task(worker, maxRowCount)).toList();
     recordFailure(() -> tasks.stream().skip(1).forEach(context.executor()::execute));
@@ -84,7 +109,6 @@ final class ParallelSink<S extends Sink<S>> {
 
   private void consumeMorsels(Worker<S> worker, long maxRowCount) {
     S sink = worker.sink();
-    sink.clearState();
     while (morsels.takeMorsel(worker.cursor())) {
       sink.consumeInput();
       if (sink.getMergeableRowCount() > maxRowCount) {

@@ -8,8 +8,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Enforces cancellation and the memory limit. Operators keep their buffers for reuse, so only
- * growth is charged and nothing is released. Thread-safe.
+ * Enforces cancellation and the memory limit. Operators keep their buffers for reuse, so growth is
+ * charged and few bytes are ever released. Thread-safe.
  */
 public final class ExecutionLimits {
   /** The estimated size of a boxed value and the reference to it. */
@@ -47,6 +47,11 @@ public final class ExecutionLimits {
           "query needs at least %d bytes of memory in one process; the limit is %d bytes"
               .formatted(totalBytes, memoryLimitBytes));
     }
+  }
+
+  /** Refunds the bytes of an array that is no longer referenced. */
+  public void releaseBytes(long byteCount) {
+    reservedBytes.addAndGet(-byteCount);
   }
 
   /** Returns {@code array}, or a zero-extended copy that has at least {@code length} elements. */

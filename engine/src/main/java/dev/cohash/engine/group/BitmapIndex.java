@@ -40,6 +40,12 @@ final class BitmapIndex implements SlotIndex {
   }
 
   @Override
+  public void releaseIndex() {
+    limits.releaseBytes((long) bitmap.length * Long.BYTES);
+    bitmap = new long[0];
+  }
+
+  @Override
   public void clearIndex() {
     if (keys.count > wordCount / 8) {
       Arrays.fill(bitmap, 0, wordCount, 0);

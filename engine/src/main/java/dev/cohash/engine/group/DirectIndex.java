@@ -55,6 +55,12 @@ final class DirectIndex implements SlotIndex {
   }
 
   @Override
+  public void releaseIndex() {
+    limits.releaseBytes((long) table.length * Integer.BYTES);
+    table = new int[0];
+  }
+
+  @Override
   public void clearIndex() {
     if (keys.count > slotCount / 16) {
       Arrays.fill(table, 0, slotCount, -1);

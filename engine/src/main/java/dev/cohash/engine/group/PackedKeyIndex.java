@@ -201,6 +201,7 @@ final class PackedKeyIndex {
     if (usesSlots) {
       slotIndex.buildIndex(getEmptySlot());
     } else {
+      slotIndex.releaseIndex();
       hashIndex.buildIndex(addedCount);
     }
   }

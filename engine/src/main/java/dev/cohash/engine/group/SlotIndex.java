@@ -14,6 +14,9 @@ sealed interface SlotIndex permits DirectIndex, BitmapIndex {
   /** Indexes the stored keys. The index must be empty. */
   void buildIndex(int slotCount);
 
+  /** Frees the memory of the index, which is empty and has given way to a hash table. */
+  void releaseIndex();
+
   /** Removes the stored keys from the index, in time proportional to their count. */
   void clearIndex();
 

@@ -11,6 +11,7 @@ public final class MorselCursor {
   private int start;
   private int end;
   private long sequenceNumber;
+  private long scannedChunkCount;
 
   public MorselCursor(MorselQueue queue) {
     this.queue = queue;
@@ -19,6 +20,15 @@ public final class MorselCursor {
   /** Returns a number that changes with the morsel. */
   public long getSequenceNumber() {
     return sequenceNumber;
+  }
+
+  /** Returns how many chunks the scans have read so far; pruned ones do not count. */
+  public long getScannedChunkCount() {
+    return scannedChunkCount;
+  }
+
+  void countScannedChunk() {
+    scannedChunkCount++;
   }
 
   MorselQueue getQueue() {

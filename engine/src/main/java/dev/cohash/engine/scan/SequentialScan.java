@@ -58,6 +58,9 @@ public final class SequentialScan extends TableScan {
       nextOrdinal = findChunkEnd(start);
       if (!pruner.excludesRows(start, nextOrdinal - start)) {
         limits.checkCancellation();
+        if (morsel != null) {
+          morsel.countScannedChunk();
+        }
         int rowCount = chunk.loadRange(table, start, nextOrdinal - start);
         if (rowCount > 0) {
           return rowCount;
