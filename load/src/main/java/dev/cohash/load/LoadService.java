@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,9 @@ public final class LoadService implements AutoCloseable {
 
   /** Leaves the cores of a starting coordinator to its first queries. */
   private static final Duration WARM_UP_DELAY = Duration.ofSeconds(10);
+
+  /** Each task of the warm-up is followed by a pause this many times as long. */
+  private static final int WARM_UP_PAUSE_RATIO = 5;
 
   private final MetadataService metadata;
   private final Transport transport;
@@ -73,16 +77,22 @@ public final class LoadService implements AutoCloseable {
         .discardPartitions();
   }
 
-  /** Runs on one thread, and only until a client's batch does the same work. */
+  /** Runs on a fraction of one core, and only until a client's batch does the same work. */
   private void warmUp() {
     BooleanSupplier isCancelled = () -> hasOpenedBatch || warmUpExecutor.isShutdown();
     try {
-      LoadWarmUp.encodeBatches(createContext(Runnable::run, isCancelled));
+      LoadWarmUp.encodeBatches(createContext(LoadService::runThrottled, isCancelled));
     } catch (RuntimeException e) {
       if (!isCancelled.getAsBoolean()) {
         LoggerFactory.getLogger(LoadService.class).warn("The load path was not warmed up", e);
       }
     }
+  }
+
+  private static void runThrottled(Runnable task) {
+    long startNanos = System.nanoTime();
+    task.run();
+    LockSupport.parkNanos(WARM_UP_PAUSE_RATIO * (System.nanoTime() - startNanos));
   }
 
   private LoadContext createContext(Executor executor, BooleanSupplier isCancelled) {
