@@ -38,6 +38,11 @@ acknowledgement waits until each partition has one current replica (1.5 s at mos
 The first version did not wait for deltas that a node had yet to fetch. If substitutes took both copies, both replicas would then report "unavailable" just after the
 acknowledgement. It now waits up to 2 s for the fetch.
 
+A fault run on a busy machine then had ten small batches commit at once, and every query at the new version was refused for 4 s while pinned ones took 0.2 s. A node synced each batch of
+its backlog in turn, and held the queries until the last sync, although the staged deltas were already durable. Now a pass makes all its batches visible, releases the queries, and
+syncs once. That run was not reproduced, so the gain is by count: a query waits for the two syncs of the identity file and the end of a pass in progress, and for none of the three or more per batch.
+Reports still wait for the sync; the simulated disks lose unsynced batches, and `SlowSyncTest` holds a sync back.
+
 ## When a staged copy may be deleted
 
 - **An abandoned batch.** Deleting by age races with a late commit. So a batch starts with a log entry that allocates its staging id, and can only commit while that id
@@ -67,7 +72,7 @@ On a busy machine, a wiped node process with 1,333 small partitions was current 
 
 `ReplicationSimulationTest` runs the production classes of nodes and coordinators on one event queue. Ratis is replaced by a log process behind the same faulty
 network, because it has its own threads and clock; `RandomRaftFaultTest` runs the real one under seeded faults, with timing that is not reproducible. Disks are in memory
-and follow the real store's contract, which `DiskFailureTest` checks at every sync: the power can fail between any two writes, a deleted batch can then reappear, and a disk can be full. After every event, every replica must
+and follow the real store's contract, which `DiskFailureTest` checks at every sync: the power can fail between any two writes, an applied batch can then be lost and a deleted one reappear, and a disk can be full. After every event, every replica must
 be a committed version and every commit must have two copies (one after a lost disk). After the faults the cluster must converge, with nothing left staged.
 
 10,000 seeds pass, in 22 CPU-minutes. The first 2,000 passed at the first attempt, which proved little, so bugs were planted. Failing seeds out of 100:

@@ -43,6 +43,7 @@ final class InProcessCluster implements AutoCloseable {
   private final Map<Integer, Transport> coordinatorTransports = new ConcurrentHashMap<>();
   private final Map<Integer, MetadataService> coordinators = new ConcurrentHashMap<>();
   private final Map<Integer, Transport> nodeTransports = new ConcurrentHashMap<>();
+  private final Map<Integer, ReplicationService> nodes = new ConcurrentHashMap<>();
   private final Map<Integer, MemoryReplicaStorage> disks = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> stopSignals = new ConcurrentHashMap<>();
   private volatile BiPredicate<Integer, Integer> isLinkBlocked = (_, _) -> false;
@@ -176,10 +177,20 @@ final class InProcessCluster implements AutoCloseable {
   void startNode(int nodeId) {
     Transport transport = new NettyTransport(Address.createLoopback(0), security);
     nodeTransports.put(nodeId, transport);
-    ReplicationService.start(
-        new ReplicationContext(
-            nodeId, transport, getDisk(nodeId), Runnable::run, new SplittableRandom(nodeId)),
-        addresses);
+    nodes.put(
+        nodeId,
+        ReplicationService.start(
+            new ReplicationContext(
+                nodeId,
+                transport,
+                getDisk(nodeId),
+                Thread::startVirtualThread,
+                new SplittableRandom(nodeId)),
+            addresses));
+  }
+
+  ReplicationService getNode(int nodeId) {
+    return nodes.get(nodeId);
   }
 
   void stopNode(int nodeId) {

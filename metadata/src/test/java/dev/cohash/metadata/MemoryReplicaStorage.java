@@ -19,11 +19,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
  * A node's disk in memory. A delta is a string, and a replica is the list of its deltas. Like the
- * real store, it syncs every write but the deletion of a staged batch.
+ * real store, it syncs every write but applying a batch and deleting a staged one.
  */
 public final class MemoryReplicaStorage implements ReplicaStorage {
   /** Small, so that an export takes several chunks. */
@@ -36,6 +37,8 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Long, Map<Integer, List<String>>> stagedBatches = new TreeMap<>();
   private final Map<Long, Map<Integer, List<String>>> unsyncedDeletions = new TreeMap<>();
+  private final Map<Integer, Replica> unsyncedReplicas = new TreeMap<>();
+  private volatile CompletableFuture<?> syncDelay = CompletableFuture.completedFuture(null);
   private int remainingWriteCount = Integer.MAX_VALUE;
   private Runnable failureListener = () -> {};
   private MetadataVersion version = MetadataVersion.NONE;
@@ -60,12 +63,17 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     failureListener = listener;
   }
 
+  public void delaySyncsUntil(CompletableFuture<?> signal) {
+    syncDelay = signal;
+  }
+
   public void allowWrites() {
     failWritesAfter(Integer.MAX_VALUE, () -> {});
   }
 
   /** Undoes what was not synced, as a power loss does. */
   public synchronized void dropUnsyncedWrites() {
+    unsyncedReplicas.clear();
     stagedBatches.putAll(unsyncedDeletions);
     unsyncedDeletions.clear();
   }
@@ -113,18 +121,26 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     Set<Integer> missingIndexes = new TreeSet<>();
     newContentIds.forEach(
         (partitionIndex, contentId) -> {
-          Replica replica = getReplica(partitionIndex);
+          Replica replica =
+              unsyncedReplicas.getOrDefault(partitionIndex, getReplica(partitionIndex));
           List<String> staged = getStagedDeltas(stagingId, partitionIndex);
           if (staged.isEmpty()) {
             missingIndexes.add(partitionIndex);
           } else if (PartitionEntry.computeContentId(replica.contentId(), stagingId) == contentId) {
             List<String> deltas = new ArrayList<>(replica.deltas());
             deltas.addAll(staged);
-            replicas.put(partitionIndex, new Replica(contentId, List.copyOf(deltas)));
-            writeCount++;
+            unsyncedReplicas.put(partitionIndex, new Replica(contentId, List.copyOf(deltas)));
           }
         });
     return missingIndexes;
+  }
+
+  @Override
+  public void syncReplicas() {
+    if (hasUnsyncedReplicas()) {
+      syncDelay.join();
+      commitReplicas();
+    }
   }
 
   @Override
@@ -161,6 +177,9 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
   @Override
   public synchronized void dropStagedBatch(long stagingId) {
+    if (hasUnsyncedReplicas()) {
+      commitReplicas();
+    }
     Optional.ofNullable(stagedBatches.remove(stagingId))
         .ifPresent(deltas -> unsyncedDeletions.put(stagingId, deltas));
     writeCount++;
@@ -168,7 +187,8 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
   @Override
   public synchronized Optional<Export> exportPartition(int partitionIndex) {
-    return Optional.ofNullable(replicas.get(partitionIndex))
+    return Optional.ofNullable(
+            unsyncedReplicas.getOrDefault(partitionIndex, replicas.get(partitionIndex)))
         .map(replica -> new MemoryExport(replica.contentId(), Cbor.encodeValue(replica)));
   }
 
@@ -180,6 +200,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
           synchronized (this) {
             checkWritable();
             replicas.put(partitionIndex, Cbor.decodeValue(bytes, Replica.class));
+            unsyncedReplicas.remove(partitionIndex);
             importCount++;
             writeCount++;
           }
@@ -195,6 +216,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
   @Override
   public synchronized void dropPartitions(Set<Integer> partitionIndexes) {
+    unsyncedReplicas.keySet().removeAll(partitionIndexes);
     replicas.keySet().removeAll(partitionIndexes);
     writeCount++;
   }
@@ -207,6 +229,17 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   @Override
   public void dropTables(Set<Integer> tableIds) {
     throw new AssertionError("this disk has no tables, but was asked to drop " + tableIds);
+  }
+
+  private synchronized boolean hasUnsyncedReplicas() {
+    return !unsyncedReplicas.isEmpty();
+  }
+
+  private synchronized void commitReplicas() {
+    checkWritable();
+    replicas.putAll(unsyncedReplicas);
+    unsyncedReplicas.clear();
+    writeCount++;
   }
 
   private void checkWritable() {

@@ -117,15 +117,27 @@ public final class ReplicaStore implements AutoCloseable {
    */
   public Map<Integer, ApplyOutcome> applyBatch(
       long stagingId, long loadVersion, Map<Integer, Long> contentIds) {
+    Map<Integer, ApplyOutcome> outcomes = publishBatch(stagingId, loadVersion, contentIds);
+    syncReplicas();
+    return outcomes;
+  }
 
+  /**
+   * Like {@link #applyBatch}, but the new versions are durable only after {@link #syncReplicas}.
+   */
+  public Map<Integer, ApplyOutcome> publishBatch(
+      long stagingId, long loadVersion, Map<Integer, Long> contentIds) {
     BatchApplier applier =
         new BatchApplier(replicas, stagingArea, scratchFactory, stagingId, loadVersion);
     Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
     replicas.updateReplicas(
         () -> outcomes.putAll(readSnapshots(() -> applier.applyBatch(contentIds))));
-    replicas.saveManifest();
     maintenance.requestCompaction();
     return outcomes;
+  }
+
+  public void syncReplicas() {
+    replicas.saveManifest();
   }
 
   /** Returns the batches whose deltas this store holds, whether or not it has applied them. */

@@ -4,6 +4,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -15,12 +16,16 @@ import java.util.stream.Collectors;
 record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
   private record Batch(long stagingId, Map<Integer, Long> newContentIds) {}
 
-  /** Applies the staged deltas in commit order, except to {@code skippedPartitionIndexes}. */
-  void applyStagedDeltas(Set<Integer> skippedPartitionIndexes) {
+  /**
+   * Applies the staged deltas in commit order, except to {@code skippedPartitionIndexes}, without
+   * syncing. Returns whether every replica can now serve the assignment's version.
+   */
+  boolean applyStagedDeltas(Set<Integer> skippedPartitionIndexes) {
     dropDiscardedReplicas(skippedPartitionIndexes);
     NavigableMap<Long, Batch> batches = new TreeMap<>();
-    for (ReplicaProgress progress :
-        ReplicaProgress.compareReplicas(assignment, storage.getContentIds())) {
+    List<ReplicaProgress> replicas =
+        ReplicaProgress.compareReplicas(assignment, storage.getContentIds());
+    for (ReplicaProgress progress : replicas) {
       for (PendingDelta delta : progress.remainingDeltas()) {
         batches
             .computeIfAbsent(
@@ -40,6 +45,7 @@ record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
                 storage.applyBatch(batch.stagingId(), loadVersion, batch.newContentIds()));
           }
         });
+    return blockedIndexes.isEmpty() && replicas.stream().noneMatch(ReplicaProgress::needsCopy);
   }
 
   /** Empties the replicas that predate a discard, so that the discard's delta applies to them. */

@@ -82,8 +82,13 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   @Override
   public Set<Integer> applyBatch(
       long stagingId, long loadVersion, Map<Integer, Long> newContentIds) {
-    Map<Integer, ApplyOutcome> outcomes = store.applyBatch(stagingId, loadVersion, newContentIds);
+    Map<Integer, ApplyOutcome> outcomes = store.publishBatch(stagingId, loadVersion, newContentIds);
     return Maps.filterValues(outcomes, ApplyOutcome.DELTA_MISSING::equals).keySet();
+  }
+
+  @Override
+  public void syncReplicas() {
+    store.syncReplicas();
   }
 
   @Override

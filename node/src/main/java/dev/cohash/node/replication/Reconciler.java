@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ final class Reconciler {
   private final EventLoop eventLoop;
   private final PartitionCopier copier;
   private final Runnable refreshRequester;
+  private final LongConsumer versionListener;
   private final CoalescedTask<Void> pass;
   private final Map<Integer, Long> unassignedSinceNanos = new HashMap<>();
   private NodeAssignment assignment;
@@ -47,8 +49,12 @@ final class Reconciler {
   private CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
   private boolean isRetryScheduled;
 
-  /** {@code refreshRequester} fetches the assignment again, which causes a pass. */
-  Reconciler(ReplicationContext context, Runnable refreshRequester) {
+  /**
+   * {@code refreshRequester} fetches the assignment again, which causes a pass. {@code
+   * versionListener} receives each load version that all replicas can serve, before it is durable.
+   */
+  Reconciler(ReplicationContext context, Runnable refreshRequester, LongConsumer versionListener) {
+    this.versionListener = versionListener;
     this.context = context;
     this.refreshRequester = refreshRequester;
     eventLoop = context.getEventLoop();
@@ -122,7 +128,10 @@ final class Reconciler {
                   context.storage().writeVersion(version);
                 }
                 applier.dropUnassignedData(retiredIndexes);
-                applier.applyStagedDeltas(copyingIndexes);
+                if (applier.applyStagedDeltas(copyingIndexes)) {
+                  eventLoop.execute(() -> versionListener.accept(version.loadVersion()));
+                }
+                context.storage().syncReplicas();
               } finally {
                 // Also when the disk is too full for any write.
                 applier.dropReleasedBatches();

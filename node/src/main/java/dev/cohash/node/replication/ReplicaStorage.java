@@ -10,7 +10,7 @@ import java.util.Set;
 
 /**
  * What replication needs of a node's disk, so that a simulation can supply one. Thread-safe. A
- * method that writes blocks until the change is on stable storage.
+ * method that writes blocks until the change is on stable storage, unless it says otherwise.
  */
 public interface ReplicaStorage {
   /** One version of a replica, as bytes. */
@@ -37,11 +37,17 @@ public interface ReplicaStorage {
 
   void writeVersion(MetadataVersion version);
 
-  /** Returns the content id of each replica that is not empty. Does not block. */
+  /** Returns the durable content id of each replica that is not empty. Does not block. */
   Map<Integer, Long> getContentIds();
 
-  /** Applies a batch's staged deltas, and returns the partitions of which none is staged. */
+  /**
+   * Applies a batch's staged deltas without syncing, and returns the partitions of which none is
+   * staged. Queries see the result at once.
+   */
   Set<Integer> applyBatch(long stagingId, long loadVersion, Map<Integer, Long> newContentIds);
+
+  /** Makes the applied batches durable. */
+  void syncReplicas();
 
   List<Long> listStagingIds();
 

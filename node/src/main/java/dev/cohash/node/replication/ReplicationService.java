@@ -18,6 +18,7 @@ import dev.cohash.rpc.replication.SyncRequest;
 import dev.cohash.storage.ReplicaStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,8 @@ public final class ReplicationService implements AutoCloseable {
   /** A node that no coordinator has polled for this long registers again. */
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(15);
 
+  private record VersionWait(long loadVersion, CompletableFuture<Void> future) {}
+
   private final ReplicationContext context;
   private final List<Address> coordinatorAddresses;
   private final Reconciler reconciler;
@@ -53,6 +56,7 @@ public final class ReplicationService implements AutoCloseable {
   private volatile long processedVersion = -1;
 
   // Confined to the event loop.
+  private final List<VersionWait> versionWaits = new ArrayList<>();
   private int coordinatorIndex;
   private long minRevision;
   private long minLoadVersion;
@@ -69,7 +73,7 @@ public final class ReplicationService implements AutoCloseable {
     this.coordinatorAddresses = List.copyOf(coordinatorAddresses);
     this.diskCloser = diskCloser;
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
-    reconciler = new Reconciler(context, this::refreshAndApply);
+    reconciler = new Reconciler(context, this::refreshAndApply, this::recordServableVersion);
     source = new ReplicaSource(context.storage());
     Transport transport = context.transport();
     transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);
@@ -123,14 +127,30 @@ public final class ReplicationService implements AutoCloseable {
     if (loadVersion <= processedVersion) {
       return CompletableFuture.completedFuture(null);
     }
-    return Futures.composeOn(
-        context.getEventLoop(), () -> limitWait(applyVersion(loadVersion), MAX_VERSION_WAIT));
+    return Futures.composeOn(context.getEventLoop(), () -> awaitServableVersion(loadVersion));
   }
 
   /** Waits for the disk writes in progress. The caller closes the transport first. */
   @Override
   public void close() {
     diskCloser.run();
+  }
+
+  /** Does not wait for the sync that ends a pass: the staged deltas are already durable. */
+  private CompletableFuture<Void> awaitServableVersion(long loadVersion) {
+    VersionWait wait =
+        new VersionWait(loadVersion, limitWait(applyVersion(loadVersion), MAX_VERSION_WAIT).copy());
+    versionWaits.add(wait);
+    return wait.future().whenComplete((_, _) -> versionWaits.remove(wait));
+  }
+
+  private void recordServableVersion(long loadVersion) {
+    processedVersion = Math.max(processedVersion, loadVersion);
+    for (VersionWait wait : List.copyOf(versionWaits)) {
+      if (wait.loadVersion() <= loadVersion) {
+        wait.future().complete(null);
+      }
+    }
   }
 
   private CompletableFuture<Void> applyVersion(long loadVersion) {

@@ -1,0 +1,27 @@
+package dev.cohash.metadata;
+
+import static dev.cohash.metadata.InProcessCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SlowSyncTest {
+  @Test
+  void nodeServesAVersionBeforeItsSyncEndsButDoesNotReportIt(@TempDir Path directory) {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 2, 2)) {
+      CompletableFuture<Void> sync = new CompletableFuture<>();
+      cluster.getDisk(0).delaySyncsUntil(sync);
+      try {
+        cluster.loadBatch(0, "batch");
+        assertThat(cluster.getNode(0).awaitVersion(1)).succeedsWithin(TIMEOUT.dividedBy(2));
+        assertThat(cluster.isFullyReplicated(0)).isFalse();
+      } finally {
+        sync.complete(null);
+      }
+      cluster.assertReplicas(0, "batch");
+    }
+  }
+}
