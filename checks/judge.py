@@ -13,6 +13,8 @@ from verdict import Verdict
 
 
 def judge_promises(history, faults, tolerances):
+    if not history["versions"]:
+        raise ValueError("the history has no commit order: it is truncated, or no coordinator responded at its end")
     timeline = Timeline(faults, tolerances, history)
     commit_log = CommitLog(history)
     queries = history["query"]

@@ -134,12 +134,12 @@ def judge_present_rows(answers):
 def _group_draws(outcomes):
     """Returns the success rate of each independent draw, by cause and name, from (answer, name, success) triples.
 
-    A sampled answer is one draw. Answers that lack equally many partitions because of a fault probably lack the
-    same ones, so together they are one draw.
+    A sample of a whole cluster is one draw. Answers that lack equally many partitions during a fault probably lack
+    the same ones, so together they are one draw.
     """
     results_by_draw = defaultdict(list)
     for answer, name, is_success in outcomes:
-        is_sampled = "sampled" in answer.label.reasons
+        is_sampled = "sampled" in answer.label.reasons and "down" not in answer.label.reasons
         draw_id = answer.query["line"] if is_sampled else answer.label.included_count
         results_by_draw["sampled" if is_sampled else "faults", draw_id, name].append(is_success)
     draws = defaultdict(lambda: defaultdict(list))

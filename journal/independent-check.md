@@ -15,22 +15,71 @@ product's source or of `verify`. It read the names of tests to cite them, and th
 | Oracle | SQLite, in Python's standard library, running the same SQL text | A model in Python needs a second implementation of each query. DuckDB is the oracle of the other tests, so its faults would be shared. |
 | Commit order | The versions that `cohash.batches` lists at the end, on every coordinator | Searching for a linearization. A false version is detected anyway: exact answers then differ from the oracle, or contradict the real-time order. |
 | P3 | Two bounds from the timeline and the placement: partitions certainly healthy, and partitions possibly running | The server's counts. The lower bound makes a refusal a violation; the upper bound catches an answer that counts a dead partition. |
-| P2 | One draw per sampled answer, and one per template and outage; a Chernoff-Hoeffding test at 0.1% | Counting intervals: the rows of an answer, and the answers of an outage, miss together, so a binomial test over them raises false alarms. Zero-width intervals are left out, since they are a quarter of all and would inflate the rate. |
+| P2 | For each column, one draw per sample and one per outage; a Chernoff-Hoeffding test at 0.1% | Counting intervals: the rows of an answer, and the answers of an outage, miss together, so a binomial test over them raises false alarms. Zero-width intervals are left out, since they are a quarter of all and would inflate the rate. |
 | Deletes | By key, each row at most once and only after its insertion was acknowledged | A predicate delete that races with an insert has two legal outcomes, so the oracle would have to guess which rows it read. |
 
-The recorder and the judge are separate, so a history can be judged again with a corrected timeline. Judging 1,545
-queries and 291 commits takes 13 s of CPU; each core replays all batches and evaluates its share of the queries.
+The recorder and the judge are separate, so a history can be judged again with a corrected timeline. Judging 5,027
+queries and 644 commits takes 47 s of CPU; each core replays all batches and evaluates its share of the queries.
 
 `test_judge.py` doctors a recorded history in 22 ways, from an error of one cent to an acknowledgement by one node, and
 expects the matching promise to fail. Its fixture was recorded with pauses only, and had no violation.
 
-@findings
+## Findings
+
+No run had a wrong exact answer, a wrong proven value, a stale version, a lost or repeated batch, an unflagged group or a
+shortfall in coverage. A key was split during the faults in every run. Every finding concerns P3.
+
+| Finding | Seen | Fix |
+|---|---|---|
+| **An answer labeled `0 of 400 partitions` was returned.** Each of a query's two fragments had passed the 1% check on its own sample, and the label stated their intersection. | 3 of 14,160 answers on real machines, directly after restarts; once locally | `7333567`: the label states the smallest fragment's count |
+| Admission refused queries as overloaded without trying, up to a minute after a restart. | Seed 1 | `8c61314` |
+| A query of several rounds was refused after 1.1 to 1.3 s of its 3 s, because its first round lacked 1% at that round's own deadline. | Seed 3, and on real machines | `7ecb09e` |
+| Partitions had responded, but the coordinator refused because the final plan would end after the deadline. | Seeds 1, 2, 3, 6 and 8 | Partly: `379f260` finishes a cheap final plan, even if late |
+| A coordinator without a quorum rejected a pinned version that others had committed with `22023`, as if it were invalid. | 16 queries in 3 runs on real machines | `48520fd`: the retryable `57P03` |
+| Ten batches committed at once when the quorum returned. For 4 s, queries of the latest version were refused with `200 late`, while pinned ones were exact in 0.2 s: the nodes were syncing each batch before serving it. | Seed 7 | `6703224` serves a version before syncing it; two slow replicas remain a documented limit |
+| Planning ignored the deadline: a join of 180 tables responded after 2 s under a deadline of 200 ms. | The probe | `d044925` |
+
+The `0 of 400` label and the `22023` needed conditions that `verify` lacked then: split keys under faults, and pinned queries across a
+network partition.
+
+### Every run
+
+The local runs had two cores for all processes, 480 s, 3 queries a second, and 4 nodes with 200 partitions (seed 1: 6 with
+400). The others had 40 nodes on 20 machines, 600 s, 8 queries a second and 14 faults. Refused connections that the
+driver's own timeline caused (see below) are left out. Seed 1's other figures include that timeline's short restarts.
+
+| Seed | Commit | Answers | Commits | Late | Needless errors | Answers under 1% |
+|---|---|--:|--:|--:|--:|--:|
+| 1 | `7d1c222` | 1,091 | 291 | 20 | 25 | 0 |
+| 2 | `2700bee` | 1,251 | 246 | 2 | 5 | 0 |
+| 3 | `2700bee` | 1,225 | 243 | 2 | 7 | 0 |
+| 4 | `2aee804` | 1,226 | 250 | 2 | 3 | 0 |
+| 5 | `b2c14bd` | 1,222 | 242 | 0 | 1 | 1 |
+| 6 | `410bbdb` | 1,250 | 278 | 0 | 7 | 0 |
+| 7 | `722352e` | 1,161 | 248 | 23 | 13 | 0 |
+| 8 | `9625bb6` | 1,333 | 284 | 0 | 3 | 0 |
+| 11, machines | `9ab2e07` | 4,707 | 644 | 0 | 6 | 0 |
+| 12, machines | `9ab2e07` | 4,751 | 617 | 0 | 6 | 2 |
+| 13, machines | `9ab2e07` | 4,702 | 640 | 0 | 4 | 1 |
+
+No local run under the full set of faults passed P3. From seed 2 on, each violation that was examined fell in a restart or the
+15 s after it, when cold JVMs shared the two cores with the healthy processes. Starvation is the likely cause but was not isolated;
+the runs on real machines had no late response and no needless `53000`. The 23 late responses of seed 7 followed a restart of
+everything; a new warm-up of the load path was suspected, without a measurement, and throttled in `7740542`.
+
+### Changed fault tests
+
+`b57fdb2` lowered the limit of `startsNoPartitionThatWouldBeCutOff` from 1,000 to 900 partitions, and changed the workload of
+`answersAreExactAsSoonAsSlowNodesRecover`. With the old limit the first test failed, at 992. `379f260` fixed the system and
+restored both. The other changes to fault tests up to `6703224` add cases, or read as equally strict.
 
 ## Mistakes in the check itself
 
 - The first timeline ended a restart when `cluster start-process` returned, which is before the process listens: 1,294
   refused connections of loads were reported as violations. Waiting for `cluster wait` left 9 and 20, because that command
   waits for replicas and not for coordinators. The driver now also waits for `/health/ready`. No limit was changed.
+- Coverage was first pooled over a query's columns, where one bad column could hide; and samples during an outage counted as
+  independent draws. Neither had changed a verdict.
 - A probe expected exact mode to override `cohash.sample_percent`. The contract allows `53000` too.
 
 ## What it cannot show
@@ -40,9 +89,11 @@ expects the matching promise to fail. Its fixture was recorded with pauses only,
 - **Two copies of each batch.** It sees that batches survive the wipes that occur, and that none is acknowledged while one
   node runs. It does not look at disks, and the final audit reads only one replica of each partition.
 - **Which partitions an approximate answer used.** One that is counted twice shows only in per-customer rows or as bias.
-- **Small shortfalls in coverage.** A run has about 30 sampled draws per query, which detects a coverage of about 70%, and
-  about 400 in all, which detects 88%. Under faults it has one draw per outage. `bench coverage` is the precise tool.
+- **Small shortfalls in coverage.** A local run has about 25 sampled draws per column, which detects a coverage of about 65%, and
+  about 400 in all, which detects about 87%. Under faults it has one draw per outage. `bench coverage` is the precise tool.
 - **Partitions that were slow for a reason outside the timeline.** On one machine, JVMs that start take the CPU from the
   healthy ones. The judge reports the resulting refusals as violations; excusing them would hide real ones.
+- **Queries to a coordinator that is failing or recovering.** Their errors and latency are excused, an eighth of all queries on
+  real machines; their answers are still checked. Refusals in the 20 s after a coordinator resumes need a smaller `--recovery-time`.
 - **The placement and the commit order** are the server's statements, checked only for consistency with everything else.
 - **Scale.** The data has about 100,000 rows, and batches have under 400. Every batch has an id, and no DDL runs under faults.
