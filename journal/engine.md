@@ -5,8 +5,9 @@ Every query visits every node, and a full-size partition has 100 to 200 million 
 decides whether answers are exact. The target is 5 times less CPU than single-threaded DuckDB, with
 no query worse. The same code must also run 500 tiny partitions in microseconds each.
 
-**The target is only partly met**: through the protocol the geometric mean was 5.5 in one run on one
-machine and 4.0 on another, and one query is worse than DuckDB. The figures are in [docs/performance.md](../docs/performance.md#depth). [What is left](#what-is-left) says why.
+**The mean is met; "no query worse" is not.** The figures are in
+[docs/performance.md](../docs/performance.md#depth), and [What is left](#what-is-left) says why.
+[full-size-partitions.md](full-size-partitions.md) covers memory and partitions of 100 million lines.
 
 ## Why a Java interpreter
 A throwaway prototype compared hand-built vectorized plans with DuckDB 2.0 on 20 million lines and
@@ -78,6 +79,53 @@ The Vector API had been rejected for expressions because it is hundreds of times
 compiled ([expressions.md](expressions.md)). `SimdTiering` removes that objection: a process starts with
 the scalar kernels, and switches only after a background thread has compiled the SIMD ones.
 
+## Fewer passes
+The roofline below said that only fewer passes would help, so a second round removed passes (0b25145,
+80591d9, 17c2842). To get past the noise, all variants ran in one JVM, each in its own class loader,
+alternately for each query: best of three, 36 queries, one thread, on a host at load average 55. The
+figures are geometric means in ms and include about 5 ms of planning.
+
+| Build | AVX-512 | `-XX:UseAVX=2` | Clearest query, with and without, AVX2 |
+|---|--:|--:|---|
+| Before this round | 51.3 | 66.6 | |
+| All changes | 45.6 | 56.1 | |
+| Without selection inside the decoder (`OffsetReader`) | 47.5 | 60.0 | `return_rate` 124, 169 |
+| Without 32-bit keys (`Offsets`, `SlotPacker`) | 46.4 | 60.5 | `weekday_demand` 57, 73 |
+| Without several sums per long (`ChunkSums`) | 46.8 | 58.1 | `discount_summary` 99, 133 |
+| Without runs of equal keys (`GroupRuns`) | 47.0 | 57.1 | `basket_size` 54, 93 |
+| Without loading a range's cache lines first | 47.3 | 57.4 | none |
+
+So the round gained 11% and 16%, and each change 2 to 8%, of which about 3% may be noise. I
+had expected 40%. Changes that one query isolates, before and after on AVX-512:
+
+| Change | ms |
+|---|---|
+| A single broadcast row becomes constants, and its comparison moves to the scan | `above_average_lines` 97 to 45 |
+| Lookups return only their matches; a bitmap in front of a large or hashed table | `return_rate` 155 to 92; TPC-H q17 173 to 62 |
+| A CASE or a sum that is uniform over a chunk skips its passes | `year_over_year` 70 to 51 |
+| NULL bits expand by SIMD | frame in `promoted_share`: 18 to under 2 |
+| Unshared text is copied in phases, so that cache misses overlap | TPC-H q10 305 to 233, q18 142 to 94 |
+
+TPC-H, on which only the last and the bitmap were tuned, went from 56.9 to 52.3; 80 partitions of 250,000
+lines, prepared two at a time as on a node, from 107 to 98. Two later changes for TPC-H, a prefetch while a hash
+table grows and a two-byte search in LIKE, were not timed alone.
+
+**The wrong guess was that unpacking is computation.** Every decoder cost 0.3 to 0.4 ns per value, whether
+it stored longs, ints or nothing. Loading one byte per cache line beforehand split that into 0.1 ns of
+unpacking and 0.2 to 0.3 ns of waiting: a chunk reads 8 KiB per column in a burst from 4 KiB pages, at about
+6 GB/s on this host, and Java has no prefetch instruction that would overlap the wait with the previous
+chunk's work. It is a fifth of most queries. Also touching the next chunk's header and pages gained nothing
+(45.5 and 57.5).
+
+Other failures:
+- A bitmap in front of every direct index over 8,192 slots made `top_products` slower (47 to 59): testing a
+  bit takes twice the instructions of a load from the L2 cache. The threshold is now 512 Ki slots.
+- Testing the bit and appending to the selection in one scalar loop cost 1 ns per row, more than the two
+  separate passes.
+- On AVX2 `discount_cost` got slower (33 to 43). Masks and byte permutations are emulated there, so
+  unpacking with a sparse selection costs 0.37 ns per row of the chunk.
+- Forbidding the JIT to inline the SIMD kernels changed nothing measurable.
+
 ## What went wrong
 - **Sliding key ranges by alignment.** The first version moved an empty table's range to the next
   multiple of its width. Block bounds straddle morsels, so the range kept doubling until every per-order
@@ -90,13 +138,13 @@ the scalar kernels, and switches only after a background thread has compiled the
   in-process runs. False sharing of the card table was the first guess, but `-XX:+UseCondCardMark` changed
   nothing on either host. That the SIMD kernels had never been enabled was the second; a profile showed
   them running. Selections and window gathers were slow there, and `-XX:UseAVX=2` reproduces that
-  profile, so the host probably lacks AVX-512; its CPU flags were not recorded.
+  profile, and a later run confirmed that the host lacks AVX-512.
 
 ## Roofline
 One core reads 21 GB/s from Java, and a line takes 13 bytes on disk with its share of the other tables,
 so a query that reads a third of them is bound by memory at about 0.2 ns per line. Instructions bind
 first. From profiles, a column costs about 0.3 ns to unpack, a SIMD pass 0.1 to 0.2, a compaction 0.25
-and a scalar pass with an indirect load or store 0.5. The last column is node time in the final build.
+and a scalar pass with an indirect load or store 0.5. The last column is node time before [the second round](#fewer-passes).
 
 | Class | Example | Passes | Their sum, ns/line | Measured |
 |---|---|---|--:|--:|
@@ -110,16 +158,20 @@ So the engine is near the sum of its passes, and 6 to 45 times above the memory 
 close that gap. With 500 partitions of 4,000 lines, `daily_orders` takes 7 microseconds per partition.
 
 ## What is left
-- Plain scans are only 1.3 to 3.7 times faster than DuckDB, which has no join to lose there. Not tried:
-  comparing packed values without unpacking them, packing several narrow sums into one long, and fused
-  loops for common shapes (2.5 times on the grouped scan in the prototype).
-- A query costs the coordinator about 10 ms, a fifth of it JIT compilation, so `daily_orders`, which
-  DuckDB answers in 7 ms, is worse than DuckDB.
-- `product_revenue` returns about 100,000 rows, and the coordinator spends about 160 ms, mostly on
-  formatting and sending them; DuckDB's figure stops before its result is read.
-- Groupings and windows by customer keep state for the whole partition, since orders are stored by
-  date. Nothing spills: past the memory limit a query fails with 54000.
+- **`daily_orders` is worse than DuckDB**, which needs 4 to 7 ms. The nodes take 4 ms, and parsing, planning,
+  the Raft read and two hops take 10 more. No change to the scan can close that.
+- **`median_line` is level with DuckDB.** It groups by value so that a missing partition can be bounded, and
+  ships about 100,000 groups where DuckDB selects in one array.
+- Plain scans are only 2 to 3 times faster than DuckDB, which has no join to lose there. Fused loops per query
+  (2.5 times on the grouped scan in the prototype) need generated code.
+- Through the protocol a large grouping takes up to three times its in-process CPU, because each worker
+  builds and merges its own table. Partitioning the groups between workers was not tried.
+- TPC-H: q20 ships a million groups and all of `partsupp`, since no semi join reduces them; q9 hashes all of
+  `partsupp`; q10 reads the text of every group before its top 20; q13 is bound by LIKE.
+- A query by a nullable parent key scans a second time for the NULL group.
 - Numeric division is boxed, at about 45 ns per row.
+- A process uses scalar kernels for its first 500,000 kernel calls. Compiling the SIMD ones costs seconds of
+  CPU, about what the scalar ones lose over that many calls.
 
 ## Correctness
 `RandomPlanTest` compares seeded random plans, on one worker and on three, with a row-at-a-time

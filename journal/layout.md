@@ -113,5 +113,5 @@ includes a tag of its frame's kind; 20,000 seeded corruptions and every truncati
 gave the right rows or an absent replica.
 
 The checksums guard against accidents. A file with valid checksums is trusted, though the memory API
-still bounds every access. A disk read error or a file truncated under a running node surfaces as the
-JVM's `InternalError` in the reading thread, and is not turned into a dropped replica.
+still bounds every access. [full-size-partitions.md](full-size-partitions.md#a-read-error-under-a-mapping) covers disk
+read errors.

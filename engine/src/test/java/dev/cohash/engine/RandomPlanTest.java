@@ -145,9 +145,8 @@ class RandomPlanTest {
     String description = "seed %d: %s".formatted(seed, plan);
     Multiset<List<@Nullable Object>> actual;
     try {
-      // Every other plan runs in slices if it can.
-      actual =
-          HashMultiset.create(executePlan(plan, partitions, seed % 2 == 0 ? 1L << 29 : 30_000));
+
+      actual = HashMultiset.create(executePlan(plan, partitions, seed));
     } catch (RuntimeException e) {
       throw new AssertionError(description, e);
     }
@@ -159,7 +158,10 @@ class RandomPlanTest {
   }
 
   private static List<List<@Nullable Object>> executePlan(
-      PlanNode plan, List<Integer> partitions, long sliceBytes) {
+      PlanNode plan, List<Integer> partitions, long seed) {
+    // Every other plan runs in slices if it can. More than four workers start with a sample.
+    long sliceBytes = seed % 2 == 0 ? 1L << 29 : 30_000;
+    int parallelism = seed % 5 == 4 ? 6 : 3;
     Fragment fragment =
         new Fragment(
             new PlanNode.ForEachPartition(plan, List.of()),
@@ -174,7 +176,8 @@ class RandomPlanTest {
                 .toList(),
             List.of());
     ExecutionContext context =
-        new ExecutionContext(() -> false, 1L << 30, ForkJoinPool.commonPool(), 3, 1000, sliceBytes);
+        new ExecutionContext(
+            () -> false, 1L << 30, ForkJoinPool.commonPool(), parallelism, 1000, sliceBytes);
     return Engine.prepareFragment(
             Engine.optimizeFragment(fragment),
             database.getSnapshot(REPLICATED_PARTITION_INDEX),
