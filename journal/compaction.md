@@ -80,3 +80,6 @@ Both clusters were restarted, warmed, and then ran the 36 pricing queries altern
 The elapsed times mostly measure the other work on the host. In `StorageBenchmark`, 500 partitions after
 2,000 batches (24 million lines, `-Xmx128m`) had 3.0 runs each, 20 files and 15 MiB of live heap, and
 reopened in 26 ms in a warm JVM.
+
+Measured again after the changes to loads and the engine, three alternating pairs of `bench depth` runs gave node CPU ratios of 0.71, 1.42 and 0.95, and latency ratios of
+0.68, 2.02 and 0.96. Test runs shared the three cores during the first two pairs, so their spread, in both directions, is not the data's; only the third pair was nearly undisturbed.
