@@ -160,6 +160,27 @@ On 16 real nodes, a join of each line with 5,000 products went from 0 partitions
 A first rule scaled an earlier chunk's time up by its partition count. A one-partition hedge is mostly fixed cost, so
 that would have kept a later failover of 250 partitions from ever starting.
 
+## At 200 nodes
+
+`bench overload`, one run of each commit on an otherwise idle machine with 32 cores. The released servers were driven by the new
+benchmark, with `--cluster`. Their run also waited longer for the host's CPUs (130 s against 6 s, of over 4,000), and the commits differ in much besides admission.
+
+| | Released (7d1c222) | 6bbe442 |
+|---|---:|---:|
+| Saturated throughput, queries a second | 21.6 | 24.4 |
+| Burst of 317: late; failed after two retries | 214; 7 | 0; 0 |
+| 10 times the throughput: late; failed | 2,439; 599 of 3,272 | 1; 0 of 3,682 |
+| Its mean sample; executions per partition | 1.7%; 1.069 | 7.8%; 1.008 |
+| Last inexact arrival after it | 8.0 s, the end of the measurement | 0.2 s |
+| Beside a heavy user, the others: mean sample; late | 83.1%; 0 of 89 | 66.3%; 3 of 96 |
+| The heavy user: mean sample; late | 9.9%; 6 of 307 | 14.1%; 15 of 337 |
+
+A mean sample of 7.8% at ten times the throughput is 78% of the ideal 10%; the rest is each query's fixed cost.
+
+Fairness became worse, and that is not diagnosed. Two candidates: the first heavy queries now run whole, because the cluster is not yet
+saturated, and a heavy chunk is now split across a node's workers. Where 200 nodes share 32 cores, the operating system divides the
+CPU among threads, so a node's own priorities do not protect the light queries.
+
 ## Limits
 
 - Two large partitions of one node start together. If the node can finish only one in time, both are cut off.

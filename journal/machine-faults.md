@@ -37,9 +37,8 @@ the clients that wait on a paused coordinator.
 ## Still open
 
 - In run 4, admission refused 13 queries outside the total outage and 8 in the minute after it, most with "the
-  cluster is overloaded" and ten of them on a coordinator that was paused or just resumed. The cause is not
-  diagnosed. A query should get the minimum sample instead. The history checker accepts these refusals, because it
-  trusts their stated counts.
+  cluster is overloaded" and ten of them on a coordinator that was paused or just resumed. [admission.md](admission.md) has the
+  causes and the fix.
 - After power loss on one machine, only 2.4% of run 4's answers were exact for 45 s. Most lacked 223 partitions,
   the share of one pair, as when the scenario has also paused a partner of that machine; that was not confirmed.
 - Executions exceed 1.05 per partition once whole machines fail.
