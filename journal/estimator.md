@@ -188,6 +188,9 @@ A percentile is bounded by the seen values at a lower and a higher rank. The per
 below the percentile are unknown when the nodes run, so the margin assumes that all rows of a
 partition fall on one side. That avoids a second round and is conservative.
 
+The rows of missing outliers shift that rank too. At first each counted as much as a seen row, although at 5% a seen row stands for 20. That made
+`median_line` 1.29 times as wide with five heavy keys as without, and the median of a region with an unsplit heavy key ±6,810%.
+
 ## Enormous rows
 
 See [enormous-rows.md](enormous-rows.md).

@@ -57,6 +57,10 @@ allowance is scaled by the squared relative deviation from that share, and by no
 | `promotion_lift` | 2.45% | 13.4% | 3.46% |
 | `category_region_margin` | 6.26% | 17.1% | 7.64% |
 
+The first full report showed that this trusted the evidence too much. A region whose key was missing covered 92.9% of 1,000 draws, probably because
+ordinary customers of that region in the four included outliers resembled a part of its share. A deviation of half the share now gives the full allowance: 97.1%
+on that data, 97.9% on a new seed. The three queries above became ±5.21%, ±3.54% and ±9.38%.
+
 I also tried it for queries that do read a root column. There each oversized partition adds its whole family to every group, and revenue by
 segment and month went from ±70% to ±125%; the allowance for the largest family already serves those.
 

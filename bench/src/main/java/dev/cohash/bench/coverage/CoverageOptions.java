@@ -52,13 +52,13 @@ final class CoverageOptions {
       names = "--nodes",
       paramLabel = "COUNT",
       description = "Nodes of the cluster in which some are paused and killed.")
-  int faultNodeCount = 12;
+  int faultNodeCount = 32;
 
   @Option(names = "--pause-draws", paramLabel = "COUNT", description = "Sets of nodes to pause.")
-  int pauseDrawCount = 100;
+  int pauseDrawCount = 60;
 
   @Option(names = "--kill-draws", paramLabel = "COUNT", description = "Sets of nodes to kill.")
-  int killDrawCount = 30;
+  int killDrawCount = 15;
 
   @Option(
       names = "--large-lines",

@@ -234,7 +234,7 @@ public final class QuantileBounder {
                 createDouble(quantileSquared * share * fraction * (1 - fraction))));
     Expression jump =
         createProduct(
-            createQuotient(getClusterSquares(ranks), getRowCount(ranks)),
+            createQuotient(getClusterSquares(ranks), createGreatest(getRowCount(ranks), ONE)),
             createDouble(
                 share == 0 ? 0 : shift * (quantileSquared * share * shift + 0.5 * (1 - share))));
     Expression extra =

@@ -165,12 +165,14 @@ final class ValueSetEstimator {
           0, 0, 1, rows.hardRange().high(), 0, getMissingRange(call));
     }
     PartitionSample.Weights weights = sample.getRowWeights();
+    // A seen row stands for this many, so each further row moves a rank among them that much less.
+    double expansion = 1 + weights.ratio() - weights.heavyKeys().getExpectedRatio();
     return new QuantileBounder.MissingRows(
         weights.ratio(),
         interval.getQuantile(weights.partitionCount() - 1),
         1,
-        rows.outlierRange().high(),
-        CUT_OFF_FACTOR * weights.cutOffRatio() + weights.heavyKeys().getMaxRatio(1),
+        rows.outlierRange().high() / expansion,
+        (CUT_OFF_FACTOR * weights.cutOffRatio() + weights.heavyKeys().getMaxRatio(1)) / expansion,
         getMissingRange(call));
   }
 

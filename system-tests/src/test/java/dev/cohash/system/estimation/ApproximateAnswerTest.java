@@ -326,6 +326,18 @@ final class ApproximateAnswerTest {
   }
 
   @Test
+  void percentileOfRowsThatOnlyPossiblyQualifyHasNoEstimate() {
+    String guestCount =
+        runQuery("SELECT count(*) AS n FROM orders WHERE customer_id IS NULL").getValue(0, "n");
+    ResultTable answer =
+        runQuery(
+            "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY store) AS n FROM (SELECT 7 AS store, count(*) AS size FROM orders GROUP BY customer_id) sizes WHERE size > "
+                + guestCount);
+    assertThat(answer.getValue(0, "n")).isNull();
+    assertThat(answer.getValue(0, "_answer")).isEqualTo("approximate");
+  }
+
+  @Test
   void formulaThatOnlyResemblesAVarianceMayBeNegative() {
     String sql =
         "SELECT (count(customer_id) * sum(amount * amount) - sum(amount) * sum(amount)) / (count(customer_id) * count(customer_id)) AS n"
