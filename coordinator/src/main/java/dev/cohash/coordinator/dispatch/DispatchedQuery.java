@@ -8,32 +8,54 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.query.PartialResult;
+import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.Task;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 
 /** The {@link FragmentRunner} of one query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4;
   private static final ExecutionContext MERGE_CONTEXT =
-      ExecutionContext.createSerial(() -> false, Runtime.getRuntime().maxMemory() / 4);
+      new ExecutionContext(
+          () -> false,
+          Runtime.getRuntime().maxMemory() / 4,
+          ForkJoinPool.commonPool(),
+          ForkJoinPool.getCommonPoolParallelism());
+
+  /**
+   * Merging may outlast a round by this share of its timeout: a quarter of the final plan's time.
+   */
+  private static final double MERGE_TIMEOUT_SHARE = 1.0 / 12;
 
   private final EventLoop eventLoop;
   private final Executor decoder;
   private final Manifest manifest;
+  private final boolean requiresExact;
 
   private final QueryRounds rounds;
 
-  DispatchedQuery(Manifest manifest, EventLoop eventLoop, Executor decoder, QueryRounds rounds) {
+  DispatchedQuery(
+      Manifest manifest,
+      boolean requiresExact,
+      EventLoop eventLoop,
+      Executor decoder,
+      QueryRounds rounds) {
     this.manifest = manifest;
+    this.requiresExact = requiresExact;
     this.eventLoop = eventLoop;
     this.decoder = decoder;
     this.rounds = rounds;
@@ -74,7 +96,15 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
               fragment.mergePlan() == null ? _ -> {} : merger::observeResults,
               outcome);
         });
-    return outcome.thenApplyAsync(finished -> decodeOutcome(finished, merger), decoder);
+    long mergeDeadlineNanos =
+        deadlineNanos + (long) ((deadlineNanos - System.nanoTime()) * MERGE_TIMEOUT_SHARE);
+    return outcome.thenApplyAsync(
+        finished ->
+            merger.hasMerges() && !requiresExact
+                ? mergeUntil(mergeDeadlineNanos, finished, merger)
+                : createResult(
+                    finished, finished.included(), merger.collectRows(finished.results())),
+        decoder);
   }
 
   @Override
@@ -106,13 +136,38 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         || node.getInputs().stream().anyMatch(DispatchedQuery::readsPartitions);
   }
 
-  private static FragmentResult decodeOutcome(Outcome outcome, EarlyMerger merger) {
+  /** Returns all rows, merged; or at {@code deadlineNanos}, those that are merged by then. */
+  private FragmentResult mergeUntil(long deadlineNanos, Outcome outcome, EarlyMerger merger) {
+    CompletableFuture<Batch> allRows = merger.startFinalMerge(outcome.results());
+    boolean isOnTime =
+        allRows
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+            .join();
+    EarlyMerger.Merge part =
+        isOnTime ? null : merger.findLargestFinished(outcome.results()).orElse(null);
+    if (part != null) {
+      PartitionSet included = PartitionSet.collectUnion(part.results(), PartialResult::partitions);
+      if (included.getCount()
+          >= TreeDispatch.MIN_INCLUDED_FRACTION * manifest.partitions().size()) {
+        return createResult(outcome, included, List.of(part.rows().join()));
+      }
+    }
+    return createResult(outcome, outcome.included(), List.of(allRows.join()));
+  }
+
+  /** The partitions of {@code outcome} that are not in {@code included} count as late. */
+  private static FragmentResult createResult(
+      Outcome outcome, PartitionSet included, List<Batch> rows) {
     Map<MissingReason, BitSet> missing = new EnumMap<>(MissingReason.class);
     outcome.missing().forEach((reason, partitions) -> missing.put(reason, partitions.toBits()));
+    missing
+        .computeIfAbsent(MissingReason.LATE, _ -> new BitSet())
+        .or(outcome.included().minus(included).toBits());
     missing.values().removeIf(BitSet::isEmpty);
     return new FragmentResult(
-        merger.collectRows(outcome.results()),
-        outcome.included().toBits(),
+        rows,
+        included.toBits(),
         missing,
         outcome.usage().executionCount(),
         outcome.usage().hedgeCount());

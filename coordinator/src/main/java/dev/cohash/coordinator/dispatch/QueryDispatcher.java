@@ -62,6 +62,7 @@ public final class QueryDispatcher {
     }
     return new DispatchedQuery(
         state.manifest(),
+        demand.requiresExact(),
         requester.getTransport().getEventLoop(),
         decoder,
         new QueryRounds(requester, health, admission, state, demand));

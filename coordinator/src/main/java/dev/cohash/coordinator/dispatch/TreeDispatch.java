@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TreeDispatch implements Dispatch {
   /** The share of all partitions without which a query is refused. */
-  private static final double MIN_INCLUDED_FRACTION = 0.01;
+  static final double MIN_INCLUDED_FRACTION = 0.01;
 
   /** The speed at which the coordinator decodes, merges and estimates: 100 MB/s per core. */
   private static final double FINAL_PLAN_BYTES_PER_NANO =

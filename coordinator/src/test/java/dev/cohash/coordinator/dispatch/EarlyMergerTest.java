@@ -9,6 +9,7 @@ import dev.cohash.rpc.query.PartitionSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Merging concatenates, so a result that is counted twice or after its removal is visible. */
@@ -30,6 +31,26 @@ class EarlyMergerTest {
       merger.observeResults(results);
     }
     assertThat(merger.collectRows(results)).singleElement().returns(50, Batch::rowCount);
+  }
+
+  @Test
+  void offersTheLargestFinishedMergeUntilOneOfItsResultsIsDropped() {
+    EarlyMerger merger = createMerger();
+    for (int index = 0; index < 3; index++) {
+      results.add(createResult(index));
+    }
+    merger.observeResults(results);
+    assertThat(merger.findLargestFinished(results)).isEmpty();
+    tasks.removeFirst().run();
+    results.add(createResult(3));
+    merger.observeResults(results);
+    CompletableFuture<Batch> allRows = merger.startFinalMerge(results);
+    EarlyMerger.Merge part = merger.findLargestFinished(results).orElseThrow();
+    assertThat(part.results()).isEqualTo(results.subList(0, 3));
+    assertThat(part.rows().join().rowCount()).isEqualTo(3);
+    assertThat(merger.findLargestFinished(results.subList(1, 4))).isEmpty();
+    tasks.forEach(Runnable::run);
+    assertThat(allRows.join().rowCount()).isEqualTo(4);
   }
 
   @Test
