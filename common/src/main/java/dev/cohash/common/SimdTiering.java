@@ -1,6 +1,8 @@
 package dev.cohash.common;
 
 import com.google.common.annotations.VisibleForTesting;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -22,10 +24,11 @@ public final class SimdTiering {
   /** Roughly 50 million scanned rows. */
   private static final int WARM_UP_CALL_COUNT = 500_000;
 
-  private static final Duration WARM_UP_TIMEOUT = Duration.ofMinutes(10);
+  /** Budgets are CPU time, so that a busy machine delays the warm-up but does not exhaust it. */
+  private static final Duration MAX_CPU_TIME = Duration.ofSeconds(30);
 
-  /** After this time the compiler is evidently busy, and the rounds back off. */
-  private static final Duration UNTHROTTLED_TIME = Duration.ofSeconds(3);
+  /** After this the compiler is evidently backlogged, and the warm-up takes a quarter of a core. */
+  private static final Duration UNTHROTTLED_CPU_TIME = Duration.ofSeconds(8);
 
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(2);
 
@@ -62,20 +65,17 @@ public final class SimdTiering {
   private void warmUpKernels() {
     Workload workload = workloadFactory.get();
     long bestScalarNanos = Long.MAX_VALUE;
-    long startNanos = System.nanoTime();
-    while (System.nanoTime() - startNanos < WARM_UP_TIMEOUT.toNanos()) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    for (long cpuNanos = 0; cpuNanos < MAX_CPU_TIME.toNanos(); ) {
       bestScalarNanos = Math.min(bestScalarNanos, measureRound(workload, false));
-      long simdNanos = measureRound(workload, true);
-      if (simdNanos < bestScalarNanos) {
+      if (measureRound(workload, true) < bestScalarNanos) {
         usesSimd = true;
         return;
       }
-      long elapsedNanos = System.nanoTime() - startNanos;
-      // At most a tenth of a core, and about a hundred further rounds.
+      long roundCpuNanos = threads.getCurrentThreadCpuTime() - cpuNanos;
+      cpuNanos += roundCpuNanos;
       LockSupport.parkNanos(
-          elapsedNanos < UNTHROTTLED_TIME.toNanos()
-              ? ROUND_INTERVAL.toNanos()
-              : Math.max(9 * simdNanos, elapsedNanos / 20));
+          cpuNanos < UNTHROTTLED_CPU_TIME.toNanos() ? ROUND_INTERVAL.toNanos() : 3 * roundCpuNanos);
     }
   }
 
