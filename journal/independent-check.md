@@ -36,7 +36,7 @@ shortfall in coverage. A key was split during the faults in every run. Every fin
 | A query of several rounds was refused after 1.1 to 1.3 s of its 3 s, because its first round lacked 1% at that round's own deadline. | Seed 3, and on real machines | `7ecb09e` |
 | Partitions had responded, but the coordinator refused because the final plan would end after the deadline. | Seeds 1, 2, 3, 6 and 8 | Partly: `379f260` finishes a cheap final plan, even if late |
 | A coordinator without a quorum rejected a pinned version that others had committed with `22023`, as if it were invalid. | 16 queries in 3 runs on real machines | `48520fd`: the retryable `57P03` |
-| Ten batches committed at once when the quorum returned. For 4 s, queries of the latest version were refused with `200 late`, while pinned ones were exact in 0.2 s: the nodes were syncing each batch before serving it. | Seed 7 | `6703224` serves a version before syncing it; two slow replicas remain a documented limit |
+| Ten batches committed at once when the quorum returned. For 4 s, queries of the latest version were refused with `200 late`, while pinned ones were exact in 0.2 s: the nodes were syncing each batch before serving it. | Seed 7 | `6703224` serves a version before syncing it; it did not recur with that seed. Two slow replicas remain a documented limit |
 | Planning ignored the deadline: a join of 180 tables responded after 2 s under a deadline of 200 ms. | The probe | `d044925` |
 
 The `0 of 400` label and the `22023` needed conditions that `verify` lacked then: split keys under faults, and pinned queries across a
@@ -58,6 +58,7 @@ driver's own timeline caused (see below) are left out. Seed 1's other figures in
 | 6 | `410bbdb` | 1,250 | 278 | 0 | 7 | 0 |
 | 7 | `722352e` | 1,161 | 248 | 23 | 13 | 0 |
 | 8 | `9625bb6` | 1,333 | 284 | 0 | 3 | 0 |
+| 7 again | `6703224` | 1,249 | 254 | 3 | 2 | 0 |
 | 11, machines | `9ab2e07` | 4,707 | 644 | 0 | 6 | 0 |
 | 12, machines | `9ab2e07` | 4,751 | 617 | 0 | 6 | 2 |
 | 13, machines | `9ab2e07` | 4,702 | 640 | 0 | 4 | 1 |
