@@ -52,6 +52,32 @@ The codec still calls constructors by reflection. Generating classes could save 
 A wrong guess was that the Raft read or the planner would dominate. They were 9% and 6%. In `daily_orders` nothing exceeds
 a tenth: parsing 7%, binding 9%, estimation's set-up and the final plan 13%, dispatch and its messages 25%, the query log 5%.
 
+## Capacity against `baseline`
+
+`bench capacity` on 200 nodes and 32 otherwise idle vCPUs, each pair of runs in turn on one machine. The steps lasted 10 or
+12 s. The first pair is older: it has every change above except C2 for row loops.
+
+| Lines | Build | Rates tried, queries/s (failures in italics) | CPU per query, s |
+|---|---|---|---|
+| 4 million | `baseline` | 14.2, *21.3*, *19.1*, 19.1 | 1.27 to 1.67 |
+| 4 million | f712d65 | 27.0, *36.5*, *31.8*, *32.7* | 0.87 to 1.01 |
+| 4 million | `baseline` | 14.1, *21.7*, *20.3* | 1.53 to 1.66 |
+| 4 million | 8602c6a | 19.5, *28.6*, 25.9 | 1.12 to 1.20 |
+| 24 million | `baseline` | *7.7*, *6.5*, 6.6 | 2.25 to 3.33 |
+| 24 million | 8602c6a | *11.8*, 11.9, 13.2 | 1.78 to 1.99 |
+
+The ratio is 1.4 to 2.0, not 3. Both builds fail when the machine is full, so capacity is 32 vCPUs over the CPU per
+query. Three times `baseline` at 4 million lines leaves 0.55 s, or 2.8 ms a node: what `daily_orders` costs without
+reading a row. Three alternations of each size, and a larger size, did not fit the machine time.
+
+The later build costs a fifth more at 4 million lines than the earlier one. The likely cause is C2 for row loops,
+which compiles throughout these first 1,300 queries and gains nothing at 20,000 lines a node; other changes landed between
+the two, and it was not isolated here. It stays because nodes with more data gain a quarter. Both builds were still getting
+faster during the 24-million run, where a lower rate failed before a higher one passed.
+
+With 500 nodes the peak scenario was 95.5% useful at 3.1 s per query, or 6.1 ms a node with loads and restarts. Its late and
+refused queries were not diagnosed. Batches took up to 6 s, and saturation during them is the first thing to check.
+
 ## What limits it now
 
 The profile is flat: on a node, no method of the project exceeds 3%, and the largest frames are the stubs of
@@ -84,4 +110,4 @@ unpruned query. That is why these were not worth their price.
 A join of 180 tables was planned for 3.1 s, whatever the deadline, and could not be canceled. Join ordering is cubic in
 the table count. A limit on the count would refuse queries that a longer deadline can afford, so the planner
 checks the deadline instead: between rules, and wherever a rule looks up a plan's properties or creates a variable.
-Parsing and binding are not interrupted.
+Parsing and binding are not interrupted. Under a deadline of 200 ms, that join is now refused after 211 to 323 ms.
