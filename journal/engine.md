@@ -124,6 +124,9 @@ Other failures:
   separate passes.
 - On AVX2 `discount_cost` got slower (33 to 43). Masks and byte permutations are emulated there, so
   unpacking with a sparse selection costs 0.37 ns per row of the chunk.
+- On a saturated machine the SIMD warm-up thread spun for minutes, waiting for C2. Backing off by elapsed time fixed
+  that, but a busy node then ran at scalar speed through most of a benchmark (1.7 times DuckDB's wide table against
+  2.6 afterwards). The budget is now CPU time.
 - Forbidding the JIT to inline the SIMD kernels changed nothing measurable.
 
 ## What went wrong
@@ -162,7 +165,7 @@ close that gap. With 500 partitions of 4,000 lines, `daily_orders` takes 7 micro
   the Raft read and two hops take 10 more. No change to the scan can close that.
 - **`median_line` is level with DuckDB.** It groups by value so that a missing partition can be bounded, and
   ships about 100,000 groups where DuckDB selects in one array.
-- Plain scans are only 2 to 3 times faster than DuckDB, which has no join to lose there. Fused loops per query
+- Plain scans are only 1.4 to 3 times faster than DuckDB, which has no join to lose there. Fused loops per query
   (2.5 times on the grouped scan in the prototype) need generated code.
 - Through the protocol a large grouping takes up to three times its in-process CPU, because each worker
   builds and merges its own table. Partitioning the groups between workers was not tried.

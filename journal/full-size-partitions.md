@@ -40,12 +40,14 @@ and the query runs a partition in 110 MiB with a parallelism of 32.
 ## Data larger than memory
 A limit on the page cache needs a control group, so the benchmark instead evicts the node's files from the page cache
 before every query (`process_madvise`, then `posix_fadvise`). That is the worst case of a cache that is too
-small, except for a query with several passes. Latency then follows the bytes read, at 1.3 to 2 GB/s, and no
+small, except for a query with several passes. Latency then follows the bytes read, at 1 to 2 GB/s, and no
 design fault showed. The disk is virtual, and its host may cache. With a readahead of 8 MiB, `daily_orders` reads
 227 MB where it needs a few.
 
 The first benchmark measured the core counts after the evictions, which made the 8-core figures of its first
-queries partly cold.
+queries partly cold: 494 ms for `discount_cost` against 187 on 4 cores, and likewise `monthly_segment_revenue` and
+`category_region_margin`. The manual's table by core count is from that run (17c2842) and omits those three, the
+sliced `lapsed_customers` and the failing `median_line`.
 
 ## A read error under a mapping
 The JVM turns SIGBUS into an `InternalError`, possibly a little later, and does not say which file failed. So
