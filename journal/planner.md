@@ -85,7 +85,8 @@ as with a materialized CTE in PostgreSQL.
 A repeated subplan that stays inside the partitions is still evaluated twice there: in two rounds on two
 replicas, whose row order differs after compaction, or by parallel workers, which take morsels in any
 order. Loading the same rows in reverse changed a per-key float sum, an `array_agg` and the row that
-`row_number() = 1` picks. Sharing one result would need every round pinned to one replica, which defeats
+`row_number() = 1` picks. On 20 million lines, a self-join of a per-customer float sum found about 177,000
+customers whose two sums differed, in each of three runs, and none after the fix. Sharing one result would need every round pinned to one replica, which defeats
 hedging. So `ReproducibleOperators` makes such copies independent of row order: a sort by all columns
 breaks the ties of a window or an `array_agg`, and a float sum is kept exactly and rounded once. Sorting
 would have fixed the sum too, but it buffers every row where the exact sum needs 16 bytes per group.
