@@ -19,8 +19,8 @@ the report. No query took over 3% of the time, so dropping the costly ones would
 These were measured only together: 104,000 queries at 1% took 196 s on 9 shared cores, against 15,000 in 50 s before.
 The first two are gains for every approximate answer, not only for the report.
 
-Each part has the cluster that it needs. A sample does not depend on the node count, so samples run on 2 nodes. Failures run on 12, since 5 nodes
-have only 10 replica pairs and so few distinct outcomes. On small data a deadline is a few milliseconds and a node has finished all or
+Each part has the cluster that it needs. A sample does not depend on the node count, so samples run on 2 nodes. Failures need many nodes
+(see below). On small data a deadline is a few milliseconds and a node has finished all or
 nothing, so deadlines run on 20 million lines. Even there most short deadlines end in a planned sample, so the answers that really lost running
 partitions are tallied apart.
 
@@ -35,3 +35,39 @@ partitions are tallied apart.
 - **The table with five heavy keys had no parent table,** so its keys were never split and it was 2.4 times as wide as without them. It remains as the counterexample,
   beside a copy that is split.
 
+## Runs
+
+Seeds 7 to 10 and 103 were used for tuning. Times are on 9 cores, which other runs shared.
+
+| Seed | Build | Part | Result |
+|---|---|---|---|
+| 2027 | `005b3ce` | Everything, with 12 nodes for 100 pauses and 30 kills; 56 minutes | **Failed** in one of 1,040 cells: `split_key_group`, 200 batches, 90%, at 92.9%. The next lowest was 95.1%. All widths met their targets; the worst ratio with heavy keys was 1.29. |
+| 2027 | `8516aed` | That cell, after [the fix](large-families.md#oversized-partitions) | 97.1% |
+| 2028 | `8516aed` | The four split-key queries, all levels, both batch counts | Lowest 95.2% |
+| 2028 | `e431f47` | The three percentile queries on partitioned rows, likewise | 100% in every cell |
+| 2028 | `e431f47` | 32 nodes, 40 pauses and 10 kills | 99.2% and 99.8% pooled; lowest 91.2% of 34 answers |
+| 2028 | `e431f47` | Widths, and 100 short deadlines | 124 cut-off answers covered 99.9%. **Missed** one width: `loyalty_discount` is 1.37 times as wide with heavy keys (0.85 on seed 2027). Not diagnosed. |
+| 31 | `005b3ce` | 64 partitions with 1 and 63 included, 100 draws | Lowest 100% and 97.6%; 0.2% open |
+
+The whole report has not run on the last build. The fix of `8516aed` only widens intervals, so it cannot lower another cell, and
+the narrowing of `e431f47` concerns only the percentiles that ran again.
+
+## Shortfalls that earlier runs suggested
+
+- **`promotion_lift` covered 90% of four answers** in the peak scenario. With 1 and 2 of 4,000 partitions missing and 4 million lines, it covers 99.1% and 98.6% of 500 draws.
+  The intervals of one answer miss together, so one unlucky answer explains it.
+- **`enormous_row_group` and `heavy_keys_half_price` covered 85 to 90% of ten answers** under faults. With about 80 paused answers they covered 98.1% and 100%, with about 27 killed ones 96.6% and 100%.
+
+## Faults are not independent draws
+
+With 12 nodes, `split_keys_half_price` covered 87.2% of 78 paused answers, and `expensive_key_segment` 88.9% of 27 killed ones. Random samples of the same data covered
+97.0% or more at five levels from 17% to 83%. I had counted on 66 pairs of nodes, but nodes form fixed pairs, so there were 6 blocks of partitions and 62 possible outages. Every
+draw reuses the same 6 block totals, and if those happen to vary much, all draws miss more often. The report now uses 32 nodes. The same query was again the lowest, at 91.2% of 34,
+which is 3 misses. Its rows are shuffled before they get their keys, so no fixed set of partitions can differ systematically from a random one; I read it as
+chance, but only more fault draws on several seeds would show that.
+
+## Needless flags
+
+At 99.8%, 36% of the answers are flagged and 93% of those lack no row. The flag may be false only with proof. The manifest has no values of text columns, so it cannot exclude
+a further `channel` or `segment`, and nothing can exclude a missing customer in a listing. A dictionary of few-valued text columns in the manifest would remove the first kind;
+it changes a stored format and was not built.

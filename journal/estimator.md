@@ -189,7 +189,8 @@ below the percentile are unknown when the nodes run, so the margin assumes that 
 partition fall on one side. That avoids a second round and is conservative.
 
 The rows of missing outliers shift that rank too. At first each counted as much as a seen row, although at 5% a seen row stands for 20. That made
-`median_line` 1.29 times as wide with five heavy keys as without, and the median of a region with an unsplit heavy key ±6,810%.
+`median_line` 1.29 times as wide with five heavy keys as without; it is now 1.00. The median of a region with an unsplit heavy key went from ±3,480% to ±140% at 50%
+(on different seeds), but is still useless at 5%.
 
 ## Enormous rows
 
