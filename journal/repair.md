@@ -75,7 +75,7 @@ network, because it has its own threads and clock; `RandomRaftFaultTest` runs th
 and follow the real store's contract, which `DiskFailureTest` checks at every sync: the power can fail between any two writes, an applied batch can then be lost and a deleted one reappear, and a disk can be full. After every event, every replica must
 be a committed version and every commit must have two copies (one after a lost disk). After the faults the cluster must converge, with nothing left staged.
 
-10,000 seeds pass, in 22 CPU-minutes. The first 2,000 passed at the first attempt, which proved little, so bugs were planted. Failing seeds out of 100:
+10,000 seeds pass, in 17 CPU-minutes, with power losses, full disks and discarded partitions among the faults. The first 2,000 passed at the first attempt, which proved little, so bugs were planted. Failing seeds out of 100:
 
 | Planted bug | First version | Now |
 |---|---|---|

@@ -173,9 +173,11 @@ public final class ReplicationService implements AutoCloseable {
     if (request.revision() == reconciler.getAssignment().revision()) {
       synced = applyAssignment();
     } else {
-      // The sender is known to be up and to have the revision.
+      // The sender is known to be up and to have the revision. One that lags could not answer.
       int senderIndex = coordinatorAddresses.indexOf(request.coordinator());
-      coordinatorIndex = senderIndex < 0 ? coordinatorIndex : senderIndex;
+      if (senderIndex >= 0 && request.revision() > reconciler.getAssignment().revision()) {
+        coordinatorIndex = senderIndex;
+      }
       minRevision = request.revision();
       synced = refreshAndApply();
     }
