@@ -102,7 +102,8 @@ three bugs. The first two need no fault. The third broke no promise, and showed 
 
 With seed 6, a follower that was restored from a copy 33 s old stayed at load version 22 for over five minutes, under an unchanged leader and continuous writes, and logged nothing. It
 said `no quorum`, as it should. The same fault recovered in other runs. An untested guess is that the leader's match index for that follower, which Ratis never lowers, keeps it from resending
-the older entries; an election would then end the stall.
+the older entries; an election would then end the stall. The files fit a narrower form of that guess: the copy was taken from the leader of term 1 as it was killed, so it may end in an
+uncommitted entry that term 2 replaced, and its log never grew by one byte. Such a log needs two consecutive steps back.
 
 Five queries on the *other* coordinators were refused meanwhile. The likely cause was found by reading: a node took any coordinator that polled it for its source of assignments, even one with an older
 revision, and then waited for that one's failing quorum reads. It now switches only to one that is ahead. The run was not repeated after that change.
