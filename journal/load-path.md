@@ -24,7 +24,9 @@ key only to the partitions that can hold it:
 - any other key, such as an order id, to the partitions whose range in the manifest admits it. Ascending
   ids cost no request. Random ids, such as UUIDs, visit every partition.
 
-Within a batch, keys live in a memory-mapped hash table of 104-bit fingerprints. A wrong first guess was
+[parallel-loads.md](parallel-loads.md) adds what many nodes and concurrent batches need.
+
+Within a large batch, keys live in a memory-mapped hash table of 104-bit fingerprints. A wrong first guess was
 to leave that file sparse: a full disk would then surface as a fault inside a memory access instead of an
 `IOException`, so it is written before it is mapped.
 
@@ -97,7 +99,54 @@ routing tasks are in flight, since each waits for key lookups.
 The slower "before" figures are from a run with the flight recorder on; without it the best batch took
 15.8 s of CPU at 630,000 lines a second.
 
-**The target is not met.** With the nodes' 11 s, a batch needs about 23 s of CPU, so 8 cores could reach 1.4
-million lines a second. One batch does not keep them busy: its phases follow each other, and splitting the
-CSV (1.6 s) and the work after staging (1.5 s) are serial. Not tried: cutting the input at record boundaries
-to split it in parallel, and routing a table while the next is still arriving.
+That missed the target. With the nodes' 11 s, a batch needed about 23 s of CPU, enough for 1.4 million lines a second on 8 cores, but one batch
+did not keep them busy: splitting the CSV, indexing the keys and applying the deltas each ran on one thread.
+
+### Roofline
+
+A batch is 184 MB of CSV with 38 million values, and becomes 65 MB of deltas on each of two nodes. These floors are estimates from typical rates, not measurements:
+
+| Work | Assumed rate per core | CPU |
+|---|---|---|
+| Parse 184 MB | 0.5 GB/s | 0.4 s |
+| Encrypt and decrypt 184 MB in and 130 MB out | 3 GB/s | 0.2 s |
+| Six passes over the values on the coordinator, three on each node | 1 ns a value | 0.5 s |
+| 6.5 million prefetched hash table accesses | 10 ns | 0.1 s |
+| Write about 450 MB to spools, staged files and segments | 2 GB/s | 0.2 s |
+
+That is 1.4 s of CPU, or over 20 million lines a second on 8 cores; one connection, at about 1 GB/s, allows as much. The product uses 13 times that CPU, and keeps about 5 of 8 cores busy.
+
+### The second round
+
+Each row is one commit, measured by `bench load --lines 20000000 --batches 5` on 5 cores that other work shared (load average about 60 on 32 cores). The ranges
+cover batches 4 and 5 of two alternating runs, or of one run for the first row. Only the figure that a change aims at is meaningful at this noise.
+
+| Change | Figure | Before | After | Whole batch after |
+|---|---|---|---|---|
+| Lookups in groups, distinct keys by array index, a spool of packed single columns | Routing | 2.7 to 3.2 s | 1.6 s | 6.7 to 6.9 s, from 8.0 to 8.4 |
+| | Coordinator CPU | 15.7 to 16.1 s | 10.8 to 11.4 s | |
+| Blocks parsed in parallel, numbers without a String | Copying | 2.0 to 2.8 s | 1.1 to 1.2 s | 5.9 to 6.0 s |
+| Nodes apply a large batch on several threads | Commit | 1.6 to 1.8 s | 1.1 to 1.6 s | 5.0 to 5.7 s |
+| The key index is filled by all threads | Routing | 1.4 to 1.9 s | 1.1 to 1.5 s | 4.6 to 5.3 s |
+| Up to four transfers to a node | Staging | 0.53 to 0.70 s | 0.36 to 0.43 s | 4.8 to 5.3 s |
+
+- **Parsing.** One thread still finds the record boundaries, by following quotes and escapes only; FastCSV splits each block. A parser of our own, from bytes to
+  vectors, would save most of FastCSV's 11% of the coordinator's CPU, but be a second definition of CSV. A random test holds the boundaries to those of the splitters.
+  `LongMath.pow`, called for each value to get its type's limit, had been 4% of the profile.
+- **The index.** Concurrent insertion cannot tell which of two equal keys came first, which the error's line and `ON CONFLICT DO NOTHING` need. Threads therefore claim slots by
+  half of the fingerprint, and on any equal half one thread starts again in input order. Sharding the table would have needed a barrier for every few chunks.
+- **Keeping the rows in the heap** instead of a packed spool was rejected unbuilt: the collector would copy them while queries wait.
+- **Parallel applying costs CPU in a cold JVM:** 45 s instead of 24 s for the first batch, at the same 10.6 s of wall time. The likely cause is contention on the compiler's profile counters.
+
+On 8 cores of an idle machine, in lines a second:
+
+| Build | First batch | Second | Later ones | Runs |
+|---|---|---|---|---|
+| Before this round | 372,000 | 499,000 | 630,000 to 731,000 | 1, of 6 batches |
+| After the first three changes | 366,000 | 696,000 | 875,000 to 1,114,000 | 1, of 6 batches |
+| After all five, and other work on storage and JVM options | 394,000 and 452,000 | 861,000 and 928,000 | 1,117,000 to 1,435,000 | 2, of 8 batches |
+
+The target is met from the third batch on. The first is bound by compilation, and barely improved.
+
+What remains, by share of CPU: on the coordinator parsing (28%), regrouping and encoding (21%) and the batch digest (9%, whose hash is stored and so fixed); on the nodes compaction (32%), applying (21%),
+the compiler (16%) and the collector (14%). The phases of one batch still follow each other. Not tried: staging a bucket while the next is encoded, and routing a table while the next arrives.
