@@ -1,6 +1,5 @@
 package dev.cohash.engine;
 
-
 import com.google.common.base.Throwables;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.operator.Sink;
