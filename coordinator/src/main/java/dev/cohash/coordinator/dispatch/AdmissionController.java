@@ -130,7 +130,7 @@ final class AdmissionController {
    */
   private double utilization;
 
-  /** Until this time, a queue that was long marks the nodes as saturated. */
+  /** Until this time, a long queue or an overdue query marks the nodes as saturated. */
   private long saturationEndNanos;
 
   private long measurementTimeNanos;
@@ -147,7 +147,7 @@ final class AdmissionController {
     double weight = userCosts.getWeight(demand.user());
     waiting.add(new Entry(applicant, demand, weight, eventLoop.getTimeNanos()));
     if (waiting.size() > MAX_UNSATURATED_QUEUE_LENGTH) {
-      saturationEndNanos = eventLoop.getTimeNanos() + SATURATION_PERIOD.toNanos();
+      recordSaturation();
     }
     admitQueries();
   }
@@ -233,9 +233,8 @@ final class AdmissionController {
                       .thenComparingDouble(this::getOutstandingWork)
                       .thenComparingLong(entry -> entry.demand.deadlineNanos() - nowNanos))
               .orElseThrow();
-      // Counting a user's own work twice leaves half of the window to the others.
       boolean isWindowFull =
-          outstandingWork + getOutstandingWork(next) > 2 * WINDOW_SECONDS * getCapacity()
+          computeWindowWork(next) > 2 * WINDOW_SECONDS * getCapacity()
               && running.stream().filter(Entry::occupiesNodes).count()
                   >= (isUnsaturated() ? UNSATURATED_CONCURRENCY : MIN_CONCURRENCY);
       if (isWindowFull || isAtRunningLimit(next)) {
@@ -247,6 +246,22 @@ final class AdmissionController {
     scheduleTick();
   }
 
+  /**
+   * Returns the outstanding work that counts against {@code candidate}. Its user's work counts
+   * twice, and another user's for at most {@link #WINDOW_SECONDS}, so no single user blocks it.
+   */
+  private double computeWindowWork(Entry candidate) {
+    double maxUserWork = WINDOW_SECONDS * getCapacity();
+    double work = 0;
+    for (Map.Entry<String, Double> userWork : outstandingByUser.entrySet()) {
+      work +=
+          userWork.getKey().equals(candidate.demand.user())
+              ? 2 * userWork.getValue()
+              : Math.min(userWork.getValue(), maxUserWork);
+    }
+    return work;
+  }
+
   /** Prefers users with little work, and then the newest queries, which have the most time left. */
   private void admitOverdueQueries(long nowNanos) {
     List<Entry> overdue =
@@ -254,6 +269,10 @@ final class AdmissionController {
             .filter(entry -> entry.isOverdue(nowNanos))
             .sorted(Comparator.comparingDouble(this::getOutstandingWork))
             .toList();
+    if (!overdue.isEmpty()) {
+      // Overdue queries bypass the window, so only their sample size bounds the outstanding work.
+      recordSaturation();
+    }
     boolean isAtLimit = false;
     for (Entry entry : overdue) {
       isAtLimit = isAtLimit || isAtRunningLimit(entry);
@@ -279,6 +298,10 @@ final class AdmissionController {
                     nowNanos - entry.admissionNanos < timeoutNanos && entry.applicant.isInFlight())
             .count();
     return occupyingCount >= Math.max(MIN_RUNNING_LIMIT, completionTimesNanos.size());
+  }
+
+  private void recordSaturation() {
+    saturationEndNanos = eventLoop.getTimeNanos() + SATURATION_PERIOD.toNanos();
   }
 
   private boolean isUnsaturated() {

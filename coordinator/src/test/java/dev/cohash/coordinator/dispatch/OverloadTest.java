@@ -145,6 +145,26 @@ class OverloadTest {
         .hasSizeGreaterThan(600);
   }
 
+  /** At these rates the nodes are overloaded, but the admission queue stays short. */
+  @ParameterizedTest(name = "{0} heavy queries a second")
+  @CsvSource({"3", "5", "7"})
+  void heavyUserWithShortQueueNeitherSamplesNorDelaysOthers(int heavyQueriesPerSecond) {
+    setCapacity(20);
+    List<SimulatedQuery> heavy =
+        cluster.scheduleQueries(heavyQueriesPerSecond, ofSeconds(15), _ -> "heavy", HEAVY_FRAGMENT);
+    List<SimulatedQuery> light =
+        cluster.scheduleQueries(2, ofSeconds(15), index -> "light" + index, PARTITIONED_FRAGMENT);
+    cluster.simulation.runFor(ofSeconds(18));
+    assertThat(getIncludedShare(light)).isEqualTo(1.0);
+    double meanLatencyNanos =
+        light.stream()
+            .mapToLong(query -> query.endNanos - query.startNanos)
+            .average()
+            .orElseThrow();
+    assertThat(meanLatencyNanos).isLessThan(450e6);
+    assertThat(countUnplannedAnswers(heavy)).isLessThanOrEqualTo(15);
+  }
+
   @Test
   void heavyUserDoesNotStarveOthers() {
     setCapacity(20);
