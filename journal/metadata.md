@@ -53,10 +53,39 @@ others for their terms and logs, and the maximum becomes a floor below which the
 
 **A wrong guess:** recovery from one surviving disk hung for good. Both empty peers granted their votes, and the candidate
 logged REJECTED: Ratis discards votes from empty logs, as its own partial protection against this problem. It accepts a reply that omits
-the log position, for compatibility, so the transport omits it. Also, an emptied follower is refilled only after a new
-write, so every coordinator submits one no-op at start.
+the log position, for compatibility, so the transport omits it.
 
 A wiped coordinator process was answering with a quorum again 6.7 to 6.9 s after its launch, JVM start included.
+
+### The leader's match index outlives the follower's disk
+
+In `cohash verify --seed 6`, a restored follower reported `no quorum` for over five minutes under continuous writes. Its log ended at
+index 172 of term 1, an uncommitted entry from its time as leader; the others had index 172 of term 2.
+
+Ratis never lowers a follower's match index within a term. After a rejection, `LogAppenderBase.getNextIndexForInconsistency` takes the index that the
+follower asks for only if the rejected request began at the match index plus one, and otherwise returns there. That allows one step back:
+
+| The follower's log | Ratis alone |
+|---|---|
+| Empty, or a prefix of the leader's | One step suffices, but only a request with entries takes it, so it needs a write. `CreateCluster`, which every coordinator submits at start, supplied one. This hid the defect from the tests. |
+| Ends in entries that a later term replaced | Needs two or more consecutive steps. The leader alternates between its match index and the end of the follower's log until the next election. |
+
+**The first guess was half right:** the match index is the cause, but the leader does not only send from beyond the follower's log.
+
+`RewindingLeaderState` sees each reply on the appender's thread. If the follower asks for an index that it has acknowledged, it resets the match index
+to -1, as an election does, and Ratis's ordinary search runs. A lower match index can only delay a commit, the commit index never decreases, and
+`RecoveryGuard` still decides when the follower votes and counts for reads. No stored format or message changes.
+
+| Alternative, rejected unbuilt | Why |
+|---|---|
+| Lower the match index to the follower's last index | That entry may be the divergent one, so the search would stop there again. |
+| Make the leader step down | Stalls writes for an election, and the cluster needs none. |
+| Throw from the transport, so that Ratis restarts the appender | The new appender treats the follower as a bootstrapping member, a path that nothing else here uses. |
+| Discard a restored log | Turns it into an empty disk, which needs more peers to recover, and a restore cannot be recognized locally. |
+
+`RestoredFollowerTest` covers a prefix without any write, five divergent entries, and one divergent entry with a snapshot on the leader. Without the change all
+three fail after a 60 s read; with it each takes 8 to 9 s, its setup included. The reset relies on `FollowerInfo.setSnapshotIndex`
+setting the match index unconditionally, which this test checks at a Ratis upgrade.
 
 ## 4. A majority restored from backups
 

@@ -98,12 +98,11 @@ three bugs. The first two need no fault. The third broke no promise, and showed 
 | A `DELETE` failed with `42P01` when a child table that it never named was dropped meanwhile | `40001`, as the manual says. Committing it anyway would change the outcome of entries in released logs. |
 | An upsert or delete waited out its 60 s although the cluster had recovered. It kept asking for the rows that its staged deltas replace, but the replicas had been substituted, moved or wiped and lacked those deltas; a key lookup does the same for a version that restarted replicas no longer have. | When every live replica has refused for 2 s, the batch starts over at the latest version. Waiting only for silent replicas keeps a large lookup from being restarted for being slow. |
 
-## Open: a restored coordinator that never caught up
+## A restored coordinator that never caught up
 
 With seed 6, a follower that was restored from a copy 33 s old stayed at load version 22 for over five minutes, under an unchanged leader and continuous writes, and logged nothing. It
-said `no quorum`, as it should. The same fault recovered in other runs. An untested guess is that the leader's match index for that follower, which Ratis never lowers, keeps it from resending
-the older entries; an election would then end the stall. The files fit a narrower form of that guess: the copy was taken from the leader of term 1 as it was killed, so it may end in an
-uncommitted entry that term 2 replaced, and its log never grew by one byte. Such a log needs two consecutive steps back.
+said `no quorum`, as it should. The same fault recovered in other runs. This copy was taken from the leader of term 1 as it was killed, and ended in an
+uncommitted entry that term 2 replaced. [metadata.md](metadata.md#the-leaders-match-index-outlives-the-followers-disk) has the cause and the fix.
 
 Five queries on the *other* coordinators were refused meanwhile. The likely cause was found by reading: a node took any coordinator that polled it for its source of assignments, even one with an older
 revision, and then waited for that one's failing quorum reads. It now switches only to one that is ahead. The run was not repeated after that change.

@@ -194,7 +194,7 @@ public final class MetadataService implements AutoCloseable {
     consensus.close();
   }
 
-  /** Runs at every start, because an emptied Ratis follower is only refilled after a write. */
+  /** Runs at every start, and has no effect if the cluster exists. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void createCluster(Command.CreateCluster command) {
     consensus

@@ -156,10 +156,13 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   void backUpCoordinator(int index) throws IOException {
-    Path source = getDirectory(index);
+    copyDirectory(getDirectory(index), directory.resolve("backup-" + index));
+  }
+
+  static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, directory.resolve("backup-" + index).resolve(source.relativize(path)));
+        Files.copy(path, target.resolve(source.relativize(path)));
       }
     }
   }

@@ -9,8 +9,14 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 
-/** Plugs {@link TransportRpc} into Ratis, which instantiates this class by name. */
+/**
+ * Plugs {@link TransportRpc} and {@link RewindingLeaderState} into Ratis, which instantiates this
+ * class by name.
+ */
 public final class TransportRpcType implements RpcType {
   private static final String FACTORY_KEY = "cohash.rpc.factory";
 
@@ -18,6 +24,13 @@ public final class TransportRpcType implements RpcType {
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
       return constructor.apply(server);
+    }
+
+    @Override
+    public LogAppender newLogAppender(
+        RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+      return LogAppender.newLogAppenderDefault(
+          division, new RewindingLeaderState(leaderState), follower);
     }
 
     @Override
