@@ -105,7 +105,10 @@ said `no quorum`, as it should. The same fault recovered in other runs. This cop
 uncommitted entry that term 2 replaced. [metadata.md](metadata.md#the-leaders-match-index-outlives-the-followers-disk) has the cause and the fix.
 
 Five queries on the *other* coordinators were refused meanwhile. The likely cause was found by reading: a node took any coordinator that polled it for its source of assignments, even one with an older
-revision, and then waited for that one's failing quorum reads. It now switches only to one that is ahead. The run was not repeated after that change.
+revision, and then waited for that one's failing quorum reads. It now switches only to one that is ahead.
+
+The failed run had 319 commits and 311 answers without a quorum. One repetition with both changes, at a load average near 90, passed with 584 and 46. A seed does not fix
+the timing, so that copy need not have ended in an uncommitted entry; `RestoredFollowerTest` is the evidence for the fix.
 
 ## What the run cannot show
 
