@@ -50,6 +50,21 @@ The remaining time has no single owner. Estimated from the sizes: about 130 ms f
 three vCPUs, 130 ms for 11 MB to reach the aggregator, 300 ms or more to reduce 2.8 million rows there in six
 steps, and 100 ms to send and merge the cells' results. A profile of an aggregator was flat: no method had 8%.
 
+## The coordinator's merge
+
+At 2,000 nodes, 50 cells send 8 million rows for `median_line`. A query that waited 1.5 s for one stalled partition only then began
+to merge them, and one that got its last cells at 2.25 s overran the deadline and was refused.
+
+| Change | Effect at 2,000 nodes |
+|---|---|
+| End a round early in proportion to the bytes received (`a66f66e`) | In every run; not enough, because a late cell's bytes are not yet known |
+| Merge while the round waits (`EarlyMerger`, `7a57ce6`) | With one partition missing, `median_line` took 2.0 to 2.7 s before and under 1.75 s after. Exact answers did not change: p50 1.5 s. |
+| If merging outlasts the round by a twelfth of its timeout, answer from the largest finished merge (`1faa14e`) | No refusal in 1,384 queries on warm coordinators, against 3 in 3,089 before; too few to show a gain. One on a cold coordinator. |
+
+The early merges are speculative and outside the protocol: one is used only if all of its inputs are among the round's final
+results. Merging inside `DisjointResults` would have been shorter, but a slow node's later, larger result could then no longer
+replace its hedges.
+
 ## Considered and not built
 
 | Option | Why not |
