@@ -61,7 +61,7 @@ and 7 s after all five coordinators were killed and restarted. [metadata.md](met
 
 **Healthy p99 is 1.7 to 2.7 s, against 1 s.** Three of the 36 queries have 20,000 to 350,000 groups, and each is 2.8% of the mix,
 so they are the p99. Over the exact answers of the other 33, p99 was 756 ms. `product_revenue` takes 1.15 s on the idle cluster.
-Its floor on this network is about 0.65 s of transfers alone: 11 MB into each aggregator, 125 MB into the coordinator, and 94,000
+Its floor on this network, estimated from the row counts, is about 0.65 s of transfers alone: 11 MB into each aggregator, 125 MB into the coordinator, and 94,000
 rows to the client. Only a reduce-scatter inside the cell, or a faster network, changes that.
 
 **The median at 2,000 nodes is 2.3 times that at 250, against 1.5.** On the idle cluster the sum over the 36 queries was 1.5 times
@@ -79,5 +79,5 @@ of 350,000 distinct values; that is the likely cause, and it is not fixed.
 **Replicated tables load slowly.** One coordinator sends them to every node: 8 s at 250 nodes and 46 s at 2,000, for 100,000
 products, on cold JVMs. Forwarding inside the cell would remove that.
 
-**Loads wait for a pair.** When both nodes of a pair were paused, or one was paused and the other's machine lost, a batch waited
-for the pause to end: 43 and 47 s, in 2 of the 35 batches. [placement.md](placement.md) predicts it for 9% of the time.
+**Loads wait for a pair.** Two of the 35 batches took 43 and 47 s, about the length of a pause, while queries lacked partitions. Presumably both
+nodes of a pair were down, which [placement.md](placement.md) predicts for 9% of the time. The others took 1.2 to 7.4 s; that was not profiled.
