@@ -177,9 +177,60 @@ benchmark, with `--cluster`. Their run also waited longer for the host's CPUs (1
 
 A mean sample of 7.8% at ten times the throughput is 78% of the ideal 10%; the rest is each query's fixed cost.
 
-Fairness became worse, and that is not diagnosed. Two candidates: the first heavy queries now run whole, because the cluster is not yet
-saturated, and a heavy chunk is now split across a node's workers. Where 200 nodes share 32 cores, the operating system divides the
-CPU among threads, so a node's own priorities do not protect the light queries.
+Fairness became worse; the next section has the cause.
+
+## One heavy user looked like no overload
+
+75 nodes with 1,500 partitions on 12 busy cores reproduced it: the others got 52.8%, with 12 of 69 late. A temporary
+log of every admission decision in that run showed:
+
+| Observation | Count |
+|---|---:|
+| Heavy attempts that ran whole because the nodes counted as unsaturated | 57 of 351 |
+| Of those, overdue and admitted while over 95% of the nodes had work | 38 |
+| The largest backlog at such an admission, at the estimated capacity | 15.7 s |
+| Attempts that ended with under 1% of the partitions, heavy; light (the clients retried 48; 8) | 47; 7 |
+| Light attempts that waited until they were overdue | 28 of 77 |
+| Light attempts that met the running limit | 1 of 77 |
+
+The cause was the rule of "Sampling below capacity". One user at 8 queries a second per coordinator, each waiting at most
+0.75 s, keeps about 6 in the queue, under the threshold of 8. Mean utilization has a time constant of 8 s, so it is under
+90% long after the load starts. Overdue queries bypass the window, and the rule ran each of them whole: nothing
+bounded the backlog. The existing test sends 10 a second to one coordinator for 40 s, and passed.
+
+Options, in simulation (3, 5 and 7 heavy queries a second for 15 s, each 20 times the cost of a light one; capacity 20):
+
+| Change | Others' mean sample | Their mean latency, ms | Heavy answers that lost a planned partition, of 218 |
+|---|---|---|---:|
+| None | 87%, 94%, 99% | 901, 788, 703 | 64 |
+| A: an overdue query marks the nodes as saturated | 100%, 94%, 100% | 507, 608, 528 | 36 |
+| B: run whole only while fewer than 3 queries occupy the nodes | 99%, 100%, 99% | 652, 558, 665 | 46 |
+| C: another user's work counts for at most half of the window | 100%, 100%, 100% | 569, 454, 444 | 99 |
+| **A and C** (68b12d4) | 100%, 100%, 100% | 301, 271, 367 | 37 |
+
+B adds nothing to A and C. The test is `heavyUserWithShortQueueNeitherSamplesNorDelaysOthers`. With 200 nodes on an idle
+machine, two alternating runs of each commit (`--scenarios BURST,SUSTAINED,FAIRNESS`):
+
+| | 908204c | 68b12d4 |
+|---|---|---|
+| The others: mean sample | 60.3%, 70.4% | 85.6%, 85.2% |
+| The others: late | 3 of 91, 2 of 92 | 0 of 93, 0 of 95 |
+| The heavy user: mean sample | 12.6%, 17.2% | 23.0%, 24.8% |
+| The heavy user: retries | 44, 30 | 0, 0 |
+| 10 times the throughput: late | 27 of 3,286, 2 of 3,329 | 2 of 3,408, 26 of 3,637 |
+| Burst: executions per partition | 1.049, 1.042 | 1.027, 1.068 |
+
+The heavy user gains too, since less of its work is cut off. The last two rows vary between runs of either commit, and
+their late queries are not diagnosed.
+
+**C has shown its gain only in simulation.** Later runs on the 75 nodes, then warm, did not reproduce the failure. The
+others got 93.4%, 100% and 99.5% without a change, 100% twice with A, and 94.0%, 96.2% and 99.7% with A and C, which also had the only
+late query, a heavy one. Other work moved the throughput between 22 and 40 a second, so these runs cannot rank the versions.
+A alone was not run on 200 nodes.
+
+The others still get 85% and wait 1.5 to 1.9 s at the median, against 0.08 s without the heavy user. A likely reason, not
+tested: where 200 nodes share 32 cores, the operating system divides the CPU among threads, so a node's own priorities
+do not protect the light queries.
 
 ## Limits
 
