@@ -48,9 +48,10 @@ Seeds 7 to 10 and 103 were used for tuning. Times are on 9 cores, which other ru
 | 2028 | `e431f47` | 32 nodes, 40 pauses and 10 kills | 99.2% and 99.8% pooled; lowest 91.2% of 34 answers |
 | 2028 | `e431f47` | Widths, and 100 short deadlines | 124 cut-off answers covered 99.9%. **Missed** one width: `loyalty_discount` is 1.37 times as wide with heavy keys (0.85 on seed 2027). Not diagnosed. |
 | 31 | `005b3ce` | 64 partitions with 1 and 63 included, 100 draws | Lowest 100% and 97.6%; 0.2% open |
+| 2029 | `77c3bcd` | Everything, with the default draws; 27 minutes on 28 cores | Passed. Lowest of the 1,040 cells 95.9%; worst width ratio with heavy keys 1.23. Five fault and deadline cells of 6 to 22 answers were at 90.0 to 92.9%. |
+| 2029 | `77c3bcd` | Those five queries, with 60 kills or 1,000 short deadlines; run once | 95.6 to 100%. A cut-off cell of `split_key_group` was 6 of 7. |
 
-The whole report has not run on the last build. The fix of `8516aed` only widens intervals, so it cannot lower another cell, and
-the narrowing of `e431f47` concerns only the percentiles that ran again.
+Cut-off answers remain few, 72 on this seed, because nodes no longer start a partition that would be cut off.
 
 ## Shortfalls that earlier runs suggested
 

@@ -62,6 +62,11 @@ driver's own timeline caused (see below) are left out. Seed 1's other figures in
 | 11, machines | `9ab2e07` | 4,707 | 644 | 0 | 6 | 0 |
 | 12, machines | `9ab2e07` | 4,751 | 617 | 0 | 6 | 2 |
 | 13, machines | `9ab2e07` | 4,702 | 640 | 0 | 4 | 1 |
+| 14, machines | `50b8942` | 4,694 | 610 | 0 | 0 | 0 |
+| 15, machines | `908204c` | 4,737 | 674 | 0 | 0 | 0 |
+| 16, machines | `86af035` | 4,640 | 585 | 0 | 0 | 0 |
+
+Runs 14 to 16 added a fault: a machine was destroyed directly after its partner had been paused for 14 s.
 
 No local run under the full set of faults passed P3. From seed 2 on, each violation that was examined fell in a restart or the
 15 s after it, when cold JVMs shared the two cores with the healthy processes. Starvation is the likely cause but was not isolated;

@@ -34,7 +34,7 @@ the clients that wait on a paused coordinator.
   dead peers; `a744dd5` fixes that. Run 4 had no refusal at the resumption.
 - **A planned sample could grow past its size** (run 2), fixed in `8ff7de3`.
 
-## Still open
+## Open after run 4
 
 - In run 4, admission refused 13 queries outside the total outage and 8 in the minute after it, most with "the
   cluster is overloaded" and ten of them on a coordinator that was paused or just resumed. [admission.md](admission.md) has the
@@ -43,6 +43,21 @@ the clients that wait on a paused coordinator.
   the share of one pair, as when the scenario has also paused a partner of that machine; that was not confirmed.
 - Executions exceed 1.05 per partition once whole machines fail.
 - A batch of 100,000 lines takes 2.3 to 3.0 s at the median, against a target of 2 s at p99. Not profiled.
+
+## Six more runs
+
+40 nodes on 20 machines, 4 million lines, and a twelfth fault that leaves two data machines. The second cluster ran the
+[independent check](independent-check.md) instead of `verify`. Clients now time out after 5 s instead of 30; pgjdbc then takes
+about as long again to give the connection up.
+
+| Runs | Commit | Useful | Executions | Refusals outside the total outage and the 18 s after it | Independent check |
+|---|---|---|---|---|---|
+| 5 to 7 | `9ab2e07` | 92.4%, 92.4%, 92.9% | 0.98, 1.03, 1.03 | 6, on a coordinator that had just resumed | 3 answers under 1%; 16 needless `22023` |
+| 8 to 10 | `50b8942` to `86af035` | 92.2% together | 0.96, 1.05, 1.00 | 3, 19 s after the restart | No violation |
+
+Refusals by a capacity estimate are gone ([admission.md](admission.md)). The useful-answer rate did not move, because four windows set it: the paused
+coordinator, the total outage, and the two in which a tenth or nine tenths of a small data set are missing. A client that sent a slow query to a second
+coordinator would repair the first; no PostgreSQL driver does.
 
 ## The peak scenario on one machine, by commit
 
