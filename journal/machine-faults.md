@@ -66,6 +66,7 @@ coordinator would repair the first; no PostgreSQL driver does.
 | `4692d8d` | 180 s | 99.90% | 221 / 1,318 | 1.94 s | The baseline |
 | `8ff7de3` | 300 s | 100% | 92 / 544 | 1.64 s | |
 | `5ea75c1` | 180 s | 100% | 130 / 965 | 2.17 s | With heavy-key splitting and wider intervals for rare groups |
+| `5983b45` | 180 s | 100% | 92 / 381 | 1.76 s | With the positional codec and the new JVM options |
 
-The last row is slower than the second. The default data has split keys, which add a fragment to per-customer
+The third row is slower than the second. The default data has split keys, which add a fragment to per-customer
 queries, and a shorter run gives JIT warm-up more weight; the two effects were not separated.
