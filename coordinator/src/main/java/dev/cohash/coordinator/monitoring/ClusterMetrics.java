@@ -90,13 +90,7 @@ final class ClusterMetrics {
         .name("cohash_node_cpu_seconds_total")
         .help("CPU time of the node's process.")
         .labelNames(NODE_LABEL)
-        .callback(
-            callback ->
-                poller
-                    .getMetrics()
-                    .forEach(
-                        (nodeId, metrics) ->
-                            callback.call(metrics.cpuSeconds(), nodeId.toString())))
+        .callback(callback -> reportResource(NodeMetrics::cpuSeconds, callback::call))
         .register(registry);
   }
 
@@ -122,13 +116,15 @@ final class ClusterMetrics {
         .name(name)
         .help(help)
         .labelNames(NODE_LABEL)
-        .callback(
-            callback ->
-                poller
-                    .getMetrics()
-                    .forEach(
-                        (nodeId, metrics) ->
-                            callback.call(reader.applyAsDouble(metrics), nodeId.toString())))
+        .callback(callback -> reportResource(reader, callback))
         .register(registry);
+  }
+
+  private void reportResource(
+      ToDoubleFunction<NodeMetrics> reader, GaugeWithCallback.Callback callback) {
+    poller
+        .getMetrics()
+        .forEach(
+            (nodeId, metrics) -> callback.call(reader.applyAsDouble(metrics), nodeId.toString()));
   }
 }
