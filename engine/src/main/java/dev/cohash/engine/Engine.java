@@ -4,6 +4,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.rewrite.ColumnPruner;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.List;
@@ -17,8 +18,10 @@ public final class Engine {
   public static Batch executePlan(PlanNode plan, List<Batch> inputs, ExecutionContext context) {
     PartitionSnapshot noTables =
         PartitionSnapshot.createEmpty(PartitionEntry.REPLICATED_PARTITION_INDEX);
-    return new SharedState(Map.of(), inputs, noTables, context)
-        .getRows(ColumnPruner.prunePlan(plan));
+    SharedState shared = new SharedState(Map.of(), inputs, noTables, context);
+    try (ExecutionLimits _ = shared.getLimits()) {
+      return shared.getRows(ColumnPruner.prunePlan(plan));
+    }
   }
 
   /** Applies the rewrites that do not depend on the data, once for all nodes. */

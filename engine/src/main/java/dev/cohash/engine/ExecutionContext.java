@@ -2,52 +2,39 @@ package dev.cohash.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cohash.common.memory.MemoryPool;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /**
  * The resources of one execution.
  *
- * @param cancellation polled once per chunk of rows; true fails the execution with SQLSTATE 57014
- * @param memoryLimitBytes bounds the hash tables and buffered rows of one plan, or of all
- *     concurrent executions of one prepared fragment; past it an execution fails with SQLSTATE
- *     54000
- * @param executor runs additional workers. The calling thread works too and never waits for a task
- *     that has not started, so the executor may be busy, and may be the one that runs the caller.
- * @param parallelism the maximum number of workers of one call, including the calling thread
- * @param minRowsPerWorker a scan gets a further worker for each such number of rows
- * @param sliceBytes a partition whose state by root key is estimated above this runs in slices
+ * @param cancellation polled once per chunk of rows, and while waiting for memory; true fails the
+ *     execution with SQLSTATE 57014
+ * @param memory is charged for hash tables and buffered rows: by a plan or a merge until it
+ *     returns, and by a prepared fragment until the caller closes the reservation. A result is not
+ *     charged once it is returned.
+ * @param executor runs the additional workers of a merge
+ * @param parallelism the maximum number of workers of one merge
  */
 public record ExecutionContext(
     BooleanSupplier cancellation,
-    long memoryLimitBytes,
+    MemoryPool.Reservation memory,
     Executor executor,
-    int parallelism,
-    int minRowsPerWorker,
-    long sliceBytes) {
-  /** About 20 ms of work, against the few that a worker's own tables and their merging cost. */
-  private static final int DEFAULT_MIN_ROWS_PER_WORKER = 4 << 20;
-
-  public ExecutionContext(
-      BooleanSupplier cancellation, long memoryLimitBytes, Executor executor, int parallelism) {
-    this(
-        cancellation,
-        memoryLimitBytes,
-        executor,
-        parallelism,
-        DEFAULT_MIN_ROWS_PER_WORKER,
-        Math.ceilDiv(memoryLimitBytes, 2));
-  }
+    int parallelism) {
 
   public ExecutionContext {
-    checkArgument(memoryLimitBytes > 0, "memoryLimitBytes is %s", memoryLimitBytes);
     checkArgument(parallelism > 0, "parallelism is %s", parallelism);
-    checkArgument(minRowsPerWorker > 0, "minRowsPerWorker is %s", minRowsPerWorker);
-    checkArgument(sliceBytes > 0, "sliceBytes is %s", sliceBytes);
   }
 
   /** Returns a context that uses only the calling thread. */
+  public static ExecutionContext createSerial(
+      BooleanSupplier cancellation, MemoryPool.Reservation memory) {
+    return new ExecutionContext(cancellation, memory, Runnable::run, 1);
+  }
+
+  /** Returns a context that uses only the calling thread, and a pool of its own. */
   public static ExecutionContext createSerial(BooleanSupplier cancellation, long memoryLimitBytes) {
-    return new ExecutionContext(cancellation, memoryLimitBytes, Runnable::run, 1);
+    return createSerial(cancellation, new MemoryPool(memoryLimitBytes).openReservation());
   }
 }

@@ -22,24 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * States that a plan may run once per morsel of a table, with the results concatenated. A morsel
- * includes the children of its rows, so this is co-hashing once more, inside the partition: a join,
+ * includes the children of its rows, so this is co-hashing once more, inside the bucket: a join,
  * grouping or window on the table's key is local to a morsel and needs only a morsel's memory.
  *
  * @param childTableIds the children of {@code tableId} that the plan scans by morsel
  * @param keys outputs of which each value occurs in only one morsel
  * @param localOperators the joins, groupings and windows that keep state for one morsel only
- * @param sliceKeys for {@linkplain SlicePlanner slices}, the root ordinals by which scans are
- *     filtered; otherwise empty
  */
 record MorselPlan(
-    int tableId,
-    Set<Integer> childTableIds,
-    Set<Variable> keys,
-    Set<PlanNode> localOperators,
-    IdentityHashMap<PlanNode.Scan, Variable> sliceKeys) {
-  boolean isSliced() {
-    return !sliceKeys.isEmpty();
-  }
+    int tableId, Set<Integer> childTableIds, Set<Variable> keys, Set<PlanNode> localOperators) {
 
   /** Returns whether the distinct arguments of {@code call} differ between morsels. */
   boolean hasLocalArguments(AggregateCall call) {
@@ -48,24 +39,21 @@ record MorselPlan(
 
   /**
    * Returns the ways to divide {@code plan}: by the table of its first scan, and by that table's
-   * parent if {@code partitions} store the table in the order of its parent. Slices of the root
-   * table come first, if they are needed.
+   * parent if {@code partition} stores the table in the order of its parent.
    */
   static List<MorselPlan> listCandidates(
-      PlanNode plan, SharedState shared, List<PartitionSnapshot> partitions) {
+      PlanNode plan, SharedState shared, PartitionSnapshot partition) {
     PlanNode leaf = plan;
     while (!leaf.getInputs().isEmpty()) {
       leaf = leaf.getInputs().getFirst();
     }
     List<MorselPlan> candidates = new ArrayList<>();
     if (leaf instanceof PlanNode.Scan scan && shared.readsPartition(scan)) {
-      findSlices(plan, scan.tableId(), shared, partitions).ifPresent(candidates::add);
-      new Analyzer(scan.tableId(), false, shared, partitions)
-          .analyzePlan(plan)
-          .ifPresent(candidates::add);
+
+      new Analyzer(scan.tableId(), shared, partition).analyzePlan(plan).ifPresent(candidates::add);
       if (shared.getTable(scan.tableId()).distribution()
           instanceof Distribution.Colocated(ForeignKey parentKey)) {
-        new Analyzer(parentKey.referencedTableId(), false, shared, partitions)
+        new Analyzer(parentKey.referencedTableId(), shared, partition)
             .analyzePlan(plan)
             .ifPresent(candidates::add);
       }
@@ -82,42 +70,24 @@ record MorselPlan(
         : input;
   }
 
-  private static Optional<MorselPlan> findSlices(
-      PlanNode plan, int scannedTableId, SharedState shared, List<PartitionSnapshot> partitions) {
-    if (!SlicePlanner.mayNeedSlices(partitions, shared.getContext())) {
-      return Optional.empty();
-    }
-    int rootTableId = scannedTableId;
-    while (shared.hasTable(rootTableId)
-        && shared.getTable(rootTableId).distribution()
-            instanceof Distribution.Colocated(ForeignKey parentKey)) {
-      rootTableId = parentKey.referencedTableId();
-    }
-    return new Analyzer(rootTableId, true, shared, partitions)
-        .analyzePlan(plan)
-        .filter(slices -> new SlicePlanner(slices, shared.getContext()).needsSlices(partitions));
-  }
-
   private static final class Analyzer {
     private final int tableId;
-    private final boolean usesSlices;
-    private final IdentityHashMap<PlanNode.Scan, Variable> sliceKeys = new IdentityHashMap<>();
+
     private final SharedState shared;
-    private final List<PartitionSnapshot> partitions;
+    private final PartitionSnapshot partition;
     private final Set<Integer> childTableIds = new HashSet<>();
     private final Set<PlanNode> localOperators = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    Analyzer(
-        int tableId, boolean usesSlices, SharedState shared, List<PartitionSnapshot> partitions) {
+    Analyzer(int tableId, SharedState shared, PartitionSnapshot partition) {
       this.tableId = tableId;
-      this.usesSlices = usesSlices;
+
       this.shared = shared;
-      this.partitions = partitions;
+      this.partition = partition;
     }
 
     Optional<MorselPlan> analyzePlan(PlanNode plan) {
       return Optional.ofNullable(findKeys(plan))
-          .map(keys -> new MorselPlan(tableId, childTableIds, keys, localOperators, sliceKeys));
+          .map(keys -> new MorselPlan(tableId, childTableIds, keys, localOperators));
     }
 
     /**
@@ -132,7 +102,7 @@ record MorselPlan(
               ? null
               : findKeys(skipTieBreaker(node, node.getInputs().getFirst()));
       if (keys == null) {
-        return node instanceof PlanNode.Join join ? findParentKeys(join) : null;
+        return null;
       }
       boolean isDivisible =
           switch (node) {
@@ -144,22 +114,6 @@ record MorselPlan(
           };
       keys.retainAll(node.getOutputs());
       return isDivisible ? keys : null;
-    }
-
-    /** Grandchildren of the root fall into slices through an inner join to their parents. */
-    private @Nullable Set<Variable> findParentKeys(PlanNode.Join join) {
-      if (!usesSlices
-          || join.type() != JoinType.INNER
-          || Pipelines.findScan(join.left()).isEmpty()
-          || new Pipelines(shared).matchIndexJoin(join).isEmpty()) {
-        return null;
-      }
-      MorselPlan right = analyzeRightInput(join);
-      if (right == null) {
-        return null;
-      }
-      addPlan(right);
-      return right.keys();
     }
 
     private boolean addIfLocal(PlanNode node, List<Variable> groupKeys, Set<Variable> keys) {
@@ -176,21 +130,14 @@ record MorselPlan(
         if (!(shared.getTable(scan.tableId()).distribution()
                 instanceof Distribution.Colocated(ForeignKey parentKey)
             && parentKey.referencedTableId() == tableId
-            && (usesSlices
-                || partitions.stream()
-                    .anyMatch(p -> p.getTable(scan.tableId()).isSortedByParent())))) {
+            && partition.getTable(scan.tableId()).isSortedByParent())) {
           return null;
         }
         childTableIds.add(scan.tableId());
         keyColumn = VirtualColumns.PARENT_ORDINAL;
       }
       int outputIndex = scan.columnIndexes().indexOf(keyColumn);
-      if (usesSlices) {
-        if (outputIndex < 0) {
-          return null;
-        }
-        sliceKeys.put(scan, scan.outputs().get(outputIndex));
-      }
+
       return new HashSet<>(outputIndex < 0 ? Set.of() : Set.of(scan.outputs().get(outputIndex)));
     }
 
@@ -214,24 +161,14 @@ record MorselPlan(
     }
 
     private boolean addRightInput(PlanNode.Join join, List<Variable> matchingKeys) {
-      MorselPlan right = analyzeRightInput(join);
+      MorselPlan right =
+          new Analyzer(tableId, shared, partition).analyzePlan(join.right()).orElse(null);
       if (right == null || !addIfLocal(join, matchingKeys, right.keys())) {
         return false;
       }
-      addPlan(right);
+      childTableIds.addAll(right.childTableIds());
+      localOperators.addAll(right.localOperators());
       return true;
-    }
-
-    private @Nullable MorselPlan analyzeRightInput(PlanNode.Join join) {
-      return new Analyzer(tableId, usesSlices, shared, partitions)
-          .analyzePlan(join.right())
-          .orElse(null);
-    }
-
-    private void addPlan(MorselPlan input) {
-      childTableIds.addAll(input.childTableIds());
-      localOperators.addAll(input.localOperators());
-      sliceKeys.putAll(input.sliceKeys());
     }
   }
 }

@@ -4,12 +4,13 @@ import com.google.common.math.LongMath;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.engine.aggregate.DistinctScope;
 import dev.cohash.engine.aggregate.HashAggregation;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.join.HashJoinOperator;
 import dev.cohash.engine.join.IndexLookup;
 import dev.cohash.engine.join.JoinTable;
@@ -22,74 +23,68 @@ import dev.cohash.engine.operator.LimitOperator;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.operator.PartitionCursor;
 import dev.cohash.engine.operator.PartitionLoopOperator;
-import dev.cohash.engine.operator.PartitionSequence;
 import dev.cohash.engine.operator.ProjectOperator;
-import dev.cohash.engine.operator.Sink;
 import dev.cohash.engine.operator.UnionOperator;
+import dev.cohash.engine.operator.Unit;
+import dev.cohash.engine.operator.UnitSequence;
+import dev.cohash.engine.scan.BucketCursor;
 import dev.cohash.engine.scan.IndexScan;
+import dev.cohash.engine.scan.LoopOperator;
 import dev.cohash.engine.scan.MorselCursor;
-import dev.cohash.engine.scan.MorselLoopOperator;
-import dev.cohash.engine.scan.MorselQueue;
 import dev.cohash.engine.scan.ScanFilter;
 import dev.cohash.engine.scan.SequentialScan;
-import dev.cohash.engine.scan.SliceFilter;
 import dev.cohash.engine.sort.Sort;
 import dev.cohash.engine.window.Window;
-import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the operators of one execution that run in one {@link Scope}. */
 final class OperatorCompiler {
   private final SharedState shared;
   private final ExecutionLimits limits;
   private final Pipelines pipelines;
-  private final Supplier<PartitionSequence> partitions;
+  private final Supplier<UnitSequence> units;
   private final PartitionCursor cursor;
+  private final BucketCursor bucket;
   private final Scope scope;
 
-  /**
-   * The join tables of this scope. Those of a partition are shared by the workers on its morsels.
-   */
-  private final IdentityHashMap<PlanNode, ScopedJoinTable> joinTables = new IdentityHashMap<>();
-
-  /** The tables of the enclosing partition that the operators of this morsel scope read. */
-  private final List<ScopedJoinTable> partitionTables = new ArrayList<>();
-
-  /** {@code partitions} returns the partitions of the current execution. */
-  OperatorCompiler(SharedState shared, Supplier<PartitionSequence> partitions) {
-    this(shared, partitions, new PartitionCursor(), new Scope.Execution());
+  /** {@code units} returns the sampling units of the current execution. */
+  OperatorCompiler(SharedState shared, Supplier<UnitSequence> units) {
+    this(shared, units, new PartitionCursor(), null, new Scope.Execution());
   }
 
+  /** Scans read all buckets if {@code bucket} is null. */
   private OperatorCompiler(
       SharedState shared,
-      Supplier<PartitionSequence> partitions,
+      Supplier<UnitSequence> units,
       PartitionCursor cursor,
+      @Nullable BucketCursor bucket,
       Scope scope) {
     this.shared = shared;
-    this.partitions = partitions;
+    this.units = units;
     this.cursor = cursor;
+    this.bucket = bucket == null ? new BucketCursor(cursor) : bucket;
     this.scope = scope;
     limits = shared.getLimits();
     pipelines = new Pipelines(shared);
   }
 
   Operator compilePlan(PlanNode node) {
-    if (scope instanceof Scope.Partition
+    if (!(scope instanceof Scope.Execution)
         && !node.getInputs().isEmpty()
         && !shared.readsPartition(node)) {
       return createBatchOperator(node, () -> shared.getRows(node));
     }
     Optional<MorselPlan> morsels = findMorselPlan(node, plan -> !plan.localOperators().isEmpty());
     if (morsels.isPresent()) {
-      MorselCursor morsel = new MorselCursor(createQueue(morsels.get()));
-      return new MorselLoopOperator(
-          enterMorselScope(morsels.get(), morsel).compilePlan(node), morsel);
+      return compileMorselLoop(node, morsels.get(), createMorselCursor(morsels.get()));
     }
     return Pipelines.findScan(node)
         .filter(filter -> shared.readsPartition(filter.scan()) || !Pipelines.isStreaming(node))
@@ -117,12 +112,10 @@ final class OperatorCompiler {
       }
       case PlanNode.UnionAll union ->
           new UnionOperator(union.inputs().stream().map(this::compilePlan).toList());
-      case PlanNode.ForEachPartition loop -> {
-        PartitionCursor partition = new PartitionCursor();
-        OperatorCompiler body =
-            new OperatorCompiler(shared, partitions, partition, new Scope.Partition(partition));
-        yield new PartitionLoopOperator(
-            body.compilePlan(loop.input()), loop, partitions, partition);
+      case PlanNode.ForEachPartition loop -> compilePartitionLoop(loop);
+      case PlanNode.ForEachBucket loop -> {
+        OperatorCompiler body = enterBucketScope();
+        yield new LoopOperator(body.compilePlan(loop.input()), body.bucket);
       }
       case PlanNode.Scan _, PlanNode.Gather _, PlanNode.Broadcast _ ->
           throw new IllegalArgumentException(
@@ -134,58 +127,70 @@ final class OperatorCompiler {
     return new BatchOperator(Layouts.getTypes(node.getOutputs()), producer, limits);
   }
 
+  private Operator compilePartitionLoop(PlanNode.ForEachPartition loop) {
+    PartitionCursor partition = new PartitionCursor();
+    Operator body =
+        new OperatorCompiler(shared, units, partition, null, new Scope.Unit())
+            .compilePlan(loop.input());
+    boolean needsBuffer =
+        !loop.attributes().isEmpty()
+            && !(Pipelines.listNodes(loop.input()).getLast() instanceof PlanNode.Aggregate);
+    return new PartitionLoopOperator(
+        needsBuffer ? bufferRows(loop.input(), body) : body, loop, units, partition);
+  }
+
+  private Operator bufferRows(PlanNode node, Operator input) {
+    RowAppender buffer = new RowAppender(Layouts.getTypes(node.getOutputs()), limits);
+    return createBatchOperator(node, () -> BatchOperator.collectRows(input, buffer));
+  }
+
+  private OperatorCompiler enterBucketScope() {
+    return new OperatorCompiler(shared, units, cursor, null, new Scope.Bucket(this));
+  }
+
+  /** The first unit stands for all: a morsel of a table in another order is a whole bucket. */
   private Optional<MorselPlan> findMorselPlan(PlanNode node, Predicate<MorselPlan> isUseful) {
-    return scope instanceof Scope.Partition
-        ? MorselPlan.listCandidates(node, shared, partitions.get().getAllPartitions()).stream()
+    Unit firstUnit = scope instanceof Scope.Bucket ? units.get().getUnit(0) : null;
+    return firstUnit == null
+        ? Optional.empty()
+        : MorselPlan.listCandidates(node, shared, firstUnit.getPartition()).stream()
             .filter(isUseful)
-            .findFirst()
-        : Optional.empty();
+            .findFirst();
   }
 
-  private MorselQueue createQueue(MorselPlan plan) {
-    return plan.isSliced()
-        ? new SlicePlanner(plan, shared.getContext()).createQueue(cursor::getPartition)
-        : MorselQueue.createForRanges(plan.tableId(), plan.childTableIds(), cursor::getPartition);
+  private MorselCursor createMorselCursor(MorselPlan plan) {
+    return new MorselCursor(plan.tableId(), plan.childTableIds(), cursor, bucket);
   }
 
-  private OperatorCompiler enterMorselScope(MorselPlan plan, MorselCursor morsel) {
-    return new OperatorCompiler(shared, partitions, cursor, new Scope.Morsel(plan, morsel, this));
+  private Operator compileMorselLoop(PlanNode node, MorselPlan plan, MorselCursor morsel) {
+    OperatorCompiler body =
+        new OperatorCompiler(shared, units, cursor, bucket, new Scope.Morsel(plan, morsel, this));
+    return new LoopOperator(body.compilePlan(node), morsel);
   }
 
   private Operator compileScanPipeline(PlanNode pipeline, ScanFilter filter) {
+    boolean isPartitioned = shared.readsPartition(filter.scan());
     return compilePipeline(
         pipeline,
         filter,
         new SequentialScan(
             filter,
-            shared.readsPartition(filter.scan())
-                ? cursor::getPartition
-                : shared::getReplicatedPartition,
+            isPartitioned ? cursor::getPartition : shared::getReplicatedPartition,
             Pipelines.createPruner(pipeline, filter),
-            scope instanceof Scope.Morsel morsel && !morsel.plan().isSliced()
-                ? morsel.cursor()
-                : null,
+            isPartitioned ? bucket : new BucketCursor(cursor),
+            isPartitioned && scope instanceof Scope.Morsel morsel ? morsel.cursor() : null,
             limits));
   }
 
   /** Builds a pipeline on {@code scan}, which applies the ranges of {@code filter}. */
   private Operator compilePipeline(PlanNode pipeline, ScanFilter filter, Operator scan) {
-    Operator operator =
-        createFilter(
-            addSliceFilter(scan, filter.scan()), filter.scan().outputs(), filter.residuals());
+    Operator operator = createFilter(scan, filter.scan().outputs(), filter.residuals());
     for (PlanNode node : Pipelines.listNodes(pipeline).reversed()) {
       if (Pipelines.isStreaming(node)) {
         operator = compileStreaming(node, operator);
       }
     }
     return operator;
-  }
-
-  private Operator addSliceFilter(Operator input, PlanNode.Scan scan) {
-    return scope instanceof Scope.Morsel morsel && morsel.plan().sliceKeys().containsKey(scan)
-        ? new SliceFilter(
-            input, scan.outputs().indexOf(morsel.plan().sliceKeys().get(scan)), morsel.cursor())
-        : input;
   }
 
   /** Builds a filter, a projection or a join, given the operator of its first input. */
@@ -217,47 +222,64 @@ final class OperatorCompiler {
     IndexScan scan = new IndexScan(filter, cursor::getPartition);
     int ordinalColumnIndex =
         Layouts.getColumnIndex(join.keys().getFirst().left(), join.left().getOutputs());
-    LongSupplier sliceNumber =
-        scope instanceof Scope.Morsel morsel && morsel.plan().sliceKeys().containsKey(filter.scan())
-            ? morsel.cursor()::getSequenceNumber
-            : () -> 0;
+
     return new LookupJoinOperator(
         join,
         left,
         new IndexLookup(
-            ordinalColumnIndex,
-            scan,
-            compilePipeline(join.right(), filter, scan),
-            sliceNumber,
-            limits));
+            ordinalColumnIndex, scan, compilePipeline(join.right(), filter, scan), bucket, limits));
   }
 
   private Operator compileHashJoin(PlanNode.Join join, Operator left) {
     if (!shared.readsPartition(join.right())) {
       return new HashJoinOperator(join, left, shared.getJoinTable(join), () -> {}, limits);
     }
-    ScopedJoinTable table = getJoinTable(join);
+    ScopedJoinTable table = createJoinTable(join);
     return new HashJoinOperator(join, left, table.table, table::refreshTable, limits);
   }
 
-  private ScopedJoinTable getJoinTable(PlanNode.Join join) {
-    if (scope instanceof Scope.Morsel morsel && !morsel.plan().localOperators().contains(join)) {
-      partitionTables.add(morsel.partitionCompiler().getJoinTable(join));
-      return partitionTables.getLast();
-    }
-    ScopedJoinTable table = joinTables.get(join);
-    if (table == null) {
-      table = new ScopedJoinTable(new JoinTable(join, limits), compilePlan(join.right()));
-      joinTables.put(join, table);
-    }
-    return table;
+  /** Returns a table that is built in the innermost scope that holds all matching rows. */
+  private ScopedJoinTable createJoinTable(PlanNode.Join join) {
+    boolean needsCopies = pipelines.mayMatchRootCopies(join);
+    return switch (scope) {
+      case Scope.Morsel morsel when needsCopies || !morsel.plan().localOperators().contains(join) ->
+          morsel.enclosingCompiler().createJoinTable(join);
+      case Scope.Bucket(OperatorCompiler enclosingCompiler) when needsCopies ->
+          enclosingCompiler.createJoinTable(join);
+      default -> new ScopedJoinTable(new JoinTable(join, limits), compilePlan(join.right()));
+    };
   }
 
+  /** A DISTINCT call forgets its values after each morsel or bucket in which they are confined. */
   private Operator compileAggregate(PlanNode.Aggregate aggregate) {
-    return compileSink(
-        aggregate,
-        plan -> aggregate.calls().stream().anyMatch(plan::hasLocalArguments),
-        (input, distinctScope) -> new HashAggregation(input, aggregate, distinctScope, limits));
+    PlanNode.ForEachBucket loop =
+        aggregate.input() instanceof PlanNode.ForEachBucket input ? input : null;
+    OperatorCompiler body = loop == null ? this : enterBucketScope();
+    PlanNode rows = loop == null ? aggregate.input() : loop.input();
+    MorselPlan plan =
+        body.findMorselPlan(
+                rows,
+                candidate -> aggregate.calls().stream().anyMatch(candidate::hasLocalArguments))
+            .orElse(null);
+    Map<AggregateCall, LongSupplier> epochCounters = new HashMap<>();
+    Operator input;
+    if (plan == null) {
+      input = body.compilePlan(rows);
+    } else {
+      MorselCursor morsel = body.createMorselCursor(plan);
+      input = body.compileMorselLoop(rows, plan, morsel);
+      aggregate.calls().stream()
+          .filter(plan::hasLocalArguments)
+          .forEach(call -> epochCounters.put(call, morsel::getSequenceNumber));
+    }
+    if (loop != null) {
+      input = new LoopOperator(input, body.bucket);
+      aggregate.calls().stream()
+          .filter(call -> !Collections.disjoint(call.arguments(), loop.bucketKeys()))
+          .forEach(call -> epochCounters.putIfAbsent(call, body.bucket::getSequenceNumber));
+    }
+    return createBatchOperator(
+        aggregate, new HashAggregation(input, aggregate, epochCounters::get, limits)::computeRows);
   }
 
   /** Builds a plan of which only the first {@code rowLimit} rows are read. */
@@ -271,40 +293,9 @@ final class OperatorCompiler {
   }
 
   private Operator compileSort(PlanNode.Sort sort, long rowLimit) {
-    return compileSink(
-        sort,
-        _ -> false,
-        (input, _) -> new Sort(input, sort.getOutputs(), sort.keys(), rowLimit, limits));
-  }
-
-  /** Builds a blocking node, with a sink per worker if its input can run by morsel. */
-  private <S extends Sink<S>> Operator compileSink(
-      PlanNode node,
-      Predicate<MorselPlan> isPreferred,
-      BiFunction<Operator, DistinctScope, S> sinkFactory) {
-    PlanNode input = node.getInputs().getFirst();
-    MorselPlan plan =
-        findMorselPlan(input, isPreferred.or(candidate -> !candidate.localOperators().isEmpty()))
-            .or(() -> findMorselPlan(input, candidate -> !candidate.isSliced()))
-            .orElse(null);
-    if (plan == null) {
-      return createBatchOperator(
-          node, sinkFactory.apply(compilePlan(input), DistinctScope.WHOLE_INPUT)::computeRows);
-    }
-    MorselQueue queue = createQueue(plan);
-    Supplier<ParallelSink.Worker<S>> workerFactory =
-        () -> {
-          MorselCursor morsel = new MorselCursor(queue);
-          OperatorCompiler body = enterMorselScope(plan, morsel);
-          return new ParallelSink.Worker<>(
-              sinkFactory.apply(
-                  body.compilePlan(input),
-                  call -> plan.hasLocalArguments(call) ? morsel::getSequenceNumber : null),
-              morsel,
-              () -> body.partitionTables.forEach(ScopedJoinTable::refreshTable));
-        };
+    Operator input = compilePlan(sort.input());
     return createBatchOperator(
-        node, new ParallelSink<>(workerFactory, queue, shared.getContext())::computeRows);
+        sort, new Sort(input, sort.getOutputs(), sort.keys(), rowLimit, limits)::computeRows);
   }
 
   /** The table of a join whose right input reads partitions. */
@@ -323,7 +314,8 @@ final class OperatorCompiler {
       long sequenceNumber =
           switch (scope) {
             case Scope.Execution _ -> builtSequenceNumber + 1;
-            case Scope.Partition partition -> partition.cursor().getSequenceNumber();
+            case Scope.Unit _ -> cursor.getSequenceNumber();
+            case Scope.Bucket _ -> bucket.getSequenceNumber();
             case Scope.Morsel morsel -> morsel.cursor().getSequenceNumber();
           };
       if (sequenceNumber != builtSequenceNumber) {

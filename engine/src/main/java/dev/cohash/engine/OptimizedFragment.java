@@ -28,7 +28,8 @@ public record OptimizedFragment(
     byte @Nullable [] partitionRowsPlan,
     byte[] mergeFragment,
     Map<Integer, Table> tablesById,
-    List<Batch> inputs) {
+    List<Batch> inputs,
+    int minUnitsPerPartition) {
 
   static OptimizedFragment optimizeFragment(Fragment fragment) {
     Map<Integer, Table> tablesById = new HashMap<>();
@@ -42,7 +43,8 @@ public record OptimizedFragment(
             new Fragment(fragment.plan(), fragment.mergePlan(), List.of(), List.of()),
             Fragment.class),
         tablesById,
-        fragment.inputs());
+        fragment.inputs(),
+        fragment.minUnitsPerPartition());
   }
 
   private static byte[] rewritePlan(
@@ -69,7 +71,10 @@ public record OptimizedFragment(
    */
   public Optional<OptimizedFragment> deferAggregation() {
     return Optional.ofNullable(partitionRowsPlan)
-        .map(rows -> new OptimizedFragment(rows, null, mergeFragment, tablesById, inputs));
+        .map(
+            rows ->
+                new OptimizedFragment(
+                    rows, null, mergeFragment, tablesById, inputs, minUnitsPerPartition));
   }
 
   /** Returns the first argument of {@link Engine#mergeResults}. */

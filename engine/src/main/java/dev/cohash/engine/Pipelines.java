@@ -4,6 +4,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
@@ -76,6 +77,24 @@ final class Pipelines {
             join.right(),
             List.of(ordinalKey.get()),
             Expressions.createAnd(conjuncts)));
+  }
+
+  /**
+   * Returns whether the right rows of {@code join} each derive from one row of a table that may
+   * have split keys. The children of such a key are in other buckets than their root row.
+   */
+  boolean mayMatchRootCopies(PlanNode.Join join) {
+    PlanNode node = join.right();
+    while (node instanceof PlanNode.Limit || node instanceof PlanNode.Filter || isStreaming(node)) {
+      if (node instanceof PlanNode.Join inner && shared.readsPartition(inner.right())) {
+        return false;
+      }
+      node = node.getInputs().getFirst();
+    }
+    return join.type() != JoinType.FULL
+        && shared.readsPartition(join.left())
+        && node instanceof PlanNode.Scan scan
+        && SplitKeys.supportsSplitting(shared.getTable(scan.tableId()));
   }
 
   /** Returns a pruner for the scan of the pipeline that ends in {@code node}. */

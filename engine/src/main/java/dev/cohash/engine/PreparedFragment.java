@@ -7,7 +7,8 @@ import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
-import dev.cohash.engine.operator.PartitionSequence;
+import dev.cohash.engine.operator.UnitSequence;
+import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.List;
 import java.util.Queue;
@@ -26,36 +27,37 @@ public final class PreparedFragment {
     this.shared = shared;
   }
 
-  /**
-   * Returns the partial result of {@code partitions}. They run one after another; only a large
-   * partition is split across workers, so call this from several threads for many small ones.
-   */
+  /** Returns the partial result of {@code partitions}, each as one sampling unit. */
   public Batch execute(List<PartitionSnapshot> partitions) {
-    return execute(new PartitionSequence(partitions, () -> false));
+    return execute(UnitSource.readWholePartitions(partitions));
   }
 
-  /** Returns the partial result of the prefix that {@code partitions} has covered afterwards. */
-  public Batch execute(PartitionSequence partitions) {
+  /** Returns the partial result of all that {@code source} hands out. Uses only this thread. */
+  public Batch execute(UnitSource source) {
+    UnitSequence units = new UnitSequence(source);
     Execution idle = idleExecutions.poll();
-    Execution execution = idle == null ? new Execution(partitions) : idle;
-    execution.partitions = partitions;
+    Execution execution = idle == null ? new Execution(units) : idle;
+    execution.units = units;
+    ExecutionContext context = shared.getContext();
     // The result passes to the caller, so later executions are not charged for it.
-    ExecutionLimits resultLimits =
-        new ExecutionLimits(() -> false, shared.getContext().memoryLimitBytes());
-    RowAppender result = new RowAppender(Layouts.getTypes(plan.getOutputs()), resultLimits);
-    Batch rows = BatchOperator.collectRows(execution.root, result);
-    idleExecutions.add(execution);
-    return rows;
+    try (ExecutionLimits limits = new ExecutionLimits(context.cancellation(), context.memory())) {
+      Batch rows =
+          BatchOperator.collectRows(
+              execution.root, new RowAppender(Layouts.getTypes(plan.getOutputs()), limits));
+      units.completeUnits();
+      idleExecutions.add(execution);
+      return rows;
+    }
   }
 
   /** An operator tree with its buffers. One that has failed is not reused. */
   private final class Execution {
     private final Operator root;
-    private PartitionSequence partitions;
+    private UnitSequence units;
 
-    Execution(PartitionSequence firstPartitions) {
-      partitions = firstPartitions;
-      root = new OperatorCompiler(shared, () -> partitions).compilePlan(plan);
+    Execution(UnitSequence firstUnits) {
+      units = firstUnits;
+      root = new OperatorCompiler(shared, () -> units).compilePlan(plan);
     }
   }
 }

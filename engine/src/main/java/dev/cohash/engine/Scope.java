@@ -1,6 +1,5 @@
 package dev.cohash.engine;
 
-import dev.cohash.engine.operator.PartitionCursor;
 import dev.cohash.engine.scan.MorselCursor;
 
 /** The innermost loop around an operator, which determines how often it runs. */
@@ -8,13 +7,11 @@ sealed interface Scope {
   /** Outside any loop: once per execution. */
   record Execution() implements Scope {}
 
-  record Partition(PartitionCursor cursor) implements Scope {}
+  /** Once per sampling unit. A scan in this scope reads the whole partition. */
+  record Unit() implements Scope {}
 
-  /**
-   * Once per morsel, on one worker.
-   *
-   * @param partitionCompiler builds what the workers share
-   */
-  record Morsel(MorselPlan plan, MorselCursor cursor, OperatorCompiler partitionCompiler)
+  record Bucket(OperatorCompiler enclosingCompiler) implements Scope {}
+
+  record Morsel(MorselPlan plan, MorselCursor cursor, OperatorCompiler enclosingCompiler)
       implements Scope {}
 }

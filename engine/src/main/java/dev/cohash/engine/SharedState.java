@@ -13,7 +13,8 @@ import dev.cohash.engine.join.JoinTable;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
-import dev.cohash.engine.operator.PartitionSequence;
+import dev.cohash.engine.operator.UnitSequence;
+import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -45,7 +46,7 @@ final class SharedState {
     this.inputs = inputs;
     this.replicated = replicated;
     this.context = context;
-    limits = new ExecutionLimits(context.cancellation(), context.memoryLimitBytes());
+    limits = new ExecutionLimits(context.cancellation(), context.memory());
   }
 
   ExecutionContext getContext() {
@@ -62,11 +63,6 @@ final class SharedState {
 
   PartitionSnapshot getReplicatedPartition() {
     return replicated;
-  }
-
-  /** A fragment has only the tables that it scans. */
-  boolean hasTable(int tableId) {
-    return tablesById.containsKey(tableId);
   }
 
   Table getTable(int tableId) {
@@ -105,7 +101,7 @@ final class SharedState {
   }
 
   private Operator compileInvariantPlan(PlanNode plan) {
-    return new OperatorCompiler(this, () -> new PartitionSequence(List.of(), () -> false))
-        .compilePlan(plan);
+    UnitSequence noUnits = new UnitSequence(UnitSource.readWholePartitions(List.of()));
+    return new OperatorCompiler(this, () -> noUnits).compilePlan(plan);
   }
 }

@@ -28,7 +28,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -184,39 +183,6 @@ class EngineTest {
       assertThat(partialResults.getFirst().toRows()).containsExactly(List.of(3010L, 3010.0));
       assertThat(Engine.mergeResults(fragment, partialResults, CONTEXT).toRows())
           .containsExactly(List.of(3210L, 3210.0));
-    }
-  }
-
-  /** At this memory limit, each worker's groups are merged into common ones after every morsel. */
-  @Test
-  void workersShareLargeGroupings(@TempDir Path directory) {
-    Variable note = new Variable(4, "note", DataType.TEXT);
-    PlanNode groups =
-        new PlanNode.Aggregate(
-            new PlanNode.Scan(TestDatabase.LINES.id(), List.of(6), List.of(note)),
-            List.of(note),
-            List.of(createCall(VALUE, AggregateFunction.COUNT)));
-    PlanNode totals =
-        new PlanNode.Aggregate(
-            new PlanNode.ForEachPartition(groups, List.of()),
-            List.of(),
-            List.of(
-                createCall(OTHER, AggregateFunction.COUNT),
-                createCall(RESULT, AggregateFunction.SUM, VALUE)));
-    try (TestDatabase database = new TestDatabase(directory)) {
-      database.loadBatch(0, 60_000);
-      List<List<@Nullable Object>> lines = database.getRows(0, TestDatabase.LINES.id());
-      ExecutionContext context =
-          new ExecutionContext(() -> false, 16 << 20, ForkJoinPool.commonPool(), 4, 1000, 8 << 20);
-      Batch result =
-          Engine.prepareFragment(
-                  Engine.optimizeFragment(
-                      new Fragment(totals, null, TestDatabase.TABLES, List.of())),
-                  database.getSnapshot(REPLICATED_PARTITION_INDEX),
-                  context)
-              .execute(List.of(database.getSnapshot(0), database.getSnapshot(0)));
-      long noteCount = lines.stream().map(List::getLast).distinct().count();
-      assertThat(result.toRows()).containsExactly(List.of(2 * noteCount, 2L * lines.size()));
     }
   }
 

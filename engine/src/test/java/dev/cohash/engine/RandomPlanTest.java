@@ -17,7 +17,6 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.storage.kernel.DecodingWorkload;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +99,7 @@ class RandomPlanTest {
   }
 
   @Test
-  void matchesReferenceWithSeveralWorkers() {
+  void matchesReferenceOnLargePartition() {
     checkPlans(PLAN_COUNT / 15, List.of(LARGE_PARTITION, 1), RandomPlanTest::createParentJoins);
   }
 
@@ -146,7 +145,7 @@ class RandomPlanTest {
     Multiset<List<@Nullable Object>> actual;
     try {
 
-      actual = HashMultiset.create(executePlan(plan, partitions, seed));
+      actual = HashMultiset.create(executePlan(plan, partitions));
     } catch (RuntimeException e) {
       throw new AssertionError(description, e);
     }
@@ -157,14 +156,15 @@ class RandomPlanTest {
     return true;
   }
 
-  private static List<List<@Nullable Object>> executePlan(
-      PlanNode plan, List<Integer> partitions, long seed) {
-    // Every other plan runs in slices if it can. More than four workers start with a sample.
-    long sliceBytes = seed % 2 == 0 ? 1L << 29 : 30_000;
-    int parallelism = seed % 5 == 4 ? 6 : 3;
+  private static List<List<@Nullable Object>> executePlan(PlanNode plan, List<Integer> partitions) {
+
+    boolean isPartitioned =
+        Plans.containsMatch(
+            plan, node -> node instanceof PlanNode.Scan scan && scan.tableId() != PRODUCTS.id());
     Fragment fragment =
         new Fragment(
-            new PlanNode.ForEachPartition(plan, List.of()),
+            new PlanNode.ForEachPartition(
+                isPartitioned ? new PlanNode.ForEachBucket(plan, List.of()) : plan, List.of()),
             null,
             TestDatabase.TABLES.stream()
                 .filter(
@@ -175,9 +175,7 @@ class RandomPlanTest {
                                 node instanceof PlanNode.Scan scan && scan.tableId() == table.id()))
                 .toList(),
             List.of());
-    ExecutionContext context =
-        new ExecutionContext(
-            () -> false, 1L << 30, ForkJoinPool.commonPool(), parallelism, 1000, sliceBytes);
+    ExecutionContext context = ExecutionContext.createSerial(() -> false, 1L << 30);
     return Engine.prepareFragment(
             Engine.optimizeFragment(fragment),
             database.getSnapshot(REPLICATED_PARTITION_INDEX),

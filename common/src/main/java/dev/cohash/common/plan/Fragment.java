@@ -14,6 +14,19 @@ import org.jspecify.annotations.Nullable;
  *     input 0, into a partial result with the same columns; null if concatenation suffices
  * @param tables the definitions of the tables that {@code plan} scans
  * @param inputs the batches that the {@link PlanNode.Input} nodes of {@code plan} read
+ * @param minUnitsPerPartition a node cuts what it reads of a bucketed partition into at least about
+ *     this many sampling units
  */
 public record Fragment(
-    PlanNode plan, @Nullable PlanNode mergePlan, List<Table> tables, List<Batch> inputs) {}
+    PlanNode plan,
+    @Nullable PlanNode mergePlan,
+    List<Table> tables,
+    List<Batch> inputs,
+    int minUnitsPerPartition) {
+
+  /** Creates a fragment whose result needs no particular number of units. */
+  public Fragment(
+      PlanNode plan, @Nullable PlanNode mergePlan, List<Table> tables, List<Batch> inputs) {
+    this(plan, mergePlan, tables, inputs, 1);
+  }
+}

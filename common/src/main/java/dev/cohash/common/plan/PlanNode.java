@@ -75,11 +75,20 @@ public sealed interface PlanNode {
   record Input(int inputIndex, List<Variable> outputs) implements PlanNode {}
 
   /**
-   * Runs {@code input} once per partition and concatenates the results, appending {@code
-   * attributes} to each row. Partitioned tables are scanned only below this node.
+   * Runs {@code input} once per sampling unit, which is a partition or some of its buckets, and
+   * concatenates the results, appending {@code attributes} to each row. Partitioned tables are
+   * scanned only below this node.
    */
   record ForEachPartition(PlanNode input, List<PartitionAttribute> attributes)
       implements PlanNode {}
+
+  /**
+   * Below a {@link ForEachPartition}: runs {@code input} once per bucket of the unit and
+   * concatenates the results.
+   *
+   * @param bucketKeys outputs of which each value other than NULL occurs in only one bucket
+   */
+  record ForEachBucket(PlanNode input, List<Variable> bucketKeys) implements PlanNode {}
 
   default List<Variable> getOutputs() {
     return switch (this) {
@@ -88,7 +97,8 @@ public sealed interface PlanNode {
       case Input input -> input.outputs();
       case Expand expand -> expand.outputs();
       case UnionAll union -> union.outputs();
-      case Filter _, Sort _, Limit _, Gather _, Broadcast _ -> getInputs().getFirst().getOutputs();
+      case Filter _, Sort _, Limit _, Gather _, Broadcast _, ForEachBucket _ ->
+          getInputs().getFirst().getOutputs();
       case Project project -> appendOutputs(List.of(), project.assignments(), Assignment::output);
       case Join join ->
           join.type() == JoinType.SEMI || join.type() == JoinType.ANTI
@@ -119,6 +129,7 @@ public sealed interface PlanNode {
       case Gather gather -> List.of(gather.input());
       case Broadcast broadcast -> List.of(broadcast.input());
       case ForEachPartition loop -> List.of(loop.input());
+      case ForEachBucket loop -> List.of(loop.input());
     };
   }
 
@@ -141,6 +152,7 @@ public sealed interface PlanNode {
       case Gather _ -> new Gather(inputs.getFirst());
       case Broadcast _ -> new Broadcast(inputs.getFirst());
       case ForEachPartition loop -> new ForEachPartition(inputs.getFirst(), loop.attributes());
+      case ForEachBucket loop -> new ForEachBucket(inputs.getFirst(), loop.bucketKeys());
     };
   }
 

@@ -66,7 +66,8 @@ public final class PlanPrinter {
       case PlanNode.UnionAll _,
           PlanNode.Gather _,
           PlanNode.Broadcast _,
-          PlanNode.ForEachPartition _ ->
+          PlanNode.ForEachPartition _,
+          PlanNode.ForEachBucket _ ->
           node.getClass().getSimpleName();
     };
   }

@@ -202,6 +202,8 @@ public final class Plans {
           new PlanNode.UnionAll(union.inputs(), renameAll.apply(union.outputs()));
       case PlanNode.Input input ->
           new PlanNode.Input(input.inputIndex(), renameAll.apply(input.outputs()));
+      case PlanNode.ForEachBucket loop ->
+          new PlanNode.ForEachBucket(loop.input(), renameAll.apply(loop.bucketKeys()));
       case PlanNode.ForEachPartition loop ->
           new PlanNode.ForEachPartition(
               loop.input(),
@@ -230,6 +232,8 @@ public final class Plans {
     Variable output = rename.apply(attribute.output());
     return switch (attribute) {
       case PartitionAttribute.PartitionIndex _ -> new PartitionAttribute.PartitionIndex(output);
+      case PartitionAttribute.UnitId _ -> new PartitionAttribute.UnitId(output);
+      case PartitionAttribute.BucketCount _ -> new PartitionAttribute.BucketCount(output);
       case PartitionAttribute.RowCount count ->
           new PartitionAttribute.RowCount(output, count.tableId());
       case PartitionAttribute.ColumnSum sum ->

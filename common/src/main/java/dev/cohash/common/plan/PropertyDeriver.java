@@ -86,6 +86,7 @@ public final class PropertyDeriver {
               union.inputs().stream().map(PlanNode::getOutputs).toList());
       case PlanNode.Window window -> deriveWindow(window);
       case PlanNode.Sort sort -> getProperties(sort.input());
+      case PlanNode.ForEachBucket loop -> getProperties(loop.input());
       case PlanNode.Limit limit -> {
         PlanProperties properties = getProperties(limit.input()).createCopy();
         if (limit.count() != null && limit.count() <= 1 && !properties.partitioned) {

@@ -1,5 +1,6 @@
 package dev.cohash.common.query;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.vector.Batch;
 import java.util.BitSet;
 import java.util.List;
@@ -8,15 +9,57 @@ import java.util.Map;
 /**
  * What the data nodes returned for one fragment.
  *
- * @param partialResults results of disjoint sets of partitions, not yet merged with each other. A
+ * @param partialResults results of disjoint sets of units, not yet merged with each other. A
  *     fragment over only replicated tables has one, or none if no node answered.
- * @param includedPartitions the partitions that {@code partialResults} count, each exactly once
- * @param missingPartitions every other partition, by the reason for its absence
+ * @param units the disjoint units that {@code partialResults} count, those without rows included
+ * @param missingPartitions every partition with an uncounted bucket, by the reason for its absence
  * @param executionCount partition executions requested, including hedges and retries
  */
 public record FragmentResult(
     List<Batch> partialResults,
-    BitSet includedPartitions,
+    List<SamplingUnit> units,
     Map<MissingReason, BitSet> missingPartitions,
     int executionCount,
-    int hedgeCount) {}
+    int hedgeCount) {
+
+  /** Creates a result in which each of {@code completePartitions} is one unit. */
+  public FragmentResult(
+      List<Batch> partialResults,
+      BitSet completePartitions,
+      Map<MissingReason, BitSet> missingPartitions,
+      int executionCount,
+      int hedgeCount) {
+    this(
+        partialResults,
+        completePartitions.stream()
+            .mapToObj(partitionIndex -> new SamplingUnit(partitionIndex, Buckets.COUNT))
+            .toList(),
+        missingPartitions,
+        executionCount,
+        hedgeCount);
+  }
+
+  /** Returns the partitions with at least one counted bucket. */
+  public BitSet includedPartitions() {
+    BitSet included = new BitSet();
+    units.forEach(unit -> included.set(unit.partitionIndex()));
+    return included;
+  }
+
+  /** Returns the partitions of which every bucket is counted. */
+  public BitSet getCompletePartitions() {
+    BitSet complete = includedPartitions();
+    int[] bucketCounts = getBucketCounts(complete.length());
+    for (int partitionIndex = 0; partitionIndex < bucketCounts.length; partitionIndex++) {
+      complete.set(partitionIndex, bucketCounts[partitionIndex] == Buckets.COUNT);
+    }
+    return complete;
+  }
+
+  /** Returns the number of counted buckets of each partition. */
+  public int[] getBucketCounts(int partitionCount) {
+    int[] bucketCounts = new int[partitionCount];
+    units.forEach(unit -> bucketCounts[unit.partitionIndex()] += unit.bucketCount());
+    return bucketCounts;
+  }
+}

@@ -3,6 +3,7 @@ package dev.cohash.coordinator.dispatch;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.query.FragmentResult;
@@ -29,10 +30,10 @@ import java.util.concurrent.TimeUnit;
 /** The {@link FragmentRunner} of one query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4;
-  private static final ExecutionContext MERGE_CONTEXT =
+  private final ExecutionContext mergeContext =
       new ExecutionContext(
           () -> false,
-          Runtime.getRuntime().maxMemory() / 4,
+          MemoryPool.getProcessPool().openReservation(),
           ForkJoinPool.commonPool(),
           ForkJoinPool.getCommonPoolParallelism());
 
@@ -80,7 +81,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     boolean isReplicatedOnly = !readsPartitions(fragment.plan());
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     EarlyMerger merger =
-        new EarlyMerger(rows -> Engine.mergeResults(fragment, rows, MERGE_CONTEXT), decoder);
+        new EarlyMerger(rows -> Engine.mergeResults(fragment, rows, mergeContext), decoder);
     eventLoop.execute(
         () -> {
           Task task =

@@ -2,6 +2,7 @@ package dev.cohash.coordinator.session;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.coordinator.dispatch.DispatchedQuery;
 import dev.cohash.engine.ExecutionContext;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans and runs the queries of one session, under its settings. */
 final class QueryRunner {
-  /** The final plan of one query may use this share of the heap. */
-  private static final int MEMORY_LIMIT_DIVISOR = 3;
 
   /** A query that waits longer for a quorum proceeds at the last known version. */
   private static final int QUORUM_WAIT_DIVISOR = 3;
@@ -198,7 +197,7 @@ final class QueryRunner {
     ExecutionContext context =
         new ExecutionContext(
             () -> cancelled || deadline.checkExpiry(),
-            Runtime.getRuntime().maxMemory() / MEMORY_LIMIT_DIVISOR,
+            MemoryPool.getProcessPool().openReservation(),
             ForkJoinPool.commonPool(),
             ForkJoinPool.getCommonPoolParallelism());
     try (DispatchedQuery query =

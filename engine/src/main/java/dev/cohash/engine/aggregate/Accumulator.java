@@ -7,15 +7,6 @@ import dev.cohash.engine.expression.ColumnSource;
 interface Accumulator {
   void addRows(GroupedRows rows, ColumnSource arguments);
 
-  /**
-   * Adds the state of another accumulator of the same call. {@code mapping} has one row per group
-   * of {@code other}. The default suits functions that can aggregate their own results.
-   */
-  default void mergeGroups(Accumulator other, GroupedRows mapping) {
-    Vector partialResults = other.computeResults(mapping.rowCount());
-    addRows(mapping, _ -> partialResults);
-  }
-
   /** Returns the result by group, valid until the state changes. Called once per input. */
   Vector computeResults(int groupCount);
 

@@ -36,13 +36,6 @@ final class CollectingAccumulator implements Accumulator {
   }
 
   @Override
-  public void mergeGroups(Accumulator other, GroupedRows mapping) {
-    Batch otherTuples = ((CollectingAccumulator) other).tuples.getBatch();
-    adapter.replayTuples(
-        otherTuples, group -> mapping.getGroups()[group], mapping.groupCount(), this);
-  }
-
-  @Override
   public Vector computeResults(int groupCount) {
     Batch rows = tuples.getBatch();
     int[] order = sorter.sortRows(getSortColumns(rows.columns()), rows.rowCount());

@@ -39,13 +39,6 @@ final class CountAccumulator implements Accumulator {
   }
 
   @Override
-  public void mergeGroups(Accumulator other, GroupedRows mapping) {
-    LongVector partialCounts = (LongVector) other.computeResults(mapping.rowCount());
-    totalRowCount += partialCounts.max();
-    counts.addValues(mapping, partialCounts.values(), partialCounts.max());
-  }
-
-  @Override
   public Vector computeResults(int groupCount) {
     return new LongVector(counts.getSums(groupCount), null, 0, totalRowCount);
   }

@@ -1,7 +1,6 @@
 package dev.cohash.engine.aggregate;
 
 import dev.cohash.common.type.DataType;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.expression.ColumnSource;
@@ -43,19 +42,6 @@ final class DistinctAccumulator implements Accumulator {
   }
 
   @Override
-  public void mergeGroups(Accumulator other, GroupedRows mapping) {
-    DistinctAccumulator source = (DistinctAccumulator) other;
-    if (epochCounter == null) {
-      Batch otherTuples = source.tuples.getKeys();
-      adapter.replayTuples(
-          otherTuples, group -> mapping.getGroups()[group], mapping.groupCount(), this);
-    } else {
-      source.flushTuples(mapping.rowCount());
-      delegate.mergeGroups(source.delegate, mapping);
-    }
-  }
-
-  @Override
   public Vector computeResults(int groupCount) {
     flushTuples(groupCount);
     return delegate.computeResults(groupCount);
@@ -65,10 +51,6 @@ final class DistinctAccumulator implements Accumulator {
   public void clearGroups(int groupCount) {
     tuples.clearGroups();
     delegate.clearGroups(groupCount);
-  }
-
-  int getTupleCount() {
-    return tuples.getGroupCount();
   }
 
   private void flushTuples(int groupCount) {

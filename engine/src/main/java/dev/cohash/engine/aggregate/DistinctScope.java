@@ -6,11 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a DISTINCT aggregate when it may forget the values that it has seen. */
 public interface DistinctScope {
-  DistinctScope WHOLE_INPUT = _ -> null;
 
   /**
-   * Returns a counter such that no argument of {@code call} recurs, in this or any parallel input,
-   * once the counter has changed; or null if there is none.
+   * Returns a counter such that no argument of {@code call} recurs once the counter has changed; or
+   * null if there is none.
    */
   @Nullable LongSupplier findEpochCounter(AggregateCall call);
 }

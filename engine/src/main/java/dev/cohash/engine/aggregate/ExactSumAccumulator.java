@@ -47,11 +47,6 @@ final class ExactSumAccumulator implements Accumulator {
   }
 
   @Override
-  public void mergeGroups(Accumulator other, GroupedRows mapping) {
-    addVector(mapping, other.computeResults(mapping.rowCount()), outputType);
-  }
-
-  @Override
   public Vector computeResults(int groupCount) {
     long[] results = sums.getSums(groupCount);
     boolean[] nulls = emptyGroups.getNulls(groupCount);

@@ -82,29 +82,11 @@ final class GroupedCalls {
     groupCount = rows.groupCount();
   }
 
-  /** Adds the state of {@code other}; {@code mapping} has one row per group of {@code other}. */
-  void mergeGroups(GroupedCalls other, GroupedRows mapping) {
-    for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
-      accumulators[callIndex].mergeGroups(other.accumulators[callIndex], mapping);
-    }
-    groupCount = mapping.groupCount();
-  }
-
   /** Appends to {@code columns} the results of each call for {@code resultCount} groups. */
   void appendResults(int resultCount, List<Vector> columns) {
     for (Accumulator accumulator : accumulators) {
       columns.add(accumulator.computeResults(resultCount));
     }
-  }
-
-  /** Returns how many tuples the DISTINCT calls hold. */
-  int getDistinctRowCount() {
-    int rowCount = 0;
-    for (Accumulator accumulator : accumulators) {
-      rowCount +=
-          accumulator instanceof DistinctAccumulator distinct ? distinct.getTupleCount() : 0;
-    }
-    return rowCount;
   }
 
   void clearGroups() {

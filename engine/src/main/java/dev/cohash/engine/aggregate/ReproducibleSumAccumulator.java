@@ -43,21 +43,6 @@ final class ReproducibleSumAccumulator implements Accumulator {
   }
 
   @Override
-  public void mergeGroups(Accumulator other, GroupedRows mapping) {
-    ReproducibleSumAccumulator source = (ReproducibleSumAccumulator) other;
-    source.reserveGroups(mapping.rowCount());
-    boolean[] nulls = source.emptyGroups.getNulls(mapping.rowCount());
-    addRows(mapping, _ -> new DoubleVector(source.highs, nulls));
-    addRows(mapping, _ -> new DoubleVector(source.lows, nulls));
-    for (int group = 0; group < mapping.rowCount(); group++) {
-      Object remainder = source.remainders.getState(group);
-      if (remainder != null) {
-        remainders.addValue(mapping.getGroups()[group], remainder);
-      }
-    }
-  }
-
-  @Override
   public Vector computeResults(int groupCount) {
     reserveGroups(groupCount);
     for (int group = 0; group < groupCount; group++) {

@@ -2,6 +2,7 @@ package dev.cohash.engine.column;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Enforces cancellation and the memory limit. Operators keep their buffers for reuse, so growth is
  * charged and few bytes are ever released. Thread-safe.
  */
-public final class ExecutionLimits {
+public final class ExecutionLimits implements AutoCloseable {
   /** The estimated size of a boxed value and the reference to it. */
   public static final int BOXED_VALUE_BYTES = 64;
 
@@ -21,37 +22,41 @@ public final class ExecutionLimits {
   private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
 
   private final BooleanSupplier cancellation;
-  private final long memoryLimitBytes;
+  private final MemoryPool.Reservation memory;
   private final AtomicLong reservedBytes = new AtomicLong();
 
-  public ExecutionLimits(BooleanSupplier cancellation, long memoryLimitBytes) {
+  public ExecutionLimits(BooleanSupplier cancellation, MemoryPool.Reservation memory) {
     this.cancellation = cancellation;
-    this.memoryLimitBytes = memoryLimitBytes;
+    this.memory = memory;
   }
 
   public void checkCancellation() {
+    memory.checkRevocation();
     if (cancellation.getAsBoolean()) {
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement during execution");
     }
   }
 
   public long getAvailableBytes() {
-    return memoryLimitBytes - reservedBytes.get();
+    return memory.getPool().getAvailableBytes();
   }
 
-  /** Charges {@code byteCount} bytes before they are allocated. */
+  /** Charges {@code byteCount} bytes before they are allocated, and may wait for them. */
   public void reserveBytes(long byteCount) {
-    long totalBytes = reservedBytes.addAndGet(byteCount);
-    if (totalBytes > memoryLimitBytes) {
-      throw createLimitError(
-          "query needs at least %d bytes of memory in one process; the limit is %d bytes"
-              .formatted(totalBytes, memoryLimitBytes));
-    }
+    memory.reserveBytes(byteCount, this::checkCancellation);
+    reservedBytes.addAndGet(byteCount);
   }
 
   /** Refunds the bytes of an array that is no longer referenced. */
   public void releaseBytes(long byteCount) {
     reservedBytes.addAndGet(-byteCount);
+    memory.releaseBytes(byteCount);
+  }
+
+  /** Refunds all bytes that were charged through this object. */
+  @Override
+  public void close() {
+    memory.releaseBytes(reservedBytes.getAndSet(0));
   }
 
   /** Returns {@code array}, or a zero-extended copy that has at least {@code length} elements. */
@@ -93,7 +98,7 @@ public final class ExecutionLimits {
 
   private int reserveGrowth(int length, long requiredLength, int elementBytes) {
     if (requiredLength > MAX_ARRAY_LENGTH) {
-      throw createLimitError(
+      throw MemoryPool.createLimitError(
           "query needs an array of %d elements; the limit is %d"
               .formatted(requiredLength, MAX_ARRAY_LENGTH));
     }
@@ -101,12 +106,5 @@ public final class ExecutionLimits {
         Math.clamp(Math.max(requiredLength, 2L * length), MIN_ARRAY_LENGTH, MAX_ARRAY_LENGTH);
     reserveBytes((long) (newLength - length) * elementBytes);
     return newLength;
-  }
-
-  private static SqlException createLimitError(String message) {
-    return new SqlException(
-        SqlState.PROGRAM_LIMIT_EXCEEDED,
-        message,
-        "Add a filter or a LIMIT, or group by fewer distinct values.");
   }
 }

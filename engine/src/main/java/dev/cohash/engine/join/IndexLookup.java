@@ -11,9 +11,9 @@ import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Operator;
+import dev.cohash.engine.scan.BucketCursor;
 import dev.cohash.engine.scan.IndexScan;
 import java.util.Arrays;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,26 +27,26 @@ public final class IndexLookup implements RowLookup {
   private final int ordinalColumnIndex;
   private final IndexScan scan;
   private final Operator right;
-  private final AcceptedRows acceptedRows;
+  private final RejectedRows rejectedRows;
   private final int[] ordinals = new int[CHUNK_SIZE];
 
   /** By position in the scan's chunk: the index of that row in the right output. */
   private final int[] outputRows = new int[CHUNK_SIZE];
 
   /**
-   * {@code right} reads {@code scan}, and returns at most one row for each of its rows. Which rows
-   * it accepts changes only with the table or with {@code sliceNumber}.
+   * {@code right} reads {@code scan}, and returns at most one row for each of its rows. Whether it
+   * accepts a row of {@code bucket} does not change.
    */
   public IndexLookup(
       int ordinalColumnIndex,
       IndexScan scan,
       Operator right,
-      LongSupplier sliceNumber,
+      BucketCursor bucket,
       ExecutionLimits limits) {
     this.ordinalColumnIndex = ordinalColumnIndex;
     this.scan = scan;
     this.right = right;
-    acceptedRows = new AcceptedRows(scan, right, sliceNumber, limits);
+    rejectedRows = new RejectedRows(scan, right, bucket, limits);
   }
 
   @Override
@@ -117,14 +117,14 @@ public final class IndexLookup implements RowLookup {
   /** Looks up {@link #ordinals}, of which the negative ones match nothing. */
   private int selectScattered(int rowCount, int[] leftRows, int[] rightRows) {
     Kernels kernels = Kernels.getCurrent();
-    acceptedRows.rejectOrdinals(ordinals, rowCount);
+    rejectedRows.rejectOrdinals(ordinals, rowCount);
     int soughtCount = kernels.compactMatches(ordinals, rowCount, leftRows);
     if (soughtCount == 0) {
       return 0;
     }
     scan.seekRows(ordinals, soughtCount);
     int survivorCount = right.nextChunk();
-    acceptedRows.countRejectedRows(soughtCount - survivorCount);
+    rejectedRows.countRejectedRows(soughtCount - survivorCount);
     if (survivorCount < soughtCount) {
       kernels.gatherInts(leftRows, scan.getRetainedPositions(), survivorCount, leftRows);
     }

@@ -5,23 +5,27 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.cohash.storage.PartitionSnapshot;
 import org.jspecify.annotations.Nullable;
 
-/** The partition that the operators below one {@link PartitionLoopOperator} read. */
+/** The unit that the operators below one {@link PartitionLoopOperator} read. */
 public final class PartitionCursor {
-  private @Nullable PartitionSnapshot partition;
+  private @Nullable Unit unit;
   private long sequenceNumber;
 
-  public PartitionSnapshot getPartition() {
-    checkState(partition != null, "a partitioned table is scanned outside ForEachPartition");
-    return partition;
+  public Unit getUnit() {
+    checkState(unit != null, "a partitioned table is scanned outside ForEachPartition");
+    return unit;
   }
 
-  /** Returns a number that changes with the partition. */
+  public PartitionSnapshot getPartition() {
+    return getUnit().getPartition();
+  }
+
+  /** Returns a number that changes with the unit. */
   public long getSequenceNumber() {
     return sequenceNumber;
   }
 
-  void setPartition(PartitionSnapshot partition) {
-    this.partition = partition;
+  void setUnit(Unit unit) {
+    this.unit = unit;
     sequenceNumber++;
   }
 }

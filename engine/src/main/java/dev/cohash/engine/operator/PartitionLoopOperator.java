@@ -1,33 +1,35 @@
 package dev.cohash.engine.operator;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.plan.PartitionAttribute;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.GatherBuffer;
 import dev.cohash.storage.PartitionSnapshot;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Reopens its input for each partition, and appends the partition's attributes to the rows. */
+/**
+ * Reopens its input for each sampling unit, and appends the unit's attributes to the rows. With
+ * attributes, the input must have read all its buckets before it returns a row.
+ */
 public final class PartitionLoopOperator implements Operator {
   private final Operator input;
   private final int inputColumnCount;
   private final List<PartitionAttribute> attributes;
   private final List<GatherBuffer> attributeBuffers;
-  private final Supplier<PartitionSequence> partitions;
+  private final Supplier<UnitSequence> units;
   private final PartitionCursor cursor;
-  private Iterator<PartitionSnapshot> remainingPartitions = Collections.emptyIterator();
+  private int nextPosition;
   private int rowCount;
 
   public PartitionLoopOperator(
       Operator input,
       PlanNode.ForEachPartition loop,
-      Supplier<PartitionSequence> partitions,
+      Supplier<UnitSequence> units,
       PartitionCursor cursor) {
     this.input = input;
-    this.partitions = partitions;
+    this.units = units;
     this.cursor = cursor;
     inputColumnCount = loop.input().getOutputs().size();
     attributes = loop.attributes();
@@ -36,7 +38,7 @@ public final class PartitionLoopOperator implements Operator {
 
   @Override
   public void openCursor() {
-    remainingPartitions = partitions.get().iterator();
+    nextPosition = 0;
     rowCount = 0;
   }
 
@@ -45,8 +47,12 @@ public final class PartitionLoopOperator implements Operator {
     if (rowCount > 0) {
       rowCount = input.nextChunk();
     }
-    while (rowCount == 0 && remainingPartitions.hasNext()) {
-      cursor.setPartition(remainingPartitions.next());
+    while (rowCount == 0) {
+      Unit unit = units.get().getUnit(nextPosition++);
+      if (unit == null) {
+        return 0;
+      }
+      cursor.setUnit(unit);
       input.openCursor();
       rowCount = input.nextChunk();
     }
@@ -59,16 +65,21 @@ public final class PartitionLoopOperator implements Operator {
       return input.getColumn(columnIndex);
     }
     GatherBuffer buffer = attributeBuffers.get(columnIndex - inputColumnCount);
-    PartitionSnapshot partition = cursor.getPartition();
+    Unit unit = cursor.getUnit();
+    PartitionSnapshot partition = unit.getPartition();
+    double bucketCount = unit.completeBuckets();
+    double share = bucketCount / Buckets.COUNT;
     return switch (attributes.get(columnIndex - inputColumnCount)) {
       case PartitionAttribute.PartitionIndex _ ->
           buffer.repeatLong(partition.getPartitionIndex(), rowCount);
+      case PartitionAttribute.UnitId _ -> buffer.repeatLong(unit.computeId(), rowCount);
+      case PartitionAttribute.BucketCount _ -> buffer.repeatDouble(bucketCount, rowCount);
       case PartitionAttribute.RowCount(_, int tableId) ->
           buffer.repeatDouble(
-              (double) partition.getStatistics().getTable(tableId).rowCount(), rowCount);
+              share * (double) partition.getStatistics().getTable(tableId).rowCount(), rowCount);
       case PartitionAttribute.ColumnSum(_, int tableId, int tableColumnIndex) ->
           buffer.repeatDouble(
-              partition.getStatistics().getTable(tableId).getColumn(tableColumnIndex).sum(),
+              share * partition.getStatistics().getTable(tableId).getColumn(tableColumnIndex).sum(),
               rowCount);
     };
   }

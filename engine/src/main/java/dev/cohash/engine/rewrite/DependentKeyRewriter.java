@@ -51,7 +51,7 @@ final class DependentKeyRewriter {
   private static Stream<PlanNode.Scan> listScans(PlanNode node) {
     return switch (node) {
       case PlanNode.Scan scan -> Stream.of(scan);
-      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Join _ ->
+      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Join _, PlanNode.ForEachBucket _ ->
           node.getInputs().stream().flatMap(DependentKeyRewriter::listScans);
       default -> Stream.empty();
     };

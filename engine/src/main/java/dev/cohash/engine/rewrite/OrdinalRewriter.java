@@ -64,6 +64,7 @@ final class OrdinalRewriter {
       case PlanNode.Join join -> rewriteJoin(join);
       case PlanNode.Aggregate aggregate -> rewriteAggregate(aggregate);
       case PlanNode.Window window -> rewriteWindow(window);
+      case PlanNode.ForEachBucket loop -> rewriteBucketLoop(loop);
       case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Limit _ -> {
         Result input = rewriteNode(node.getInputs().getFirst());
         yield new Result(node.replaceInputs(List.of(input.node())), input.ordinals());
@@ -176,6 +177,18 @@ final class OrdinalRewriter {
     }
     PlanNode rewritten = new PlanNode.Aggregate(input.node(), keys, calls);
     return new Result(rewritten, retainVisible(input.ordinals(), rewritten));
+  }
+
+  private Result rewriteBucketLoop(PlanNode.ForEachBucket loop) {
+    Result input = rewriteNode(loop.input());
+    List<Variable> ordinalKeys =
+        input.ordinals().stream()
+            .filter(known -> loop.bucketKeys().containsAll(known.key()))
+            .map(KeyOrdinal::ordinal)
+            .toList();
+    return new Result(
+        new PlanNode.ForEachBucket(input.node(), concatenateLists(loop.bucketKeys(), ordinalKeys)),
+        input.ordinals());
   }
 
   private Result rewriteWindow(PlanNode.Window window) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads rows in ordinal order, and skips the blocks that a {@link BlockPruner} excludes. */
 public final class SequentialScan extends TableScan {
   private final BlockPruner pruner;
+  private final BucketCursor bucket;
   private final @Nullable MorselCursor morsel;
   private final boolean readsChildren;
   private final ExecutionLimits limits;
@@ -20,47 +21,49 @@ public final class SequentialScan extends TableScan {
   private int nextOrdinal;
   private int rangeEnd;
 
-  /** The next segment to search for children of the morsel, or the segment count. */
+  private int morselStart;
+  private int morselEnd;
+
+  /** The next segment to search for rows of the bucket and the morsel, or the segment count. */
   private int nextSearchedSegment;
 
-  /** Scans the rows of the current {@code morsel}, or all rows if that is null. */
+  /** Scans the rows of the current {@code bucket}, and of those only the {@code morsel}, if any. */
   public SequentialScan(
       ScanFilter filter,
       Supplier<PartitionSnapshot> partitions,
       BlockPruner pruner,
+      BucketCursor bucket,
       @Nullable MorselCursor morsel,
       ExecutionLimits limits) {
     super(filter, partitions);
     this.pruner = pruner;
+    this.bucket = bucket;
     this.morsel = morsel;
     this.limits = limits;
-    readsChildren = morsel != null && morsel.getQueue().getTableId() != filter.scan().tableId();
+    readsChildren = morsel != null && morsel.getTableId() != filter.scan().tableId();
   }
 
   @Override
   public void openCursor() {
     super.openCursor();
     pruner.openPartition(partition);
-    int start = morsel == null ? MorselCursor.UNBOUNDED_START : morsel.getStart();
-    int end = morsel == null ? MorselCursor.UNBOUNDED_END : morsel.getEnd();
-    boolean isWhole = start == MorselCursor.UNBOUNDED_START && end == MorselCursor.UNBOUNDED_END;
-    boolean searchesSegments = readsChildren && !isWhole;
+    morselStart = morsel == null ? MorselCursor.UNBOUNDED_START : morsel.getStart();
+    morselEnd = morsel == null ? MorselCursor.UNBOUNDED_END : morsel.getEnd();
+    boolean isOneRange = bucket.coversAllBuckets() && !searchesChildren();
     segmentIndex = 0;
-    nextOrdinal = Math.max(start, 0);
-    rangeEnd = searchesSegments ? 0 : Math.min(end, table.getOrdinalCount());
-    nextSearchedSegment = searchesSegments ? 0 : table.getSegmentCount();
+    nextOrdinal = Math.max(morselStart, 0);
+    rangeEnd = isOneRange ? Math.min(morselEnd, table.getOrdinalCount()) : 0;
+    nextSearchedSegment = isOneRange ? table.getSegmentCount() : 0;
   }
 
   @Override
   public int nextChunk() {
-    while (nextOrdinal < rangeEnd || findChildRange()) {
+    while (nextOrdinal < rangeEnd || findNextRange()) {
       int start = nextOrdinal;
       nextOrdinal = findChunkEnd(start);
       if (!pruner.excludesRows(start, nextOrdinal - start)) {
         limits.checkCancellation();
-        if (morsel != null) {
-          morsel.countScannedChunk();
-        }
+
         int rowCount = chunk.loadRange(table, start, nextOrdinal - start);
         if (rowCount > 0) {
           return rowCount;
@@ -85,19 +88,27 @@ public final class SequentialScan extends TableScan {
     return end - start <= CHUNK_SIZE ? end : start + CHUNK_SIZE - offsetInBlock;
   }
 
-  /** Moves to the morsel's children in the next segment that has any. */
-  private boolean findChildRange() {
-    while (morsel != null && nextSearchedSegment < table.getSegmentCount()) {
-      int start = table.getSegmentStart(nextSearchedSegment);
-      int end = table.getSegmentStart(++nextSearchedSegment);
-      if (start < end
-          && readParent(start) < morsel.getEnd()
-          && readParent(end - 1) >= morsel.getStart()) {
-        nextOrdinal = findFirstChild(start, end, morsel.getStart());
-        rangeEnd = findFirstChild(nextOrdinal, end, morsel.getEnd());
-        if (nextOrdinal < rangeEnd) {
-          return true;
-        }
+  private boolean searchesChildren() {
+    return readsChildren
+        && (morselStart != MorselCursor.UNBOUNDED_START || morselEnd != MorselCursor.UNBOUNDED_END);
+  }
+
+  /** Moves to the rows of the bucket and the morsel in the next segment that has any. */
+  private boolean findNextRange() {
+    while (nextSearchedSegment < table.getSegmentCount()) {
+      int start = bucket.getStart(table, nextSearchedSegment);
+      int end = bucket.getEnd(table, nextSearchedSegment++);
+      if (!searchesChildren()) {
+        nextOrdinal = Math.max(start, morselStart);
+        rangeEnd = Math.min(end, morselEnd);
+      } else if (start < end
+          && readParent(start) < morselEnd
+          && readParent(end - 1) >= morselStart) {
+        nextOrdinal = findFirstChild(start, end, morselStart);
+        rangeEnd = findFirstChild(nextOrdinal, end, morselEnd);
+      }
+      if (nextOrdinal < rangeEnd) {
+        return true;
       }
     }
     return false;

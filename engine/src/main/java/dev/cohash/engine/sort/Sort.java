@@ -17,7 +17,6 @@ import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
-import dev.cohash.engine.operator.Sink;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * it has doubled, and input rows whose first key is past the last retained row are discarded before
  * their other columns are read.
  */
-public final class Sort implements Sink<Sort> {
+public final class Sort {
   private final Operator input;
   private final List<SortKey> keys;
   private final int[] keyColumnIndexes;
@@ -60,19 +59,10 @@ public final class Sort implements Sink<Sort> {
     spareBuffer = new RowAppender(types, limits);
   }
 
-  @Override
-  public void clearState() {
+  /** Consumes the input, and returns the result, valid until the next call. */
+  public Batch computeRows() {
     buffer.clearRows();
     retainedKeys = null;
-  }
-
-  @Override
-  public int getMergeableRowCount() {
-    return 0;
-  }
-
-  @Override
-  public void consumeInput() {
     input.openCursor();
     for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
       int candidateCount = retainedKeys == null ? rowCount : discardRows(retainedKeys, rowCount);
@@ -80,20 +70,14 @@ public final class Sort implements Sink<Sort> {
         buffer.appendRows(input, candidateCount);
       }
       if (buffer.getRowCount() >= CHUNK_SIZE && buffer.getRowCount() / 2 >= rowLimit) {
-        Batch retained = computeResult();
+        Batch retained = sortBuffer();
         retainedKeys = keys.isEmpty() ? null : retained.columns().get(keyColumnIndexes[0]);
       }
     }
+    return sortBuffer();
   }
 
-  @Override
-  public void mergeState(Sort other) {
-    Batch otherRows = other.buffer.getBatch();
-    buffer.appendRows(otherRows.columns()::get, otherRows.rowCount());
-  }
-
-  @Override
-  public Batch computeResult() {
+  private Batch sortBuffer() {
     Batch unsorted = buffer.getBatch();
     List<SortColumn> sortColumns = new ArrayList<>();
     for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {

@@ -2,6 +2,7 @@ package dev.cohash.engine.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.column.Chunks;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class GroupTableTest {
-  private final ExecutionLimits limits = new ExecutionLimits(() -> false, 1L << 40);
+  private final ExecutionLimits limits =
+      new ExecutionLimits(() -> false, new MemoryPool(1L << 40).openReservation());
 
   /** Key ranges widen from chunk to chunk, through every layout and both kinds of index. */
   @Test

@@ -87,6 +87,6 @@ final class DeduplicatingRunner implements FragmentRunner {
 
   private static FragmentResult clearCounters(FragmentResult result) {
     return new FragmentResult(
-        result.partialResults(), result.includedPartitions(), result.missingPartitions(), 0, 0);
+        result.partialResults(), result.units(), result.missingPartitions(), 0, 0);
   }
 }

@@ -4,6 +4,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.plan.BucketLoops;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -46,6 +47,7 @@ public record QueryScope(
                         plan,
                         node -> node instanceof PlanNode.Scan scan && scan.tableId() == table.id()))
             .toList();
-    return new Fragment(plan, mergePlan, tables, inputs);
+    return new Fragment(
+        BucketLoops.insertLoops(plan, createPropertyDeriver()), mergePlan, tables, inputs);
   }
 }

@@ -12,7 +12,7 @@ import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.engine.PreparedFragment;
-import dev.cohash.engine.operator.PartitionSequence;
+import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.rpc.query.Task;
 import dev.cohash.storage.PartitionSnapshot;
 import dev.cohash.storage.ReplicaStore;
@@ -26,8 +26,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Executes tasks with the engine on a replica store. */
 public final class EngineBackend implements QueryBackend, AutoCloseable {
@@ -49,8 +51,6 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   /** Unbounded, because the scheduler bounds it. It reuses the most recently idle thread. */
   private final ExecutorService workers = Executors.newCachedThreadPool(createThreads("query-"));
 
-  private final ExecutorService morselWorkers =
-      Executors.newFixedThreadPool(workerCount, createThreads("morsel-"));
   private final ExecutorService mergeWorkers =
       Executors.newFixedThreadPool(Math.min(workerCount, 2), createThreads("merge-"));
 
@@ -112,8 +112,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
   @Override
   public void close() {
-    List.of(workers, morselWorkers, mergeWorkers, smallMergeWorker)
-        .forEach(ExecutorService::shutdown);
+    List.of(workers, mergeWorkers, smallMergeWorker).forEach(ExecutorService::shutdown);
   }
 
   private static <T> CompletableFuture<T> submitComputation(
@@ -165,8 +164,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
       return Engine.prepareFragment(
           fragment,
           getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX, task.replicatedContentId()),
-          new ExecutionContext(
-              this::checkCancellation, MEMORY_LIMIT_BYTES, morselWorkers, workerCount));
+          ExecutionContext.createSerial(this::checkCancellation, MEMORY_LIMIT_BYTES));
     }
 
     private boolean checkCancellation() {
@@ -188,14 +186,31 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
               snapshots.add(getSnapshot(partitionIndexes[index], contentIds[index]));
             }
             long endNanos = System.nanoTime() + timeSlice.toNanos();
-            PartitionSequence slice =
-                new PartitionSequence(snapshots, () -> System.nanoTime() - endNanos > 0);
+            AtomicInteger startedCount = new AtomicInteger();
+            UnitSource all = UnitSource.readWholePartitions(snapshots);
+            UnitSource slice =
+                new UnitSource() {
+                  @Override
+                  public @Nullable PartitionSnapshot nextUnit() {
+                    if (startedCount.get() == snapshots.size()
+                        || (startedCount.get() > 0 && System.nanoTime() - endNanos > 0)) {
+                      return null;
+                    }
+                    startedCount.incrementAndGet();
+                    return all.nextUnit();
+                  }
+
+                  @Override
+                  public int nextBucket() {
+                    return all.nextBucket();
+                  }
+                };
             Supplier<PreparedFragment> fragment =
                 snapshots.size() <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared;
             Batch rows = store.readSnapshots(() -> fragment.get().execute(slice));
             return new ChunkResult(
                 rows.toPackedBytes(),
-                slice.getCoveredCount(),
+                startedCount.get(),
                 THREADS.getCurrentThreadCpuTime() - startCpuNanos);
           },
           workers);

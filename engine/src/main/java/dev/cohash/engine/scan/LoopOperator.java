@@ -3,21 +3,21 @@ package dev.cohash.engine.scan;
 import dev.cohash.engine.operator.ForwardingOperator;
 import dev.cohash.engine.operator.Operator;
 
-/** Reopens its input for each morsel of a queue that is its own. */
-public final class MorselLoopOperator extends ForwardingOperator {
+/** Reopens its input for each bucket or morsel of a cursor. */
+public final class LoopOperator extends ForwardingOperator {
   private final Operator input;
-  private final MorselCursor cursor;
+  private final LoopCursor cursor;
 
   private int rowCount;
 
-  public MorselLoopOperator(Operator input, MorselCursor cursor) {
+  public LoopOperator(Operator input, LoopCursor cursor) {
     this.input = input;
     this.cursor = cursor;
   }
 
   @Override
   public void openCursor() {
-    cursor.getQueue().resetQueue();
+    cursor.resetCursor();
     rowCount = 0;
   }
 
@@ -26,7 +26,7 @@ public final class MorselLoopOperator extends ForwardingOperator {
     if (rowCount > 0) {
       rowCount = input.nextChunk();
     }
-    while (rowCount == 0 && cursor.getQueue().takeMorsel(cursor)) {
+    while (rowCount == 0 && cursor.advanceCursor()) {
       input.openCursor();
       rowCount = input.nextChunk();
     }

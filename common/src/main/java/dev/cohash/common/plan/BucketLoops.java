@@ -1,0 +1,81 @@
+package dev.cohash.common.plan;
+
+import dev.cohash.common.expression.Variable;
+import java.util.List;
+
+/**
+ * Finds the parts of a fragment that can run one bucket at a time: those whose result on a set of
+ * buckets is the concatenation of their results on each. A join inside the partitions always is,
+ * because its rows are co-hashed. A grouping or window is if none of its groups spans buckets.
+ */
+public final class BucketLoops {
+  private final PropertyDeriver deriver;
+
+  private BucketLoops(PropertyDeriver deriver) {
+    this.deriver = deriver;
+  }
+
+  /** Returns {@code plan} with a ForEachBucket above each largest part that can run by bucket. */
+  public static PlanNode insertLoops(PlanNode plan, PropertyDeriver deriver) {
+    return new BucketLoops(deriver).wrapSubplans(plan);
+  }
+
+  private PlanNode wrapSubplans(PlanNode node) {
+    if (node instanceof PlanNode.Join join && !isDivisible(join) && isLookup(join)) {
+      return join.replaceInputs(List.of(wrapSubplans(join.left()), join.right()));
+    }
+    // The engine rewrites an aggregation together with the Expand below it.
+    if (node instanceof PlanNode.Expand || !isDivisible(node)) {
+      return Plans.mapInputs(node, this::wrapSubplans);
+    }
+    PlanProperties properties = deriver.getProperties(node);
+    return new PlanNode.ForEachBucket(
+        node,
+        node.getOutputs().stream()
+            .filter(key -> !(properties.getLocality(List.of(key)) instanceof Locality.Spanning))
+            .toList());
+  }
+
+  private boolean isDivisible(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan _ -> isPartitioned(node);
+      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Expand _, PlanNode.UnionAll _ ->
+          node.getInputs().stream().allMatch(this::isDivisible);
+      case PlanNode.Limit limit ->
+          limit.count() == null && limit.offset() == 0 && isDivisible(limit.input());
+      case PlanNode.Aggregate aggregate -> hasLocalGroups(aggregate.input(), aggregate.keys());
+      case PlanNode.Window window -> hasLocalGroups(window.input(), window.partitionBy());
+      case PlanNode.Join join -> isDivisibleJoin(join);
+      default -> false;
+    };
+  }
+
+  /** A sort below the groups only orders the rows within each. */
+  private boolean hasLocalGroups(PlanNode input, List<Variable> keys) {
+    return deriver.getProperties(input).getLocality(keys) instanceof Locality.Confined
+        && isDivisible(input instanceof PlanNode.Sort sort ? sort.input() : input);
+  }
+
+  /** The right rows of a lookup are found by key in the whole partition, in whichever bucket. */
+  private boolean isLookup(PlanNode.Join join) {
+    return join.type() != JoinType.FULL
+        && isPartitioned(join.left())
+        && !Plans.containsMatch(
+            join.right(),
+            node ->
+                (node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window)
+                    && isPartitioned(node));
+  }
+
+  private boolean isDivisibleJoin(PlanNode.Join join) {
+    if (!isPartitioned(join.left())) {
+      return join.type() == JoinType.INNER && isDivisible(join.right());
+    }
+    return isDivisible(join.left())
+        && (isPartitioned(join.right()) ? isDivisible(join.right()) : join.type() != JoinType.FULL);
+  }
+
+  private boolean isPartitioned(PlanNode node) {
+    return deriver.getProperties(node).isPartitioned();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.cohash.engine.scan;
+
+import dev.cohash.engine.operator.PartitionCursor;
+import dev.cohash.engine.operator.Unit;
+import dev.cohash.engine.operator.UnitSource;
+import dev.cohash.storage.TableSnapshot;
+
+/** The bucket that scans read: one range of ordinals in each segment. At first, all buckets. */
+public final class BucketCursor implements LoopCursor {
+  private final PartitionCursor partition;
+  private int bucketIndex = Unit.ALL_BUCKETS;
+  private int nextPosition;
+  private long sequenceNumber;
+
+  public BucketCursor(PartitionCursor partition) {
+    this.partition = partition;
+  }
+
+  @Override
+  public void resetCursor() {
+    nextPosition = 0;
+  }
+
+  @Override
+  public boolean advanceCursor() {
+    int nextIndex = partition.getUnit().getBucketIndex(nextPosition++);
+    if (nextIndex == UnitSource.NO_BUCKET) {
+      return false;
+    }
+    bucketIndex = nextIndex;
+    sequenceNumber++;
+    return true;
+  }
+
+  @Override
+  public long getSequenceNumber() {
+    return sequenceNumber;
+  }
+
+  boolean coversAllBuckets() {
+    return bucketIndex == Unit.ALL_BUCKETS;
+  }
+
+  /** Returns the first ordinal of the bucket in a segment. */
+  public int getStart(TableSnapshot table, int segmentIndex) {
+    return table.getSegmentStart(segmentIndex);
+  }
+
+  /** Returns the ordinal after the last one of the bucket in a segment. */
+  public int getEnd(TableSnapshot table, int segmentIndex) {
+    return table.getSegmentStart(segmentIndex + 1);
+  }
+
+  /** Returns the rows of {@code table} in the bucket, deleted ones included. */
+  public int countRows(TableSnapshot table) {
+    int rowCount = 0;
+    for (int segmentIndex = 0; segmentIndex < table.getSegmentCount(); segmentIndex++) {
+      rowCount += getEnd(table, segmentIndex) - getStart(table, segmentIndex);
+    }
+    return rowCount;
+  }
+}
