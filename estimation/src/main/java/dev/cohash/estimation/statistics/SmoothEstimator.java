@@ -40,10 +40,13 @@ final class SmoothEstimator {
             .anyMatch(family -> family.low() < 0 && family.high() > 0);
   }
 
-  /** Returns the value at the estimated totals, which are not rounded to their types. */
+  /**
+   * Returns the value at the estimated totals. They are neither rounded nor clamped, because the
+   * margins assume that their errors move together.
+   */
   double computeEstimate(int group) {
     for (int index = 0; index < point.length; index++) {
-      point[index] = totals.get(index).getEstimate(group);
+      point[index] = totals.get(index).getUnclampedEstimate(group);
     }
     function.evaluateAt(point);
     return function.getValue(function.getResultStep());

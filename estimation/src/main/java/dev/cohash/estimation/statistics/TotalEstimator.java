@@ -132,6 +132,11 @@ final class TotalEstimator {
     return covariateProducts[group];
   }
 
+  /** Returns the estimate before the manifest limits it, whose error is linear in the sample. */
+  double getUnclampedEstimate(int group) {
+    return totals[group] + getScaledTotal(group) * (weights.ratio() + weights.cutOffRatio());
+  }
+
   double getEstimate(int group) {
     double missingTotal = getScaledTotal(group) * (weights.ratio() + weights.cutOffRatio());
     return Double.isFinite(missingTotal)
