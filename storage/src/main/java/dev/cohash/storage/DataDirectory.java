@@ -1,11 +1,11 @@
 package dev.cohash.storage;
 
+import com.google.common.collect.Sets;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Disk;
-import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.file.FileFormat;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,8 @@ final class DataDirectory {
     StoreManifest manifest = StoreManifest.EMPTY;
     Set<Path> unreferenced = new HashSet<>(disk.openDirectory(directory));
     if (unreferenced.remove(manifestPath)) {
+      // The previous process may have died between renaming the manifest and syncing its name.
+      disk.syncPath(directory);
       try (Arena arena = Arena.ofConfined()) {
         MemorySegment memory = Disk.mapFile(manifestPath, arena);
         FileFormat.MANIFEST.checkHeader(memory, manifestPath);
@@ -85,20 +88,25 @@ final class DataDirectory {
   }
 
   /**
-   * Durably replaces the manifest, then deletes the files that it does not reference among those of
-   * the previous manifest and {@code newFiles}.
+   * Makes the new files of {@code manifest} durable. After a failure they must be discarded: the
+   * kernel may have dropped their pages, and reports that only once.
    */
-  void saveManifest(StoreManifest manifest, Set<DataFile> newFiles) {
-    Set<DataFile> referenced = new HashSet<>();
-    for (PartitionVersion version : manifest.versions()) {
-      version.listExtents().stream().map(Extent::file).forEach(referenced::add);
-    }
-    if (!durableFiles.containsAll(referenced)) {
-      referenced.stream()
-          .filter(file -> !durableFiles.contains(file))
-          .forEach(file -> disk.syncPath(file.getPath()));
+  void syncFiles(StoreManifest manifest) {
+    Set<DataFile> unsyncedFiles = Sets.difference(manifest.listFiles(), durableFiles);
+    if (!unsyncedFiles.isEmpty()) {
+      unsyncedFiles.forEach(file -> disk.syncPath(file.getPath()));
       disk.syncPath(directory);
     }
+  }
+
+  /**
+   * Durably replaces the manifest, after {@link #syncFiles}. Then deletes the files that it does
+   * not reference among those of the previous manifest and {@code newFiles}, passing each to {@code
+   * deletionListener} first.
+   */
+  void saveManifest(
+      StoreManifest manifest, Set<DataFile> newFiles, Consumer<DataFile> deletionListener) {
+    Set<DataFile> referenced = manifest.listFiles();
     Path temporaryPath = directory.resolve(MANIFEST_NAME + ".tmp");
     try (ByteOutput output = disk.createFile(temporaryPath)) {
       FileFormat.MANIFEST.writeHeader(output);
@@ -111,6 +119,7 @@ final class DataDirectory {
     garbage.addAll(newFiles);
     garbage.removeAll(referenced);
     for (DataFile file : garbage) {
+      deletionListener.accept(file);
       disk.deleteFile(file.getPath());
       deletedFiles.add(
           new DeletedFile(new WeakReference<>(file.getMemory().scope()), file.getByteCount()));

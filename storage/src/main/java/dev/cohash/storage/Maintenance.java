@@ -67,6 +67,7 @@ final class Maintenance implements AutoCloseable {
 
   private void runCompaction() {
     isCompactionScheduled.set(false);
+    replicas.detectDamage();
     if (compactor.compactReplicas()) {
       requestCompaction();
     }
@@ -74,8 +75,7 @@ final class Maintenance implements AutoCloseable {
 
   private void runScrub() {
     try {
-      replicas.listCurrent().forEach(Scrubber::scrubReplica);
-      replicas.saveManifest();
+      scrubber.scrubAllReplicas();
     } finally {
       isScrubScheduled.set(false);
     }

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ public final class PartitionSnapshot {
   private final List<Run> runs = new ArrayList<>();
   private final Map<Integer, TableSnapshot> tables = new HashMap<>();
   private volatile @Nullable PartitionStatistics statistics;
+  private volatile @Nullable CorruptDataException corruption;
 
   /** Opens {@code version}, reusing the runs that {@code related} has already opened. */
   PartitionSnapshot(
@@ -104,6 +107,10 @@ public final class PartitionSnapshot {
 
   /** Returns a table, which is empty if this partition has none of its rows. */
   public TableSnapshot getTable(int tableId) {
+    CorruptDataException knownCorruption = corruption;
+    if (knownCorruption != null) {
+      throw knownCorruption;
+    }
     // Compaction removes such rows without changing the content id, so they must not read as
     // absent.
     if (isTableDropped(tableId)) {
@@ -142,9 +149,44 @@ public final class PartitionSnapshot {
 
   /** Reads every byte, and throws {@link CorruptDataException} if any is damaged. */
   void verifyChecksums() {
-    runs.forEach(Run::verifyChecksums);
+    verifyExtents(_ -> true);
+  }
+
+  /** Like {@link #verifyChecksums}, for the extents that {@code filter} accepts. */
+  void verifyExtents(Predicate<Extent> filter) {
+    visitExtents(filter, Run::verifyChecksums, this::readFrame);
+  }
+
+  /** Among the extents that {@code filter} accepts, trusts no verified range that lost a page. */
+  void expireEvictedPages(Predicate<Extent> filter, Predicate<MemorySegment> isResident) {
+    visitExtents(
+        filter,
+        run -> run.expireEvictedPages(isResident),
+        frame -> {
+          if (!isResident.test(frame.getMemory())) {
+            readFrame(frame);
+          }
+        });
+  }
+
+  /** Makes every later {@link #getTable} fail, for the readers that still hold this snapshot. */
+  void markCorrupt(CorruptDataException exception) {
+    corruption = exception;
+  }
+
+  private void visitExtents(
+      Predicate<Extent> filter, Consumer<Run> runVisitor, Consumer<Extent> frameVisitor) {
     List<Extent> extents = version.listExtents();
-    extents.subList(runs.size(), extents.size()).forEach(this::readFrame);
+    for (int index = 0; index < extents.size(); index++) {
+      if (!filter.test(extents.get(index))) {
+        continue;
+      }
+      if (index < runs.size()) {
+        runVisitor.accept(runs.get(index));
+      } else {
+        frameVisitor.accept(extents.get(index));
+      }
+    }
   }
 
   /** Static, so that the listener of a run does not keep its first snapshot reachable. */

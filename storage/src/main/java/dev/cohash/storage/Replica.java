@@ -4,8 +4,10 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The current version of a partition, and its recent ones, newest first. An older version keeps
@@ -62,6 +64,15 @@ record Replica(PartitionSnapshot current, List<RetainedVersion> retainedVersions
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the current snapshot, and the older ones that are still in the heap. */
+  Stream<PartitionSnapshot> streamOpenSnapshots() {
+    return Stream.concat(
+        Stream.of(current),
+        retainedVersions.stream()
+            .map(retained -> retained.snapshot.get())
+            .filter(Objects::nonNull));
   }
 
   private Replica keepVersions(Predicate<RetainedVersion> condition) {

@@ -1,10 +1,15 @@
 package dev.cohash.storage;
 
+import com.google.common.collect.Maps;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
+import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.segment.SharedDictionaries;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +18,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,15 +45,23 @@ final class ReplicaSet {
   private final AtomicBoolean hasUnsavedChanges = new AtomicBoolean();
   private final Object updateLock = new Object();
   private final Object saveLock = new Object();
+  private final AtomicLong corruptionCount = new AtomicLong();
+  private final Disk disk;
   private final DataDirectory directory;
+  private final DamageDetector damageDetector;
   private volatile List<PartitionVersion> durableVersions;
 
   /** The files published since the manifest was saved; guarded by {@code updateLock}. */
   private final Set<DataFile> newFiles = new HashSet<>();
 
-  ReplicaSet(DataDirectory directory) {
-    this.directory = directory;
+  ReplicaSet(Disk disk, Path path) {
+    this.disk = disk;
+    this.directory = new DataDirectory(disk, path);
+    this.damageDetector =
+        new DamageDetector(
+            disk, () -> replicas.values().stream().flatMap(Replica::streamOpenSnapshots).toList());
     StoreManifest manifest = directory.recoverManifest();
+    manifest.listFiles().forEach(damageDetector::trackFile);
     durableVersions = manifest.versions();
     context.droppedTableIds().addAll(manifest.droppedTableIds());
     for (PartitionVersion version : manifest.versions()) {
@@ -105,6 +121,41 @@ final class ReplicaSet {
     return states;
   }
 
+  /**
+   * Runs {@code reader}, and fails with {@code IO_ERROR} instead of returning or throwing what it
+   * may have derived from damaged bytes.
+   */
+  <T> T readVerified(Supplier<T> reader) {
+    damageDetector.expireEvictedPages();
+    long initialCorruptionCount = corruptionCount.get();
+    try {
+      return reader.get();
+    } finally {
+      checkNoCorruptionSince(initialCorruptionCount);
+    }
+  }
+
+  /**
+   * Drops the replicas that were damaged after their verification, as far as that is cheap to see.
+   */
+  void detectDamage() {
+    damageDetector.expireEvictedPages();
+    damageDetector.verifyChangedFiles();
+  }
+
+  /** Verifies every byte of a replica, both in the page cache and on the device. */
+  void scrubReplica(PartitionSnapshot snapshot) {
+    snapshot.verifyChecksums();
+    for (Extent extent : snapshot.getVersion().listExtents()) {
+      try {
+        disk.compareWithDevice(extent);
+      } catch (CorruptDataException exception) {
+        handleCorruption(snapshot.getPartitionIndex(), extent, exception);
+        throw exception;
+      }
+    }
+  }
+
   /** Runs {@code update} while no other writer changes a replica. */
   void updateReplicas(Runnable update) {
     synchronized (updateLock) {
@@ -114,13 +165,17 @@ final class ReplicaSet {
 
   /**
    * Finishes {@code file} and makes the versions that it completes current, except those whose base
-   * was dropped as corrupt meanwhile. Call it inside {@link #updateReplicas}.
+   * is corrupt. Call it inside {@link #updateReplicas}.
    */
   void publishVersions(
       DataFileWriter file, Map<PartitionVersion, PartitionSnapshot> basesByVersion) {
     keepFile(file, file.finishFile());
+    damageDetector.verifyChangedFiles();
     basesByVersion.forEach(
         (version, base) -> {
+          if (!areSourcesIntact(version, base)) {
+            return;
+          }
           PartitionSnapshot snapshot = new PartitionSnapshot(version, context, base);
           if (base.getContentId() == 0) {
             replicas.put(version.partitionIndex(), new Replica(snapshot, List.of()));
@@ -173,7 +228,8 @@ final class ReplicaSet {
         files = Set.copyOf(newFiles);
       }
       try {
-        directory.saveManifest(manifest, files);
+        syncOrDiscardFiles(manifest);
+        directory.saveManifest(manifest, files, damageDetector::releaseFile);
         durableVersions = manifest.versions();
       } catch (RuntimeException exception) {
         hasUnsavedChanges.set(true);
@@ -197,8 +253,71 @@ final class ReplicaSet {
     }
   }
 
+  /**
+   * Verifies the extents that {@code version} has rewritten, after they were read: from now on only
+   * the new checksums protect their content.
+   */
+  private static boolean areSourcesIntact(PartitionVersion version, PartitionSnapshot base) {
+    Set<Extent> keptExtents = Set.copyOf(version.listExtents());
+    try {
+      base.verifyExtents(extent -> !keptExtents.contains(extent));
+      return true;
+    } catch (CorruptDataException exception) {
+      LOGGER.error("Discarding a new version of partition {}", base.getPartitionIndex(), exception);
+      return false;
+    }
+  }
+
+  /** After a failed sync, returns to the durable versions; their later deltas are still staged. */
+  private void syncOrDiscardFiles(StoreManifest manifest) {
+    try {
+      directory.syncFiles(manifest);
+    } catch (RuntimeException exception) {
+      synchronized (updateLock) {
+        Map<Integer, PartitionVersion> versions =
+            Maps.uniqueIndex(durableVersions, PartitionVersion::partitionIndex);
+        for (PartitionSnapshot snapshot : listCurrent()) {
+          if (hasNewFile(snapshot.getVersion())) {
+            revertReplica(snapshot, versions.get(snapshot.getPartitionIndex()));
+          }
+        }
+      }
+      throw exception;
+    }
+  }
+
+  private void revertReplica(PartitionSnapshot current, @Nullable PartitionVersion durableVersion) {
+    int partitionIndex = current.getPartitionIndex();
+    if (durableVersion == null) {
+      replicas.remove(partitionIndex);
+      return;
+    }
+    try {
+      PartitionSnapshot durable = new PartitionSnapshot(durableVersion, context, current);
+      replicas.computeIfPresent(
+          partitionIndex,
+          (_, replica) -> replica.replaceCurrent(durable).removeVersions(this::hasNewFile));
+    } catch (CorruptDataException exception) {
+      LOGGER.error("Dropping the replica of partition {}", partitionIndex, exception);
+      replicas.remove(partitionIndex);
+    }
+  }
+
+  private boolean hasNewFile(PartitionVersion version) {
+    return version.listExtents().stream().map(Extent::file).anyMatch(newFiles::contains);
+  }
+
+  private void checkNoCorruptionSince(long initialCorruptionCount) {
+    damageDetector.verifyChangedFiles();
+    if (corruptionCount.get() != initialCorruptionCount) {
+      throw new SqlException(
+          SqlState.IO_ERROR, "a data file of this node was found corrupt during the read");
+    }
+  }
+
   private void keepFile(DataFileWriter file, DataFile finishedFile) {
     file.keepFile();
+    damageDetector.trackFile(finishedFile);
     newFiles.add(finishedFile);
     hasUnsavedChanges.set(true);
   }
@@ -207,6 +326,11 @@ final class ReplicaSet {
     replicas.computeIfPresent(
         partitionIndex,
         (_, replica) -> {
+          replica
+              .streamOpenSnapshots()
+              .filter(snapshot -> snapshot.getVersion().listExtents().contains(extent))
+              .forEach(snapshot -> snapshot.markCorrupt(exception));
+          corruptionCount.incrementAndGet();
           if (!replica.current().getVersion().listExtents().contains(extent)) {
             return replica.removeVersions(version -> version.listExtents().contains(extent));
           }

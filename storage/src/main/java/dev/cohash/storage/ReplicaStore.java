@@ -35,7 +35,7 @@ public final class ReplicaStore implements AutoCloseable {
     disk.openDirectory(directory);
     disk.openDirectory(scratchDirectory).forEach(disk::deleteFile);
     this.scratchFactory = () -> new Scratch(disk, scratchDirectory);
-    this.replicas = new ReplicaSet(new DataDirectory(disk, directory.resolve("data")));
+    this.replicas = new ReplicaSet(disk, directory.resolve("data"));
     this.stagingArea = new StagingArea(disk, directory.resolve("staged"));
     this.compactor = new Compactor(replicas, scratchFactory);
     this.maintenance = new Maintenance(replicas, compactor);
@@ -130,8 +130,9 @@ public final class ReplicaStore implements AutoCloseable {
     BatchApplier applier =
         new BatchApplier(replicas, stagingArea, scratchFactory, stagingId, loadVersion);
     Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
+    replicas.detectDamage();
     replicas.updateReplicas(
-        () -> outcomes.putAll(readSnapshots(() -> applier.applyBatch(contentIds))));
+        () -> outcomes.putAll(translateReadFaults(() -> applier.applyBatch(contentIds))));
     maintenance.requestCompaction();
     return outcomes;
   }
@@ -201,10 +202,16 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
-   * Runs {@code reader}, which reads snapshots of this store. If a mapped file cannot be read, this
-   * fails with {@code IO_ERROR} and starts a scrub, which drops the replicas in that file.
+   * Runs {@code reader}, which reads snapshots of this store. Nothing that it derives from them may
+   * leave the node before this returns: it fails with {@code IO_ERROR} if a data file was damaged
+   * or could not be read. It costs one {@code stat} per data file.
    */
   public <T> T readSnapshots(Supplier<T> reader) {
+    return replicas.readVerified(() -> translateReadFaults(reader));
+  }
+
+  /** A read fault starts a scrub, which drops the replicas in the unreadable file. */
+  private <T> T translateReadFaults(Supplier<T> reader) {
     try {
       T result = reader.get();
       // The error may be delivered late, but before a native method returns.
@@ -219,6 +226,7 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** Does at once all the compaction that would happen in the background. */
   public void compactReplicas() {
+    replicas.detectDamage();
     while (compactor.compactReplicas() && !Thread.currentThread().isInterrupted()) {
       replicas.saveManifest();
     }
@@ -226,8 +234,7 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** Verifies every replica at once, and drops those that are corrupt. */
   public void scrubReplicas() {
-    replicas.listCurrent().forEach(Scrubber::scrubReplica);
-    replicas.saveManifest();
+    new Scrubber(replicas).scrubAllReplicas();
   }
 
   @Override

@@ -77,7 +77,9 @@ final class RunMerger {
   boolean canRebase(PartitionSnapshot latest) {
     List<Extent> baseRuns = base.getVersion().runs();
     List<Extent> latestRuns = latest.getVersion().runs();
-    return latestRuns.size() >= baseRuns.size()
+    // After a failed sync, the replica returns to an earlier version.
+    return latest.getVersion().state().loadVersion() >= base.getVersion().state().loadVersion()
+        && latestRuns.size() >= baseRuns.size()
         && latestRuns.subList(0, baseRuns.size()).equals(baseRuns);
   }
 

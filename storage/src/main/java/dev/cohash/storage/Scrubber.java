@@ -46,10 +46,15 @@ final class Scrubber {
     nextPartitionIndex = Integer.MIN_VALUE;
   }
 
+  void scrubAllReplicas() {
+    replicas.listCurrent().forEach(this::scrubReplica);
+    replicas.saveManifest();
+  }
+
   /** Verifies one replica; its snapshot reports any corruption, which drops it. */
-  static void scrubReplica(PartitionSnapshot snapshot) {
+  private void scrubReplica(PartitionSnapshot snapshot) {
     try {
-      snapshot.verifyChecksums();
+      replicas.scrubReplica(snapshot);
     } catch (CorruptDataException exception) {
       LOGGER.warn("The scrub of partition {} failed", snapshot.getPartitionIndex(), exception);
     }

@@ -3,14 +3,17 @@ package dev.cohash.storage;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.DataFile;
+import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.file.FrameKind;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 
 /**
  * The durable state of a store, or of one exported partition.
@@ -21,6 +24,13 @@ import java.util.function.LongFunction;
  */
 record StoreManifest(Set<Integer> droppedTableIds, List<PartitionVersion> versions) {
   static final StoreManifest EMPTY = new StoreManifest(Set.of(), List.of());
+
+  Set<DataFile> listFiles() {
+    return versions.stream()
+        .flatMap(version -> version.listExtents().stream())
+        .map(Extent::file)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
 
   void writeManifest(ByteOutput output) {
     output.beginChecksum();

@@ -2,6 +2,7 @@ package dev.cohash.storage;
 
 import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -75,6 +76,30 @@ class DiskFailureTest {
     }
     try (ReplicaStore store = new ReplicaStore(directory, disk)) {
       assertMatchesModel(loader.getSnapshot(store, 0), model);
+    }
+  }
+
+  /** A second sync of the same file would succeed, although the kernel has dropped its pages. */
+  @Test
+  void rewritesADataFileWhoseSyncFailed() {
+    VolatileDisk disk = new VolatileDisk();
+    Path root = directory.resolve("store");
+    try (ReplicaStore store = new ReplicaStore(root, disk)) {
+      for (int step = 0; step < 3; step++) {
+        TestLoader.Commit commit =
+            loader.stageBatch(
+                store, Map.of(0, step == 0 ? model.insertRows(10) : model.changeRows(10)));
+        commits.add(commit);
+        committedModel = model.copyModel();
+        disk.failNextFileSync();
+        assertThatThrownBy(() -> commit.applyTo(store)).hasMessageContaining("Input/output error");
+
+        store.syncReplicas();
+        assertThat(store.findSnapshot(0, loader.getContentId(0))).isEmpty();
+        assertThat(commit.applyTo(store)).containsEntry(0, ApplyOutcome.APPLIED);
+        store.dropStagedBatch(commit.stagingId());
+        assertRecovers(disk, root, store);
+      }
     }
   }
 

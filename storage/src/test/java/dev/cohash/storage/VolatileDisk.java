@@ -13,11 +13,18 @@ import java.util.Map;
 final class VolatileDisk extends Disk {
   private static final class Inode {
     byte[] durableContent = {};
+    boolean hasLostPages;
   }
 
   private final Map<Path, Inode> entries = new HashMap<>();
   private final Map<Path, Inode> durableEntries = new HashMap<>();
   private Runnable syncListener = () -> {};
+  private boolean failsNextFileSync;
+
+  /** Like Linux, drops the pages of the next file that is synced, and reports that only once. */
+  void failNextFileSync() {
+    failsNextFileSync = true;
+  }
 
   /** {@code syncListener} runs before each sync. */
   void setSyncListener(Runnable syncListener) {
@@ -56,8 +63,14 @@ final class VolatileDisk extends Disk {
           .forEach(file -> durableEntries.put(file, entries.get(file)));
       return;
     }
+    Inode inode = entries.get(path);
+    if (failsNextFileSync) {
+      failsNextFileSync = false;
+      inode.hasLostPages = true;
+      throw translateException(path, new IOException("Input/output error"));
+    }
     try {
-      entries.get(path).durableContent = Files.readAllBytes(path);
+      inode.durableContent = inode.hasLostPages ? new byte[0] : Files.readAllBytes(path);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

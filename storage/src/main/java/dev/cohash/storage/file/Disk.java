@@ -10,13 +10,17 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The file operations of a store, with I/O failures translated to SQLSTATEs. Tests override it. */
 public class Disk {
+  private static final int DIRECT_READ_SIZE = 1 << 20;
+
   protected OutputStream openStream(Path file) throws IOException {
     return Files.newOutputStream(file);
   }
@@ -74,6 +78,67 @@ public class Disk {
       }
     } catch (IOException exception) {
       throw translateException(directory, exception);
+    }
+  }
+
+  /**
+   * Returns the time of the last write to a file or change of its attributes, which unlike the
+   * modification time cannot be set. A file that cannot be examined has the time 0.
+   */
+  public FileTime readChangeTime(Path file) {
+    try {
+      return (FileTime) Files.getAttribute(file, "unix:ctime");
+    } catch (IOException exception) {
+      return FileTime.fromMillis(0);
+    }
+  }
+
+  /** Returns whether all of a mapped range is in the page cache. */
+  public boolean isResident(MemorySegment memory) {
+    return !memory.isMapped() || memory.isLoaded();
+  }
+
+  /** Opens a file for reads that bypass the page cache. */
+  protected FileChannel openDirectChannel(Path file) throws IOException {
+    try {
+      // The module jdk.unsupported exports the option, but javac warns about naming it.
+      Class<?> options = Class.forName("com.sun.nio.file.ExtendedOpenOption");
+      return FileChannel.open(file, READ, (OpenOption) options.getField("DIRECT").get(null));
+    } catch (ReflectiveOperationException exception) {
+      throw new UnsupportedOperationException(exception);
+    }
+  }
+
+  /**
+   * Throws {@link CorruptDataException} if the device has other bytes for {@code extent} than the
+   * page cache. Does nothing if the file was deleted, or its file system has no direct reads.
+   */
+  public final void compareWithDevice(Extent extent) {
+    Path path = extent.file().getPath();
+    try (FileChannel channel = openDirectChannel(path);
+        Arena arena = Arena.ofConfined()) {
+      long blockSize = Files.getFileStore(path).getBlockSize();
+      long bufferSize =
+          Math.ceilDiv(Math.min(DIRECT_READ_SIZE, extent.length()), blockSize) * blockSize;
+      MemorySegment buffer = arena.allocate(bufferSize, blockSize);
+      long end = extent.offset() + extent.length();
+      for (long start = extent.offset(); start < end; ) {
+        long skippedCount = start % blockSize;
+        int readCount = channel.read(buffer.asByteBuffer(), start - skippedCount);
+        long length = Math.min(readCount - skippedCount, end - start);
+        if (length <= 0) {
+          throw new CorruptDataException(extent, "the device has no byte at offset " + start);
+        }
+        Bytes.verifyChecksum(
+            extent.file().getMemory().asSlice(start, length),
+            Bytes.computeChecksum(buffer.asSlice(skippedCount, length)),
+            extent);
+        start += length;
+      }
+    } catch (IOException | UnsupportedOperationException exception) {
+      if (String.valueOf(exception.getMessage()).contains("Input/output error")) {
+        throw new CorruptDataException(extent, "the device cannot read it");
+      }
     }
   }
 

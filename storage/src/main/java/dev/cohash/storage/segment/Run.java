@@ -6,6 +6,7 @@ import dev.cohash.storage.file.FrameKind;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The segments that {@link RunWriter} wrote together. The directory is verified on opening, and
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
 public final class Run {
   private final MemorySegment memory;
   private final Object source;
+  private final long directoryOffset;
   private final SharedDictionaries dictionaries;
   private final Consumer<CorruptDataException> corruptionListener;
   private final List<Segment> segments;
@@ -30,8 +32,9 @@ public final class Run {
     this.source = source;
     this.dictionaries = dictionaries;
     this.corruptionListener = corruptionListener;
-    long offset =
+    this.directoryOffset =
         Bytes.readLastFrame(FrameKind.RUN_DIRECTORY, memory, source).address() - memory.address();
+    long offset = directoryOffset;
     Segment[] parsed = new Segment[memory.get(Bytes.INT, offset)];
     offset += Integer.BYTES;
     for (int segmentIndex = 0; segmentIndex < parsed.length; segmentIndex++) {
@@ -47,8 +50,16 @@ public final class Run {
 
   /** Computes every checksum again, whether or not it was verified before. */
   public void verifyChecksums() {
-    reportCorruption(() -> Bytes.readLastFrame(FrameKind.RUN_DIRECTORY, memory, source));
+    verifyDirectory();
     segments.forEach(Segment::verifyChunks);
+  }
+
+  /** Verifies the directory, and each chunk before its next use, if a page of it was evicted. */
+  public void expireEvictedPages(Predicate<MemorySegment> isResident) {
+    if (!isResident.test(memory.asSlice(directoryOffset))) {
+      verifyDirectory();
+    }
+    segments.forEach(segment -> segment.closeEvictedChunks(isResident));
   }
 
   MemorySegment getMemory() {
@@ -59,9 +70,12 @@ public final class Run {
     return dictionaries;
   }
 
-  void verifyChunk(long start, long end, int expectedChecksum) {
-    reportCorruption(
-        () -> Bytes.verifyChecksum(memory.asSlice(start, end - start), expectedChecksum, source));
+  void verifyChunk(MemorySegment chunk, int expectedChecksum) {
+    reportCorruption(() -> Bytes.verifyChecksum(chunk, expectedChecksum, source));
+  }
+
+  private void verifyDirectory() {
+    reportCorruption(() -> Bytes.readLastFrame(FrameKind.RUN_DIRECTORY, memory, source));
   }
 
   private void reportCorruption(Runnable verification) {

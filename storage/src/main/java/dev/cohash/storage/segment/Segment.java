@@ -8,6 +8,7 @@ import static dev.cohash.storage.file.Bytes.SHORT;
 import dev.cohash.storage.file.Bytes;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,14 @@ public final class Segment {
     }
   }
 
+  void closeEvictedChunks(Predicate<MemorySegment> isResident) {
+    for (int chunkIndex = 0; chunkIndex < chunks.length; chunkIndex++) {
+      if (chunks[chunkIndex] != null && !isResident.test(getChunk(chunkIndex))) {
+        chunks[chunkIndex] = null;
+      }
+    }
+  }
+
   private StoredColumn openChunk(int chunkIndex) {
     verifyChunk(chunkIndex);
     long end = memory.get(LONG, getEntryOffset(chunkIndex));
@@ -136,10 +145,15 @@ public final class Segment {
   }
 
   private void verifyChunk(int chunkIndex) {
+    run.verifyChunk(
+        getChunk(chunkIndex), memory.get(INT, getEntryOffset(chunkIndex) + CHECKSUM_OFFSET));
+  }
+
+  private MemorySegment getChunk(int chunkIndex) {
     long entry = getEntryOffset(chunkIndex);
     long start =
         memory.get(LONG, chunkIndex == 0 ? offset + FIRST_CHUNK_OFFSET : entry - CHUNK_ENTRY_SIZE);
-    run.verifyChunk(start, memory.get(LONG, entry), memory.get(INT, entry + CHECKSUM_OFFSET));
+    return memory.asSlice(start, memory.get(LONG, entry) - start);
   }
 
   private ColumnEncoding getEncoding(int chunkIndex) {

@@ -1,0 +1,173 @@
+package dev.cohash.storage;
+
+import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Stopwatch;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.storage.file.CorruptDataException;
+import dev.cohash.storage.file.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Bytes that are damaged after they passed their checksum reach no answer and no new file. */
+class LateDamageTest {
+  /** A disk whose damage need not come from a write, as when the device returns other bytes. */
+  private static final class DecayingDisk extends Disk {
+    boolean hidesWrites;
+    volatile boolean isEvicted;
+    Path deviceDirectory;
+
+    @Override
+    public FileTime readChangeTime(Path file) {
+      return hidesWrites ? FileTime.fromMillis(1) : super.readChangeTime(file);
+    }
+
+    @Override
+    public boolean isResident(MemorySegment memory) {
+      return !isEvicted;
+    }
+
+    @Override
+    protected FileChannel openDirectChannel(Path file) throws IOException {
+      return deviceDirectory == null
+          ? super.openDirectChannel(file)
+          : FileChannel.open(deviceDirectory.resolve(file.getFileName()));
+    }
+
+    @Override
+    public void syncPath(Path path) {}
+  }
+
+  private static final int FIRST_CHUNK_OFFSET = 20;
+
+  @TempDir Path directory;
+  private final DecayingDisk disk = new DecayingDisk();
+  private final TestLoader loader = new TestLoader();
+  private final ModelPartition model = new ModelPartition(2);
+
+  @Test
+  void failsAReadThatOverlapsAWriteToTheFile() {
+    try (ReplicaStore store = loadAndRead()) {
+      PartitionSnapshot snapshot = loader.getSnapshot(store, 0);
+
+      assertThatThrownBy(() -> store.readSnapshots(() -> damageFile(getFirstFile())))
+          .isInstanceOfSatisfying(
+              SqlException.class, e -> assertThat(e.getSqlState()).isEqualTo(SqlState.IO_ERROR));
+
+      assertThat(store.getReplicaStates()).isEmpty();
+      assertThatThrownBy(() -> snapshot.getTable(TestSchema.CUSTOMERS))
+          .isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  @Test
+  void keepsAReplicaWhoseFileWasOnlyTouched() throws IOException {
+    try (ReplicaStore store = loadAndRead()) {
+      Files.setLastModifiedTime(getFirstFile(), FileTime.fromMillis(0));
+
+      readPartition(store);
+
+      assertThat(store.getReplicaStates()).containsOnlyKeys(0);
+    }
+  }
+
+  @Test
+  void verifiesAChunkAgainAfterItsPagesWereEvicted() {
+    disk.hidesWrites = true;
+    try (ReplicaStore store = loadAndRead()) {
+      damageFile(getFirstFile());
+      disk.isEvicted = true;
+      TableSnapshot table = loader.getSnapshot(store, 0).getTable(TestSchema.CUSTOMERS);
+      Stopwatch stopwatch = Stopwatch.createStarted();
+
+      assertThatThrownBy(
+              () -> {
+                while (stopwatch.elapsed().toSeconds() < 60) {
+                  store.readSnapshots(() -> table.getSegment(0).findColumn(0));
+                }
+              })
+          .isInstanceOf(SqlException.class);
+
+      assertThat(store.getReplicaStates()).isEmpty();
+    }
+  }
+
+  @Test
+  void compactionGivesDamagedBytesNoNewChecksum() {
+    disk.hidesWrites = true;
+    try (ReplicaStore store = loadAndRead()) {
+      loader.loadBatch(store, Map.of(0, model.insertRows(30)));
+      readPartition(store);
+      damageFile(getFirstFile());
+
+      store.compactReplicas();
+
+      assertThat(store.getReplicaStates()).isEmpty();
+    }
+  }
+
+  @Test
+  void scrubFindsDamageThatThePageCacheHides(@TempDir Path deviceDirectory) throws IOException {
+    try (ReplicaStore store = loadAndRead()) {
+      store.scrubReplicas();
+      disk.deviceDirectory = deviceDirectory;
+      Path deviceFile =
+          Files.copy(getFirstFile(), deviceDirectory.resolve(getFirstFile().getFileName()));
+      store.scrubReplicas();
+      assertThat(store.getReplicaStates()).containsOnlyKeys(0);
+
+      damageFile(deviceFile);
+      store.scrubReplicas();
+
+      assertThat(store.getReplicaStates()).isEmpty();
+    }
+  }
+
+  private ReplicaStore loadAndRead() {
+    ReplicaStore store = new ReplicaStore(directory, disk);
+    loader.loadBatch(store, Map.of(0, model.insertRows(30)));
+    readPartition(store);
+    return store;
+  }
+
+  private void readPartition(ReplicaStore store) {
+    store.readSnapshots(
+        () -> {
+          assertMatchesModel(loader.getSnapshot(store, 0), model);
+          return true;
+        });
+  }
+
+  private Path getFirstFile() {
+    return directory.resolve("data/0000000000000001.data");
+  }
+
+  /** Flips a bit in place, and restores the modification time. */
+  private static Path damageFile(Path file) {
+    try {
+      FileTime modificationTime = Files.getLastModifiedTime(file);
+      FileTime changeTime = new Disk().readChangeTime(file);
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[FIRST_CHUNK_OFFSET] ^= 1;
+      // The kernel's file times advance only once per clock tick.
+      while (new Disk().readChangeTime(file).equals(changeTime)) {
+        Files.write(file, bytes, StandardOpenOption.WRITE);
+      }
+      return Files.setLastModifiedTime(file, modificationTime);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
