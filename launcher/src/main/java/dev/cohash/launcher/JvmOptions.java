@@ -12,6 +12,7 @@ import java.util.Locale;
  */
 public final class JvmOptions {
   private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
+  private static final String MIN_BUCKETED_ROW_COUNT_PROPERTY = "cohash.minBucketedRowCount";
   private static final long MIN_NODE_HEAP_MIB = 256;
   private static final long MIN_COORDINATOR_HEAP_MIB = 1024;
   private static final long MAX_HEAP_MIB = 8192;
@@ -104,6 +105,11 @@ public final class JvmOptions {
       options.addAll(SHARED_CORE_COMPILER_OPTIONS);
     } else {
       options.add(VECTOR_MODULE);
+    }
+    // A test puts small partitions in bucket order with this property.
+    String minBucketedRowCount = System.getProperty(MIN_BUCKETED_ROW_COUNT_PROPERTY);
+    if (minBucketedRowCount != null) {
+      options.add("-D%s=%s".formatted(MIN_BUCKETED_ROW_COUNT_PROPERTY, minBucketedRowCount));
     }
     return options;
   }

@@ -1,11 +1,13 @@
 package dev.cohash.load;
 
+import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.KeyRanges;
 import dev.cohash.metadata.TableWrite;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,9 @@ final class BatchRouter implements AutoCloseable {
   /** Receives checked rows, or keys to delete, and the partition of each; concurrently. */
   interface RowSink {
     void addRows(int tableId, RowRole role, Batch rows, int[] partitions);
+
+    /** Receives the root rows of all keys of a table that are split after the batch. */
+    default void setSplitRows(int tableId, Batch rows) {}
   }
 
   private final LoadContext context;
@@ -87,8 +92,13 @@ final class BatchRouter implements AutoCloseable {
 
   private void copySplitRows(Table root, KeySplitter splitter) {
     splitter.writeCopies(state.getRole(root), sink);
+    // A delta names the split keys of its rows, so it is valid only while those stay split.
+    Batch rows = splitter.getSplitRows();
+    sink.setSplitRows(root.id(), rows);
+    Arrays.stream(PartitionHash.hashKeys(rows.selectColumns(root.primaryKey())))
+        .forEach(state::extendRouteDigest);
     if (splitter.hasChanges()) {
-      splitRows.put(root.id(), splitter.getSplitRows());
+      splitRows.put(root.id(), rows);
       state.addKeyRanges(root, splitter.getChangedKeys());
       state.extendRouteDigest(splitter.hashChanges());
     }

@@ -61,6 +61,7 @@ final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
   private final SpoolFile sliceSpool;
   private final int partitionsPerBucket;
   private final List<List<Slice>> buckets = new ArrayList<>();
+  private final Map<Integer, Batch> splitRowsByTableId = new HashMap<>();
 
   DeltaBuilder(LoadContext context, Catalog catalog, long batchBytes) {
     this.context = context;
@@ -120,6 +121,11 @@ final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
         }
       }
     }
+  }
+
+  @Override
+  public void setSplitRows(int tableId, Batch rows) {
+    splitRowsByTableId.put(tableId, rows);
   }
 
   /** Encodes all rows into {@code deltaSpool}, and returns the deltas by partition index. */
@@ -193,7 +199,7 @@ final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
             }
           }
         });
-    DeltaEncoder encoder = new DeltaEncoder(catalog);
+    DeltaEncoder encoder = new DeltaEncoder(catalog, splitRowsByTableId);
     Map<Integer, PartitionDeltas> deltas = new HashMap<>();
     tablesByPartition.forEach(
         (partitionIndex, tables) ->

@@ -3,6 +3,7 @@ package dev.cohash.metadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
+import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -220,6 +221,9 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     replicas.keySet().removeAll(partitionIndexes);
     writeCount++;
   }
+
+  @Override
+  public void setDistributionKeys(DistributionKeys keys) {}
 
   @Override
   public Set<Integer> getTableIds() {

@@ -60,7 +60,7 @@ final class CompactionPolicy {
         firstRunIndex = runIndex;
       }
     }
-    return firstRunIndex;
+    return Math.min(firstRunIndex, snapshot.getBucketPolicy().findFirstUnorderedRun(snapshot));
   }
 
   /** Returns the files that are largely garbage, and the smallest ones if there are too many. */

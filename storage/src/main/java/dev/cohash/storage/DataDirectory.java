@@ -61,10 +61,13 @@ final class DataDirectory {
       disk.syncPath(directory);
       try (Arena arena = Arena.ofConfined()) {
         MemorySegment memory = Disk.mapFile(manifestPath, arena);
-        FileFormat.MANIFEST.checkHeader(memory, manifestPath);
+        int formatVersion = FileFormat.MANIFEST.checkHeader(memory, manifestPath);
         manifest =
             StoreManifest.readManifest(
-                memory, manifestPath, id -> files.computeIfAbsent(id, this::nameFile));
+                memory,
+                formatVersion,
+                manifestPath,
+                id -> files.computeIfAbsent(id, this::nameFile));
       } catch (CorruptDataException exception) {
         Path quarantine = directory.resolveSibling("corrupt-" + System.currentTimeMillis());
         LOGGER.error(

@@ -41,7 +41,10 @@ final class DeltaApplier {
   }
 
   PartitionVersion writeVersion(ReplicaState state, DataFileWriter file) {
-    RowRemoval removal = new RowRemoval(base, deltas, scratch);
+    RootKeyUpdate keyUpdate = new RootKeyUpdate(base, deltas.getRootKeys());
+    RowRemoval removal =
+        new RowRemoval(base, deltas, keyUpdate.findNewlySplitRows(scratch), scratch);
+    RootKeys rootKeys = keyUpdate.computeKeys(removal);
     PartitionStatistics statistics =
         base.getStatistics().merge(deltas.getStatistics().merge(removal.computeStatistics()));
     deletedRows.putAll(removal.computeDeletedRows());
@@ -51,7 +54,7 @@ final class DeltaApplier {
     List<Extent> runs = new ArrayList<>(base.getVersion().runs());
     List<TableLayout> layouts = chooseLayouts();
     if (!layouts.isEmpty()) {
-      runs.add(file.writeExtent(output -> writeRun(layouts, output)));
+      runs.add(file.writeExtent(output -> writeRun(layouts, rootKeys, output)));
     }
     Map<Integer, Extent> deletions = new TreeMap<>(base.getVersion().deletions());
     deletedRows.forEach(
@@ -59,7 +62,8 @@ final class DeltaApplier {
             deletions.put(tableId, file.writeFrame(output -> output.writeMemory(rows.memory()))));
     Extent statisticsExtent =
         file.writeFrame(output -> StatisticsCodec.writeStatistics(output, statistics));
-    return new PartitionVersion(base.getPartitionIndex(), state, runs, deletions, statisticsExtent);
+    return new PartitionVersion(
+        base.getPartitionIndex(), state, runs, deletions, statisticsExtent, rootKeys);
   }
 
   /**
@@ -81,7 +85,16 @@ final class DeltaApplier {
     return layouts;
   }
 
-  private void writeRun(List<TableLayout> layouts, ByteOutput output) {
+  private void writeRun(List<TableLayout> layouts, RootKeys rootKeys, ByteOutput output) {
+    long newRowCount =
+        layouts.stream()
+            .mapToLong(layout -> selectNewRows(layout.tableId()).getOrdinalCount())
+            .sum();
+    boolean isBucketed =
+        (base.isBucketed() || base.getRuns().isEmpty())
+            && base.getBucketPolicy().isLarge(base, newRowCount)
+            && BucketPolicy.hasAllRoots(rootKeys.keysByTableId().keySet(), layouts);
+    BucketAssigner assigner = isBucketed ? new BucketAssigner(base.getRuns()) : null;
     RunWriter run = new RunWriter(output);
     for (TableLayout layout : layouts) {
       TableSnapshot newRows = selectNewRows(layout.tableId());
@@ -97,7 +110,12 @@ final class DeltaApplier {
                 : tableScratch.allocateInts(0);
         new SegmentSorter(layout, newRows, ordinals, parents)
             .writeSegment(
-                run, base.getTable(layout.tableId()).getOrdinalCount(), map, tableScratch);
+                run,
+                assigner,
+                rootKeys,
+                base.getTable(layout.tableId()).getOrdinalCount(),
+                map,
+                tableScratch);
       }
       writtenTables.put(layout.tableId(), new KeyJoin.Target(newRows, map::getTarget));
     }

@@ -3,8 +3,12 @@ package dev.cohash.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.RootKeys.RootKey;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.FileFormat;
 import dev.cohash.storage.file.FrameKind;
@@ -12,10 +16,13 @@ import dev.cohash.storage.segment.RunWriter;
 import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.TableLayout;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Encodes one partition's share of a load batch. A large batch may give a partition any number of
@@ -23,7 +30,7 @@ import java.util.TreeMap;
  * caller has checked the keys. Not thread-safe; reuse an instance for many partitions.
  *
  * <pre>
- * delta = header run frame(statistics)
+ * delta = header run frame([from format version 2: rootKeys] statistics)
  * </pre>
  *
  * <p>The rows keep their order and their parent keys; each replica sorts and joins them.
@@ -31,11 +38,25 @@ import java.util.TreeMap;
 public final class DeltaEncoder {
   private final Catalog catalog;
   private final Map<Integer, TableLayout> layouts = new HashMap<>();
+  private final Map<Integer, long[]> splitHashesByTableId = new HashMap<>();
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private final ByteOutput output = new ByteOutput(bytes, "a delta");
 
+  /** Returns an encoder for tables without split keys. */
   public DeltaEncoder(Catalog catalog) {
+    this(catalog, Map.of());
+  }
+
+  /** {@code splitRowsByTableId} holds the root rows of the keys that are split after the batch. */
+  public DeltaEncoder(Catalog catalog, Map<Integer, Batch> splitRowsByTableId) {
     this.catalog = catalog;
+    splitRowsByTableId.forEach(
+        (tableId, rows) -> {
+          long[] hashes =
+              PartitionHash.hashKeys(rows.selectColumns(catalog.getTable(tableId).primaryKey()));
+          Arrays.sort(hashes);
+          splitHashesByTableId.put(tableId, hashes);
+        });
   }
 
   /** Encodes new rows. {@code rowsByTableId} holds all columns of each table, in any row order. */
@@ -76,10 +97,36 @@ public final class DeltaEncoder {
                     run, SegmentKind.DELETED_KEYS, getLayout(tableId).selectPrimaryKey(), keys));
     run.finishRun();
     output.beginChecksum();
+    collectRootKeys(addedRows).writeKeys(output);
     StatisticsCodec.writeStatistics(output, statistics);
     output.finishFrame(FrameKind.ATTRIBUTE);
     output.flushBuffer();
     return new Delta(bytes.toByteArray(), statistics);
+  }
+
+  /** Returns the keys of the roots of some rows, and the split keys of which they are children. */
+  private RootKeys collectRootKeys(Map<Integer, Batch> rowsByTableId) {
+    RootKeys keys = RootKeys.EMPTY;
+    for (Map.Entry<Integer, Batch> entry : rowsByTableId.entrySet()) {
+      Table table = catalog.getTable(entry.getKey());
+      Table root = catalog.getRootTable(table);
+      if (root.distribution() instanceof Distribution.Hashed(List<Integer> columnIndexes)) {
+        RootKey key =
+            new RootKey(columnIndexes, findSplitParents(getLayout(table.id()), entry.getValue()));
+        keys = keys.merge(new RootKeys(Map.of(root.id(), key)));
+      }
+    }
+    return keys;
+  }
+
+  private Set<Long> findSplitParents(TableLayout layout, Batch rows) {
+    long[] splitHashes = splitHashesByTableId.get(layout.parentTableId());
+    return splitHashes == null || splitHashes.length == 0
+        ? Set.of()
+        : Arrays.stream(PartitionHash.hashKeys(rows.selectColumns(layout.parentKey())))
+            .filter(hash -> Arrays.binarySearch(splitHashes, hash) >= 0)
+            .boxed()
+            .collect(Collectors.toSet());
   }
 
   private TableLayout getLayout(int tableId) {

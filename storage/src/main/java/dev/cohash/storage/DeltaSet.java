@@ -11,6 +11,7 @@ import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.SharedDictionaries;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class DeltaSet {
   private final SharedDictionaries dictionaries;
   private final Map<Integer, List<Segment>> segmentsByTableId = new TreeMap<>();
   private PartitionStatistics statistics = PartitionStatistics.EMPTY;
+  private RootKeys rootKeys = RootKeys.EMPTY;
 
   DeltaSet(SharedDictionaries dictionaries) {
     this.dictionaries = dictionaries;
@@ -34,14 +36,16 @@ final class DeltaSet {
 
   /** Adds the output of {@link DeltaEncoder}. Error messages name {@code source}. */
   void addDelta(MemorySegment delta, Object source) {
-    FileFormat.DELTA.checkHeader(delta, source);
+    int formatVersion = FileFormat.DELTA.checkHeader(delta, source);
     MemorySegment body = delta.asSlice(FileFormat.HEADER_SIZE);
-    MemorySegment encodedStatistics = Bytes.readLastFrame(FrameKind.ATTRIBUTE, body, source);
+    MemorySegment attributes = Bytes.readLastFrame(FrameKind.ATTRIBUTE, body, source);
     addRun(
-        body.asSlice(
-            0, body.byteSize() - encodedStatistics.byteSize() - ByteOutput.FRAME_TRAILER_SIZE),
+        body.asSlice(0, body.byteSize() - attributes.byteSize() - ByteOutput.FRAME_TRAILER_SIZE),
         source);
-    statistics = statistics.merge(StatisticsCodec.readStatistics(encodedStatistics));
+    ByteBuffer input = Bytes.wrapMemory(attributes);
+    rootKeys = rootKeys.merge(RootKeys.readKeys(input, formatVersion));
+    statistics =
+        statistics.merge(StatisticsCodec.readStatistics(attributes.asSlice(input.position())));
   }
 
   /** Adds rows without counting them in the statistics. */
@@ -55,6 +59,10 @@ final class DeltaSet {
 
   PartitionStatistics getStatistics() {
     return statistics;
+  }
+
+  RootKeys getRootKeys() {
+    return rootKeys;
   }
 
   Set<Integer> getTableIds() {

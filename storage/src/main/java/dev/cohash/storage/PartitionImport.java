@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
+import dev.cohash.storage.file.FileFormat;
 import java.lang.foreign.MemorySegment;
 
 /** Receives the bytes of one {@link PartitionExport}, in order. Not thread-safe. */
@@ -26,7 +27,9 @@ public final class PartitionImport implements AutoCloseable {
   public ReplicaState finishImport() {
     writer.syncFile();
     DataFile file = writer.finishFile();
-    StoreManifest manifest = StoreManifest.readManifest(file.getMemory(), file, _ -> file);
+    StoreManifest manifest =
+        StoreManifest.readManifest(
+            file.getMemory(), FileFormat.DATA.checkHeader(file.getMemory(), file), file, _ -> file);
     PartitionVersion version = manifest.versions().getFirst();
     checkArgument(
         version.partitionIndex() == partitionIndex,

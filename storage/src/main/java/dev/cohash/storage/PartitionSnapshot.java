@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionSnapshot {
   private static final SnapshotContext EMPTY_CONTEXT =
-      new SnapshotContext(new SharedDictionaries(0), Set.of(), (_, _, _) -> {});
+      new SnapshotContext(
+          new SharedDictionaries(0), Set.of(), (_, _, _) -> {}, new BucketPolicy(Long.MAX_VALUE));
 
   private final PartitionVersion version;
   private final SnapshotContext context;
@@ -70,7 +71,8 @@ public final class PartitionSnapshot {
 
   static PartitionSnapshot createEmpty(int partitionIndex, SnapshotContext context) {
     return new PartitionSnapshot(
-        new PartitionVersion(partitionIndex, new ReplicaState(0, 0), List.of(), Map.of(), null),
+        new PartitionVersion(
+            partitionIndex, new ReplicaState(0, 0), List.of(), Map.of(), null, RootKeys.EMPTY),
         context,
         null);
   }
@@ -90,6 +92,15 @@ public final class PartitionSnapshot {
       rowCount += table.getOrdinalCount();
     }
     return rowCount;
+  }
+
+  /**
+   * Returns whether the partition has runs and all are in bucket order. All rows under a root key
+   * that is not split are then in the bucket of that key, and every row below the children of the
+   * root is in the bucket of its parent. Two replicas of one version may differ in this property.
+   */
+  public boolean isBucketed() {
+    return !runs.isEmpty() && runs.getLast().isBucketed();
   }
 
   public PartitionStatistics getStatistics() {
@@ -137,6 +148,10 @@ public final class PartitionSnapshot {
         .map(TableSnapshot::readLayout)
         .sorted(Comparator.comparingInt(TableLayout::depth))
         .toList();
+  }
+
+  BucketPolicy getBucketPolicy() {
+    return context.bucketPolicy();
   }
 
   PartitionVersion getVersion() {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * version = partitionIndex:i32 contentId:i64 loadVersion:i64 runCount:i32 extent*
  *           deletionCount:i32 (tableId:i32 extent)* statistics:extent
+ *           [from format version 2: rootKeys]
  * extent  = fileId:i64 offset:i64 length:i64
  * </pre>
  *
@@ -33,7 +34,8 @@ record PartitionVersion(
     ReplicaState state,
     List<Extent> runs,
     Map<Integer, Extent> deletions,
-    @Nullable Extent statistics) {
+    @Nullable Extent statistics,
+    RootKeys rootKeys) {
   PartitionVersion {
     runs = List.copyOf(runs);
     deletions = ImmutableMap.copyOf(deletions);
@@ -56,7 +58,8 @@ record PartitionVersion(
         state,
         runs.stream().map(replacement).toList(),
         newDeletions,
-        statistics == null ? null : replacement.apply(statistics));
+        statistics == null ? null : replacement.apply(statistics),
+        rootKeys);
   }
 
   void writeVersion(ByteOutput output) {
@@ -66,9 +69,11 @@ record PartitionVersion(
     output.writeInt(deletions.size());
     deletions.forEach((tableId, extent) -> writeExtent(output.writeInt(tableId), extent));
     writeExtent(output, requireNonNull(statistics));
+    rootKeys.writeKeys(output);
   }
 
-  static PartitionVersion readVersion(ByteBuffer input, LongFunction<DataFile> files) {
+  static PartitionVersion readVersion(
+      ByteBuffer input, int formatVersion, LongFunction<DataFile> files) {
     int partitionIndex = input.getInt();
     ReplicaState state = new ReplicaState(input.getLong(), input.getLong());
     List<Extent> runs = new ArrayList<>();
@@ -79,7 +84,13 @@ record PartitionVersion(
     for (int deletionCount = input.getInt(); deletionCount > 0; deletionCount--) {
       deletions.put(input.getInt(), readExtent(input, files));
     }
-    return new PartitionVersion(partitionIndex, state, runs, deletions, readExtent(input, files));
+    return new PartitionVersion(
+        partitionIndex,
+        state,
+        runs,
+        deletions,
+        readExtent(input, files),
+        RootKeys.readKeys(input, formatVersion));
   }
 
   private static void writeExtent(ByteOutput output, Extent extent) {

@@ -1,10 +1,12 @@
 package dev.cohash.storage;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.file.Scratch;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** A stable least-significant-digit radix sort in scratch memory. */
 final class RadixSorter {
@@ -13,42 +15,75 @@ final class RadixSorter {
   private RadixSorter() {}
 
   /**
-   * Returns the indexes of the longs in {@code keys}, which it overwrites, in key order. A key and
-   * its index share 64 bits, so keys that span more than 33 bits may be ordered by their leading
-   * bits alone.
+   * Stores in {@code indexes} the indexes of the longs in {@code keys}, which it overwrites,
+   * ordered by their {@code buckets}, if any, and then by key. A key and its index share 64 bits,
+   * so keys that span more than 33 bits may be ordered by their leading bits alone.
    */
-  static IntArray sortIndexes(MemorySegment keys, Scratch scratch) {
-    int count = (int) (keys.byteSize() / Long.BYTES);
+  static void sortIndexes(
+      MemorySegment keys,
+      BucketAssigner.@Nullable Assignment buckets,
+      IntArray indexes,
+      Scratch scratch) {
+    int count = indexes.getLength();
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
-    boolean isSorted = true;
     for (int index = 0; index < count; index++) {
       long key = keys.getAtIndex(JAVA_LONG, index);
-      isSorted &= key >= max;
       min = Math.min(min, key);
       max = Math.max(max, key);
     }
     int indexWidth = Integer.SIZE - Integer.numberOfLeadingZeros(count);
-    int spanWidth = isSorted ? 0 : Long.SIZE - Long.numberOfLeadingZeros(max - min);
+    int spanWidth = Long.SIZE - Long.numberOfLeadingZeros(max - min);
     int keyWidth = Math.min(spanWidth, Long.SIZE - indexWidth);
+    int[] starts = buckets == null ? new int[] {0, count} : buckets.starts();
+    int[] offsets = starts.clone();
+    MemorySegment items = scratch.allocateBytes(keys.byteSize());
     for (int index = 0; index < count; index++) {
       long key = (keys.getAtIndex(JAVA_LONG, index) - min) >>> (spanWidth - keyWidth);
-      keys.setAtIndex(JAVA_LONG, index, key << indexWidth | index);
+      int bucketIndex = buckets == null ? 0 : buckets.buckets().get(JAVA_BYTE, index);
+      items.setAtIndex(JAVA_LONG, offsets[bucketIndex]++, key << indexWidth | index);
     }
-    MemorySegment source = keys;
-    MemorySegment target = isSorted ? keys : scratch.allocateBytes(keys.byteSize());
-    int digitWidth = Math.clamp(indexWidth, 4, MAX_DIGIT_WIDTH);
+    // Sorting one bucket at a time keeps the passes in the cache.
+    for (int bucketIndex = 0; bucketIndex < starts.length - 1; bucketIndex++) {
+      int start = starts[bucketIndex];
+      int length = starts[bucketIndex + 1] - start;
+      MemorySegment sorted =
+          sortItems(items.asSlice((long) start * Long.BYTES), keys, length, indexWidth, keyWidth);
+      for (int index = 0; index < length; index++) {
+        indexes.setValue(
+            start + index, (int) (sorted.getAtIndex(JAVA_LONG, index) & ~(-1L << indexWidth)));
+      }
+    }
+  }
+
+  /** Returns {@code items} or {@code buffer}, whichever holds the result. */
+  private static MemorySegment sortItems(
+      MemorySegment items, MemorySegment buffer, int count, int indexWidth, int keyWidth) {
+    if (isSorted(items, count)) {
+      return items;
+    }
+    MemorySegment source = items;
+    MemorySegment target = buffer;
+    int digitWidth =
+        Math.clamp(Integer.SIZE - Integer.numberOfLeadingZeros(count), 4, MAX_DIGIT_WIDTH);
     for (int shift = indexWidth; shift < indexWidth + keyWidth; shift += digitWidth) {
       distributeByDigit(source, target, count, shift, digitWidth);
       MemorySegment previousSource = source;
       source = target;
       target = previousSource;
     }
-    IntArray indexes = scratch.allocateInts(count);
-    for (int index = 0; index < count; index++) {
-      indexes.setValue(index, (int) (source.getAtIndex(JAVA_LONG, index) & ~(-1L << indexWidth)));
+    return source;
+  }
+
+  private static boolean isSorted(MemorySegment items, int count) {
+    for (int index = 1; index < count; index++) {
+      if (Long.compareUnsigned(
+              items.getAtIndex(JAVA_LONG, index - 1), items.getAtIndex(JAVA_LONG, index))
+          > 0) {
+        return false;
+      }
     }
-    return indexes;
+    return true;
   }
 
   private static void distributeByDigit(

@@ -36,12 +36,7 @@ final class ReplicaSet {
   private static final int DICTIONARY_HEAP_DIVISOR = 32;
 
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
-  private final SnapshotContext context =
-      new SnapshotContext(
-          new SharedDictionaries(Runtime.getRuntime().maxMemory() / DICTIONARY_HEAP_DIVISOR),
-          ConcurrentHashMap.newKeySet(),
-          this::handleCorruption);
-
+  private final SnapshotContext context;
   private final AtomicBoolean hasUnsavedChanges = new AtomicBoolean();
   private final Object updateLock = new Object();
   private final Object saveLock = new Object();
@@ -54,7 +49,13 @@ final class ReplicaSet {
   /** The files published since the manifest was saved; guarded by {@code updateLock}. */
   private final Set<DataFile> newFiles = new HashSet<>();
 
-  ReplicaSet(Disk disk, Path path) {
+  ReplicaSet(Disk disk, Path path, BucketPolicy bucketPolicy) {
+    this.context =
+        new SnapshotContext(
+            new SharedDictionaries(Runtime.getRuntime().maxMemory() / DICTIONARY_HEAP_DIVISOR),
+            ConcurrentHashMap.newKeySet(),
+            this::handleCorruption,
+            bucketPolicy);
     this.disk = disk;
     this.directory = new DataDirectory(disk, path);
     this.damageDetector =

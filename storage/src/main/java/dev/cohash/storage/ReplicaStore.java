@@ -1,5 +1,6 @@
 package dev.cohash.storage;
 
+import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionStatistics;
@@ -31,11 +32,16 @@ public final class ReplicaStore implements AutoCloseable {
   private final Maintenance maintenance;
 
   ReplicaStore(Path directory, Disk disk) {
+    this(directory, disk, BucketPolicy.getDefaultMinRowCount());
+  }
+
+  ReplicaStore(Path directory, Disk disk, long minBucketedRowCount) {
     Path scratchDirectory = directory.resolve("scratch");
     disk.openDirectory(directory);
     disk.openDirectory(scratchDirectory).forEach(disk::deleteFile);
     this.scratchFactory = () -> new Scratch(disk, scratchDirectory);
-    this.replicas = new ReplicaSet(disk, directory.resolve("data"));
+    this.replicas =
+        new ReplicaSet(disk, directory.resolve("data"), new BucketPolicy(minBucketedRowCount));
     this.stagingArea = new StagingArea(disk, directory.resolve("staged"));
     this.compactor = new Compactor(replicas, scratchFactory);
     this.maintenance = new Maintenance(replicas, compactor);
@@ -43,7 +49,12 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** Opens or creates a store, and starts its background compaction and scrubbing. */
   public static ReplicaStore open(Path directory) {
-    ReplicaStore store = new ReplicaStore(directory, new Disk());
+    return open(directory, BucketPolicy.getDefaultMinRowCount());
+  }
+
+  /** Opens a store that keeps partitions of {@code minBucketedRowCount} rows in bucket order. */
+  public static ReplicaStore open(Path directory, long minBucketedRowCount) {
+    ReplicaStore store = new ReplicaStore(directory, new Disk(), minBucketedRowCount);
     store.maintenance.startTasks();
     return store;
   }
@@ -182,6 +193,16 @@ public final class ReplicaStore implements AutoCloseable {
     replicas.dropPartitions(partitionIndexes);
     replicas.saveManifest();
     maintenance.requestCompaction();
+  }
+
+  /**
+   * Supplies the distribution keys, which data of format version 1 lacks and needs for its
+   * conversion to bucket order. Call it before applying a batch to such data. Does not block.
+   */
+  public void setDistributionKeys(DistributionKeys keys) {
+    if (replicas.getContext().bucketPolicy().setDistributionKeys(keys)) {
+      maintenance.requestCompaction();
+    }
   }
 
   /** Returns the ids of the tables that have stored rows and are not dropped. */

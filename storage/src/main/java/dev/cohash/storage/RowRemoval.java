@@ -36,11 +36,32 @@ final class RowRemoval {
   private final Map<Integer, TableRemoval> tables = new LinkedHashMap<>();
 
   RowRemoval(PartitionSnapshot base, DeltaSet deltas, Scratch scratch) {
+    this(base, deltas, Map.of(), scratch);
+  }
+
+  /** Also displaces {@code movedRowsByTableId}, unless the batch deletes or replaces them. */
+  RowRemoval(
+      PartitionSnapshot base,
+      DeltaSet deltas,
+      Map<Integer, Bitmap> movedRowsByTableId,
+      Scratch scratch) {
     this.scratch = scratch;
-    if (deltas.removesRows()) {
+    if (deltas.removesRows() || !movedRowsByTableId.isEmpty()) {
       base.readLayouts()
-          .forEach(layout -> addTable(layout, base.getTable(layout.tableId()), deltas));
+          .forEach(
+              layout ->
+                  addTable(
+                      layout,
+                      base.getTable(layout.tableId()),
+                      deltas,
+                      movedRowsByTableId.getOrDefault(layout.tableId(), Bitmap.EMPTY)));
     }
+  }
+
+  /** Returns the rows of a table that the batch deletes, as opposed to replacing or displacing. */
+  Bitmap getDeletedRows(int tableId) {
+    TableRemoval removal = tables.get(tableId);
+    return removal == null ? Bitmap.EMPTY : removal.deleted;
   }
 
   /** Returns the negated counts and sums of the deleted and replaced rows. */
@@ -93,11 +114,13 @@ final class RowRemoval {
     run.finishRun();
   }
 
-  private void addTable(TableLayout layout, TableSnapshot table, DeltaSet deltas) {
+  private void addTable(
+      TableLayout layout, TableSnapshot table, DeltaSet deltas, Bitmap movedRows) {
     TableSnapshot deletedKeys = deltas.selectRows(layout.tableId(), SegmentKind.DELETED_KEYS);
     TableSnapshot upsertedRows = deltas.selectRows(layout.tableId(), SegmentKind.UPSERTED);
     TableRemoval parent = tables.get(layout.parentTableId());
     if (parent == null
+        && movedRows.findSetBit(0) < 0
         && deletedKeys.getOrdinalCount() == 0
         && upsertedRows.getOrdinalCount() == 0) {
       return;
@@ -110,6 +133,11 @@ final class RowRemoval {
       markChildren(table, parent.deleted, Bitmap.EMPTY, deleted);
     }
     markKeys(table, upsertedRows, deleted, replaced);
+    for (int row = movedRows.findSetBit(0); row >= 0; row = movedRows.findSetBit(row + 1)) {
+      if (!deleted.isSet(row) && !replaced.isSet(row)) {
+        displaced.setBit(row);
+      }
+    }
     if (parent != null) {
       Bitmap movedParents = uniteBitmaps(parent.table, parent.replaced, parent.displaced);
       markChildren(table, movedParents, uniteBitmaps(table, deleted, replaced), displaced);

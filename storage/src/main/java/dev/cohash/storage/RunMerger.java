@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the last runs of a partition into one. Rows of earlier runs keep their ordinals, and no
@@ -57,6 +58,9 @@ final class RunMerger {
   private final List<Extent> runs;
   private final Map<Integer, Renumbering> renumberings = new HashMap<>();
 
+  /** Null unless all of {@code runs} are in bucket order, and the next may be. */
+  private @Nullable BucketAssigner assigner;
+
   /** Merges the runs of {@code base} from {@code firstRunIndex}; {@code scratch} must stay open. */
   RunMerger(PartitionSnapshot base, int firstRunIndex, DataFileWriter file, Scratch scratch) {
     this.base = base;
@@ -64,7 +68,11 @@ final class RunMerger {
     this.scratch = scratch;
     this.runs = new ArrayList<>(base.getVersion().runs().subList(0, firstRunIndex));
     Map<Integer, Integer> keptCounts = new HashMap<>();
-    for (Run run : base.getRuns().subList(0, firstRunIndex)) {
+    List<Run> keptRuns = base.getRuns().subList(0, firstRunIndex);
+    if (base.getBucketPolicy().isLarge(base, 0) && keptRuns.stream().allMatch(Run::isBucketed)) {
+      assigner = new BucketAssigner(keptRuns);
+    }
+    for (Run run : keptRuns) {
       for (Segment segment : run.getSegments()) {
         keptCounts.merge(segment.getTableId(), segment.getRowCount(), Integer::sum);
       }
@@ -101,7 +109,12 @@ final class RunMerger {
               }
             });
     return new PartitionVersion(
-        version.partitionIndex(), version.state(), runs, deletions, version.statistics());
+        version.partitionIndex(),
+        version.state(),
+        runs,
+        deletions,
+        version.statistics(),
+        latest.getBucketPolicy().completeRootKeys(latest));
   }
 
   private void mergeRemainingRows(PartitionSnapshot snapshot) {
@@ -116,11 +129,15 @@ final class RunMerger {
                 tables.put(table.readLayout(), table);
               }
             });
+    RootKeys rootKeys = snapshot.getBucketPolicy().completeRootKeys(snapshot);
+    if (!BucketPolicy.hasAllRoots(rootKeys.keysByTableId().keySet(), tables.keySet())) {
+      assigner = null;
+    }
     Extent extent =
         file.writeExtent(
             output -> {
               RunWriter run = new RunWriter(output);
-              tables.forEach((layout, table) -> mergeTable(layout, table, run));
+              tables.forEach((layout, table) -> mergeTable(layout, table, rootKeys, run));
               if (!run.isEmpty()) {
                 run.finishRun();
               }
@@ -130,7 +147,8 @@ final class RunMerger {
     }
   }
 
-  private void mergeTable(TableLayout layout, TableSnapshot table, RunWriter run) {
+  private void mergeTable(
+      TableLayout layout, TableSnapshot table, RootKeys rootKeys, RunWriter run) {
     Renumbering renumbering = getRenumbering(layout.tableId());
     int start = renumbering.getOldCount();
     int end = table.getOrdinalCount();
@@ -154,7 +172,7 @@ final class RunMerger {
         offset += count;
       }
       new SegmentSorter(layout, table, ordinals, parents)
-          .writeSegment(run, renumbering.newCount, map, tableScratch);
+          .writeSegment(run, assigner, rootKeys, renumbering.newCount, map, tableScratch);
       renumbering.maps.add(map);
       renumbering.newCount += liveCount;
     }

@@ -11,6 +11,7 @@ import dev.cohash.storage.segment.RunWriter.ColumnSource;
 import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.TableLayout;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes rows as one stored segment in the order of their layout, one column at a time. Applying a
@@ -22,25 +23,43 @@ import java.lang.foreign.MemorySegment;
  */
 record SegmentSorter(
     TableLayout layout, TableSnapshot source, IntArray ordinals, IntArray parents) {
-  /** Writes the segment, whose first ordinal is {@code firstOrdinal}, and fills {@code map}. */
-  void writeSegment(RunWriter run, int firstOrdinal, OrdinalMap map, Scratch scratch) {
+  /**
+   * Writes the segment, whose first ordinal is {@code firstOrdinal}, and fills {@code map}. It is
+   * in bucket order unless {@code assigner} is null.
+   */
+  void writeSegment(
+      RunWriter run,
+      @Nullable BucketAssigner assigner,
+      RootKeys rootKeys,
+      int firstOrdinal,
+      OrdinalMap map,
+      Scratch scratch) {
     int rowCount = ordinals.getLength();
-    IntArray order = RadixSorter.sortIndexes(readSortKeys(scratch), scratch);
+    IntArray order = scratch.allocateInts(rowCount);
+    int[] bucketStarts;
+    try (Scratch sortScratch = scratch.openNested()) {
+      BucketAssigner.Assignment buckets =
+          assigner == null ? null : assigner.assignBuckets(this, rootKeys, sortScratch);
+      RadixSorter.sortIndexes(readSortKeys(sortScratch), buckets, order, sortScratch);
+      bucketStarts = buckets == null ? null : buckets.starts();
+    }
     IntArray sortedOrdinals = scratch.allocateInts(rowCount);
     for (int index = 0; index < rowCount; index++) {
       int ordinal = ordinals.getValue(order.getValue(index));
       sortedOrdinals.setValue(index, ordinal);
       map.setTarget(ordinal, firstOrdinal + index);
     }
-    run.writeSegment(
-        SegmentKind.STORED,
-        layout,
-        rowCount,
+    RunWriter.SegmentSource columns =
         columnIndex ->
             columnIndex == TableLayout.PARENT_COLUMN
                 ? openJoinIndex(order)
                 : ColumnSources.gatherColumn(
-                    source, columnIndex, layout.types().get(columnIndex), sortedOrdinals));
+                    source, columnIndex, layout.types().get(columnIndex), sortedOrdinals);
+    if (bucketStarts == null) {
+      run.writeSegment(SegmentKind.STORED, layout, rowCount, columns);
+    } else {
+      run.writeBucketedSegment(layout, bucketStarts, columns);
+    }
   }
 
   private MemorySegment readSortKeys(Scratch scratch) {

@@ -13,7 +13,8 @@ import java.util.Set;
 record SnapshotContext(
     SharedDictionaries dictionaries,
     Set<Integer> droppedTableIds,
-    CorruptionListener corruptionListener) {
+    CorruptionListener corruptionListener,
+    BucketPolicy bucketPolicy) {
   interface CorruptionListener {
     void handleCorruption(int partitionIndex, Extent extent, CorruptDataException exception);
   }

@@ -43,7 +43,7 @@ record StoreManifest(Set<Integer> droppedTableIds, List<PartitionVersion> versio
 
   /** Reads the manifest that ends {@code memory}. Error messages name {@code source}. */
   static StoreManifest readManifest(
-      MemorySegment memory, Object source, LongFunction<DataFile> files) {
+      MemorySegment memory, int formatVersion, Object source, LongFunction<DataFile> files) {
     ByteBuffer input = Bytes.wrapMemory(Bytes.readLastFrame(FrameKind.MANIFEST, memory, source));
 
     Set<Integer> droppedTableIds = new TreeSet<>();
@@ -52,7 +52,7 @@ record StoreManifest(Set<Integer> droppedTableIds, List<PartitionVersion> versio
     }
     List<PartitionVersion> versions = new ArrayList<>();
     for (int versionCount = input.getInt(); versionCount > 0; versionCount--) {
-      versions.add(PartitionVersion.readVersion(input, files));
+      versions.add(PartitionVersion.readVersion(input, formatVersion, files));
     }
     return new StoreManifest(droppedTableIds, versions);
   }

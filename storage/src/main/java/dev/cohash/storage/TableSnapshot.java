@@ -53,10 +53,25 @@ public final class TableSnapshot {
   }
 
   /**
-   * Returns whether parent ordinals ascend within each segment. Otherwise the table is sorted by
-   * its own date or timestamp column, or has no parent.
+   * Returns the first ordinal of a bucket in a segment, or the end of the segment for the bucket
+   * count. Requires {@link PartitionSnapshot#isBucketed}.
    */
+  public int getBucketStart(int segmentIndex, int bucketIndex) {
+    return segmentStarts[segmentIndex] + segments[segmentIndex].getBucketStart(bucketIndex);
+  }
+
+  /** Returns whether parent ordinals ascend through each whole segment. */
   public boolean isSortedByParent() {
+    // Bucketed segments precede all others.
+    return isSortedByParentInBuckets() && !segments[0].isBucketed();
+  }
+
+  /**
+   * Returns whether parent ordinals ascend within each bucket of a segment; a segment without
+   * buckets counts as one. Otherwise the table is sorted by its own date or timestamp column, or
+   * has no parent.
+   */
+  public boolean isSortedByParentInBuckets() {
     return segments.length > 0 && segments[0].getSortColumn() == TableLayout.PARENT_COLUMN;
   }
 
@@ -92,10 +107,15 @@ public final class TableSnapshot {
 
   /** Returns the index of the segment that holds {@code ordinal}. */
   int findSegment(int ordinal) {
+    return findRange(segmentStarts, ordinal);
+  }
+
+  /** Returns the last index, before the final one, of a start that is at most {@code ordinal}. */
+  static int findRange(int[] starts, int ordinal) {
     int index = 0;
     // A binary search without data-dependent branches.
-    for (int length = segments.length; length > 1; length -= length >>> 1) {
-      index += (length >>> 1) & (segmentStarts[index + (length >>> 1)] - ordinal - 1) >> 31;
+    for (int length = starts.length - 1; length > 1; length -= length >>> 1) {
+      index += (length >>> 1) & (starts[index + (length >>> 1)] - ordinal - 1) >> 31;
     }
     return index;
   }

@@ -27,6 +27,13 @@ import java.util.Set;
 final class ModelPartition {
   private final Random random;
   private final Map<Integer, List<List<Object>>> rowsByTableId = new HashMap<>();
+
+  /** The customers whose keys are split. */
+  private final Set<Object> splitKeys = new HashSet<>();
+
+  /** The split keys of which the partition has received a child. */
+  private final Set<Object> spreadKeys = new HashSet<>();
+
   private Catalog catalog = TestSchema.CATALOG;
   private long lastKey;
 
@@ -43,9 +50,14 @@ final class ModelPartition {
     return rowsByTableId.get(tableId);
   }
 
+  boolean hasSpreadChildren(Object customerKey) {
+    return spreadKeys.contains(customerKey);
+  }
+
   ModelPartition copyModel() {
     ModelPartition copy = new ModelPartition(0);
     copy.catalog = catalog;
+    copy.spreadKeys.addAll(spreadKeys);
     rowsByTableId.forEach(
         (tableId, rows) -> rows.forEach(row -> copy.getRows(tableId).add(new ArrayList<>(row))));
     return copy;
@@ -174,7 +186,7 @@ final class ModelPartition {
       Set<Integer> upsertedTableIds,
       Map<Integer, Batch> deletedKeys) {
     newRows.values().forEach(rows -> Collections.shuffle(rows, random));
-    DeltaEncoder encoder = new DeltaEncoder(catalog);
+    DeltaEncoder encoder = new DeltaEncoder(catalog, Map.of(CUSTOMERS, splitCustomers(newRows)));
     List<Delta> deltas = new ArrayList<>();
     int deltaCount = 1 + random.nextInt(3);
     for (int deltaIndex = 0; deltaIndex < deltaCount; deltaIndex++) {
@@ -194,6 +206,27 @@ final class ModelPartition {
           encoder.encodeDelta(batches, upsertedTableIds, deltaIndex == 0 ? deletedKeys : Map.of()));
     }
     return deltas;
+  }
+
+  /** Splits a few more keys, and returns the rows of all split keys. */
+  private Batch splitCustomers(Map<Integer, List<List<Object>>> newRows) {
+    Table customers = catalog.getTable(CUSTOMERS);
+    Set<Object> liveKeys = new HashSet<>();
+    getRows(CUSTOMERS).forEach(row -> liveKeys.add(row.getFirst()));
+    splitKeys.retainAll(liveKeys);
+    spreadKeys.retainAll(liveKeys);
+    // No random number is drawn, because the stored fixture depends on their sequence.
+    liveKeys.stream().filter(key -> (key.hashCode() + lastKey) % 32 == 0).forEach(splitKeys::add);
+    for (int tableId : List.of(ORDERS, TestSchema.NOTES)) {
+      int keyColumn = findParentKey(catalog.getTable(tableId)).columnIndexes().getFirst();
+      newRows.getOrDefault(tableId, List.of()).stream()
+          .map(row -> row.get(keyColumn))
+          .filter(splitKeys::contains)
+          .forEach(spreadKeys::add);
+    }
+    return Batch.fromRows(
+        customers.getColumnTypes(),
+        getRows(CUSTOMERS).stream().filter(row -> splitKeys.contains(row.getFirst())).toList());
   }
 
   private List<Object> createValues(Table table) {

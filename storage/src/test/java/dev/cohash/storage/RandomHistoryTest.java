@@ -25,7 +25,7 @@ class RandomHistoryTest {
   private PartitionStatistics manifestStatistics = PartitionStatistics.EMPTY;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("seedCount", 12));
+    return LongStream.range(0, Long.getLong("seedCount", 18));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -34,7 +34,8 @@ class RandomHistoryTest {
     Random random = new Random(seed);
     ModelPartition model = new ModelPartition(seed);
     List<Checkpoint> checkpoints = new ArrayList<>();
-    ReplicaStore store = new ReplicaStore(directory, disk);
+    long minBucketedRowCount = List.of(Long.MAX_VALUE, 1L, 300L).get((int) (seed % 3));
+    ReplicaStore store = new ReplicaStore(directory, disk, minBucketedRowCount);
     for (int step = 0; step < 30; step++) {
       int maxRowCount = random.nextInt(12) == 0 ? 2500 : 1 + random.nextInt(60);
       switch (random.nextInt(12)) {
@@ -44,7 +45,7 @@ class RandomHistoryTest {
                 List.of(DataType.TEXT, DataType.DATE, DataType.DOUBLE).get(random.nextInt(3)));
         case 1 -> {
           store.close();
-          store = new ReplicaStore(directory, disk);
+          store = new ReplicaStore(directory, disk, minBucketedRowCount);
         }
         case 2 -> copyPartition(store, store, 1 + random.nextInt(50_000));
         case 3, 4 -> store.compactReplicas();
@@ -61,6 +62,9 @@ class RandomHistoryTest {
         checkpoints.add(new Checkpoint(snapshot, model.copyModel()));
       }
     }
+    store.compactReplicas();
+    PartitionSnapshot last = loader.getSnapshot(store, 0);
+    assertThat(last.isBucketed() || last.getRowCount() < minBucketedRowCount).isTrue();
     store.close();
     checkpoints.forEach(checkpoint -> assertMatchesModel(checkpoint.snapshot, checkpoint.model));
   }

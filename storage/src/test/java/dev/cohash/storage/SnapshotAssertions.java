@@ -61,6 +61,9 @@ final class SnapshotAssertions {
         assertJoinIndex(stored, keys, snapshot.getTable(parent.id()), parentKeys);
       }
     }
+    if (snapshot.isBucketed()) {
+      BucketAssertions.assertBuckets(snapshot, model, storedRows);
+    }
     assertStatistics(snapshot.getStatistics(), model, false);
   }
 

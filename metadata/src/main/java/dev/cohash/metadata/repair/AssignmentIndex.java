@@ -6,6 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.PartitionLoss;
 import dev.cohash.metadata.state.MetadataState;
@@ -101,6 +102,7 @@ final class AssignmentIndex {
         replicas,
         nodes,
         state.catalog().tables().stream().map(Table::id).collect(Collectors.toSet()),
+        DistributionKeys.fromCatalog(state.catalog()),
         state.lastTableId(),
         state.staging().lastStagingId(),
         retainedIds);

@@ -1,6 +1,7 @@
 package dev.cohash.node.replication;
 
 import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.codec.RecordFile;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -139,6 +140,11 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   @Override
   public void dropPartitions(Set<Integer> partitionIndexes) {
     store.dropPartitions(partitionIndexes);
+  }
+
+  @Override
+  public void setDistributionKeys(DistributionKeys keys) {
+    store.setDistributionKeys(keys);
   }
 
   @Override

@@ -72,6 +72,7 @@ final class Reconciler {
   void offerAssignment(NodeAssignment next) {
     if (next.version().includesVersion(assignment.version())) {
       assignment = next;
+      context.storage().setDistributionKeys(next.distributionKeys());
     }
   }
 

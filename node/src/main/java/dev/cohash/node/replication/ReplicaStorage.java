@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -69,6 +70,9 @@ public interface ReplicaStorage {
   Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId);
 
   void dropPartitions(Set<Integer> partitionIndexes);
+
+  /** Does not block. */
+  void setDistributionKeys(DistributionKeys keys);
 
   Set<Integer> getTableIds();
 

@@ -1,5 +1,6 @@
 package dev.cohash.rpc.replication;
 
+import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.rpc.cluster.NodeInfo;
 import java.util.List;
 import java.util.Optional;
@@ -22,13 +23,15 @@ public record NodeAssignment(
     List<ReplicaAssignment> replicas,
     List<NodeInfo> nodes,
     Set<Integer> tableIds,
+    DistributionKeys distributionKeys,
     int lastTableId,
     long lastStagingId,
     Set<Long> retainedStagingIds) {
 
   /** Returns the assignment, at revision 0, of a node that has yet to hear from a coordinator. */
   public static NodeAssignment createEmpty(MetadataVersion version) {
-    return new NodeAssignment(version, 0, List.of(), List.of(), Set.of(), 0, 0, Set.of());
+    return new NodeAssignment(
+        version, 0, List.of(), List.of(), Set.of(), DistributionKeys.NONE, 0, 0, Set.of());
   }
 
   public Optional<NodeInfo> findNode(int nodeId) {

@@ -2,6 +2,7 @@ package dev.cohash.storage.file;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.lang.foreign.MemorySegment;
@@ -22,7 +23,8 @@ public enum FileFormat {
 
   public static final int HEADER_SIZE = 2 * Integer.BYTES + ByteOutput.FRAME_TRAILER_SIZE;
 
-  private static final int VERSION = 1;
+  /** The version that this release writes. It also reads all earlier ones. */
+  public static final int VERSION = 2;
 
   private final int magic;
 
@@ -35,8 +37,12 @@ public enum FileFormat {
     output.writeInt(magic).writeInt(VERSION).finishFrame(FrameKind.HEADER);
   }
 
-  /** Checks the header at the start of {@code memory}. Error messages name {@code source}. */
-  public void checkHeader(MemorySegment memory, Object source) {
+  /**
+   * Checks the header at the start of {@code memory}, and returns its version. Error messages name
+   * {@code source}.
+   */
+  @CanIgnoreReturnValue
+  public int checkHeader(MemorySegment memory, Object source) {
     MemorySegment header =
         Bytes.readLastFrame(
             FrameKind.HEADER, memory.asSlice(0, Math.min(HEADER_SIZE, memory.byteSize())), source);
@@ -44,12 +50,13 @@ public enum FileFormat {
       throw new CorruptDataException(source, "it does not start with the magic number of " + this);
     }
     int version = header.get(Bytes.INT, Integer.BYTES);
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "%s has format version %d; this release reads version %d"
+          "%s has format version %d; this release reads versions 1 to %d"
               .formatted(source, version, VERSION),
           "Run the release that wrote it.");
     }
+    return version;
   }
 }

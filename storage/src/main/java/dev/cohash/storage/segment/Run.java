@@ -48,6 +48,11 @@ public final class Run {
     return segments;
   }
 
+  /** Returns whether the segments are in bucket order; either all are or none is. */
+  public boolean isBucketed() {
+    return !segments.isEmpty() && segments.getFirst().isBucketed();
+  }
+
   /** Computes every checksum again, whether or not it was verified before. */
   public void verifyChecksums() {
     verifyDirectory();

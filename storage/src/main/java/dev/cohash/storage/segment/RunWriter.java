@@ -2,6 +2,8 @@ package dev.cohash.storage.segment;
 
 import static dev.cohash.storage.segment.PackedLongs.BLOCK_ROW_COUNT;
 
+import com.google.common.primitives.ImmutableIntArray;
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
@@ -23,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * run        = chunk* frame(directory)
  * directory  = segmentCount:i32 segment*
- * segment    = kind:u8 rowCount:i32 firstChunkOffset:i64 chunkCount:i16 layoutSize:i32
- *              chunkEntry* layout
+ * segment    = kind:u8 rowCount:i32 firstChunkOffset:i64 chunkCount:i16 tailSize:i32
+ *              chunkEntry* tail
+ * tail       = layout [for the kind BUCKETED: the first row of each bucket, and rowCount, as i32]
  * chunkEntry = endOffset:i64 crc32c:i32 encoding:u8 hasNulls:u8 parentColumn:i16
  * </pre>
  *
@@ -56,7 +59,12 @@ public final class RunWriter {
       long endOffset, int checksum, ColumnEncoding encoding, boolean hasNulls, int parentColumn) {}
 
   private record SegmentEntry(
-      SegmentKind kind, TableLayout layout, int rowCount, long offset, List<Chunk> chunks) {}
+      SegmentKind kind,
+      TableLayout layout,
+      int rowCount,
+      long offset,
+      List<Chunk> chunks,
+      ImmutableIntArray bucketStarts) {}
 
   private final ByteOutput output;
   private final long runStart;
@@ -71,13 +79,33 @@ public final class RunWriter {
   /** Appends a segment, unless {@code rowCount} is 0. */
   public void writeSegment(
       SegmentKind kind, TableLayout layout, int rowCount, SegmentSource source) {
+    writeSegment(kind, layout, rowCount, source, ImmutableIntArray.of());
+  }
+
+  /** Appends rows in bucket order. {@code bucketStarts} ends with the row count. */
+  public void writeBucketedSegment(TableLayout layout, int[] bucketStarts, SegmentSource source) {
+    writeSegment(
+        SegmentKind.BUCKETED,
+        layout,
+        bucketStarts[Buckets.COUNT],
+        source,
+        ImmutableIntArray.copyOf(bucketStarts));
+  }
+
+  private void writeSegment(
+      SegmentKind kind,
+      TableLayout layout,
+      int rowCount,
+      SegmentSource source,
+      ImmutableIntArray bucketStarts) {
     if (rowCount == 0) {
       return;
     }
     long offset = output.getPosition() - runStart;
     long[] buffer = new long[Math.min(rowCount, BLOCK_ROW_COUNT)];
     List<Chunk> chunks = new ArrayList<>();
-    boolean hasJoinIndex = kind == SegmentKind.STORED && layout.hasParent();
+    boolean hasJoinIndex =
+        (kind == SegmentKind.STORED || kind == SegmentKind.BUCKETED) && layout.hasParent();
     for (int columnIndex = 0; columnIndex < layout.types().size(); columnIndex++) {
       int parentColumn = hasJoinIndex ? layout.findOmittedKeySource(columnIndex) : TableLayout.NONE;
       DataType type = layout.types().get(columnIndex);
@@ -87,7 +115,7 @@ public final class RunWriter {
       ColumnSource parents = source.openColumn(TableLayout.PARENT_COLUMN);
       chunks.add(writeChunk(DataType.INTEGER, TableLayout.NONE, rowCount, parents, buffer));
     }
-    segments.add(new SegmentEntry(kind, layout, rowCount, offset, chunks));
+    segments.add(new SegmentEntry(kind, layout, rowCount, offset, chunks, bucketStarts));
   }
 
   public boolean isEmpty() {
@@ -100,7 +128,10 @@ public final class RunWriter {
     output.writeInt(segments.size());
     for (SegmentEntry segment : segments) {
       output.writeByte(segment.kind.ordinal()).writeInt(segment.rowCount).writeLong(segment.offset);
-      output.writeShort(segment.chunks.size()).writeInt(segment.layout.getEncodedSize());
+      output
+          .writeShort(segment.chunks.size())
+          .writeInt(
+              segment.layout.getEncodedSize() + segment.bucketStarts.length() * Integer.BYTES);
       for (Chunk chunk : segment.chunks) {
         output
             .writeLong(chunk.endOffset)
@@ -109,6 +140,7 @@ public final class RunWriter {
         output.writeByte(chunk.hasNulls ? 1 : 0).writeShort(chunk.parentColumn);
       }
       segment.layout.writeLayout(output);
+      segment.bucketStarts.forEach(output::writeInt);
     }
     output.finishFrame(FrameKind.RUN_DIRECTORY);
   }

@@ -1,10 +1,13 @@
 package dev.cohash.storage.segment;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.cohash.storage.file.Bytes.BYTE;
 import static dev.cohash.storage.file.Bytes.INT;
 import static dev.cohash.storage.file.Bytes.LONG;
 import static dev.cohash.storage.file.Bytes.SHORT;
+import static java.util.Objects.checkIndex;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.storage.file.Bytes;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -19,7 +22,7 @@ public final class Segment {
   private static final int ROW_COUNT_OFFSET = 1;
   private static final int FIRST_CHUNK_OFFSET = 5;
   private static final int CHUNK_COUNT_OFFSET = 13;
-  private static final int LAYOUT_SIZE_OFFSET = 15;
+  private static final int TAIL_SIZE_OFFSET = 15;
   private static final int CHUNK_ENTRIES_OFFSET = 19;
 
   private static final int CHUNK_ENTRY_SIZE = 16;
@@ -47,6 +50,17 @@ public final class Segment {
 
   public SegmentKind getKind() {
     return KINDS.get(memory.get(BYTE, offset));
+  }
+
+  public boolean isBucketed() {
+    return getKind() == SegmentKind.BUCKETED;
+  }
+
+  /** Returns the index of a bucket's first row, or the row count for the bucket count. */
+  public int getBucketStart(int bucketIndex) {
+    checkState(isBucketed(), "the segment is not in bucket order");
+    checkIndex(bucketIndex, Buckets.COUNT + 1);
+    return memory.get(INT, getDirectoryEnd() - (Buckets.COUNT + 1L - bucketIndex) * Integer.BYTES);
   }
 
   public int getRowCount() {
@@ -103,7 +117,7 @@ public final class Segment {
   }
 
   long getDirectoryEnd() {
-    return getLayoutOffset() + memory.get(INT, offset + LAYOUT_SIZE_OFFSET);
+    return getLayoutOffset() + memory.get(INT, offset + TAIL_SIZE_OFFSET);
   }
 
   void verifyChunks() {

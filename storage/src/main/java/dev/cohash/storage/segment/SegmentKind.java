@@ -9,5 +9,7 @@ public enum SegmentKind {
   /** In a delta: rows that replace any earlier row with the same primary key. */
   UPSERTED,
   /** In a delta: the primary keys of earlier rows to delete with their descendants. */
-  DELETED_KEYS
+  DELETED_KEYS,
+  /** As {@link #STORED}, but ordered by bucket first. */
+  BUCKETED
 }
