@@ -18,6 +18,24 @@ public final class AnswerCheck {
   /** DuckDB divides and averages in double precision. */
   private static final double RELATIVE_TOLERANCE = 1e-9;
 
+  /** One interval of an approximate answer, as text, beside its true value. */
+  public record CheckedInterval(
+      String column,
+      int trueRowIndex,
+      @Nullable String estimate,
+      @Nullable String low,
+      @Nullable String high,
+      String expected) {
+    public boolean isOpen() {
+      return low == null || high == null;
+    }
+
+    public boolean coversTruth() {
+      return (low == null || compareValues(low, expected) <= 0)
+          && (high == null || compareValues(high, expected) >= 0);
+    }
+  }
+
   private final LabeledAnswer answer;
   private final ResultTable table;
   private final ResultTable truth;
@@ -25,9 +43,7 @@ public final class AnswerCheck {
   private final List<String> boundedColumns;
   private final List<String> violations = new ArrayList<>();
   private final List<Double> halfWidths = new ArrayList<>();
-  private int intervalCount;
-  private int coveringIntervalCount;
-  private int openIntervalCount;
+  private final List<CheckedInterval> intervals = new ArrayList<>();
   private int absentRowCount;
   private int presentRowCount;
   private int rightPresentRowCount;
@@ -55,16 +71,20 @@ public final class AnswerCheck {
    * Returns the number of intervals in the answer's estimated rows that exist in the true result.
    */
   public int getIntervalCount() {
-    return intervalCount;
+    return intervals.size();
   }
 
   public int getCoveringIntervalCount() {
-    return coveringIntervalCount;
+    return (int) intervals.stream().filter(CheckedInterval::coversTruth).count();
   }
 
   /** Returns how many of the intervals have an open end. */
   public int getOpenIntervalCount() {
-    return openIntervalCount;
+    return (int) intervals.stream().filter(CheckedInterval::isOpen).count();
+  }
+
+  public List<CheckedInterval> getIntervals() {
+    return intervals;
   }
 
   /** Returns the number of true rows for which the answer has no estimate. */
@@ -183,13 +203,9 @@ public final class AnswerCheck {
                       expected));
         }
       } else if (expected != null) {
-        intervalCount++;
-        openIntervalCount += low == null || high == null ? 1 : 0;
-        coveringIntervalCount +=
-            (low == null || compareValues(low, expected) <= 0)
-                    && (high == null || compareValues(high, expected) >= 0)
-                ? 1
-                : 0;
+        intervals.add(
+            new CheckedInterval(
+                column, trueIndex, table.getValue(rowIndex, column), low, high, expected));
         widest = Math.max(widest, computeHalfWidth(low, high, expected));
       }
     }

@@ -25,7 +25,11 @@ public final class CoverageTally {
 
   /** Adds one answer; an exact one is only checked for being right. */
   public void addAnswer(LabeledAnswer answer, ResultTable truth) {
-    AnswerCheck check = new AnswerCheck(answer, truth);
+    addAnswer(answer, truth, new AnswerCheck(answer, truth));
+  }
+
+  /** The same, for a caller that has the {@code check} of the answer. */
+  public void addAnswer(LabeledAnswer answer, ResultTable truth, AnswerCheck check) {
     UnseenGroupCheck unseenGroups = new UnseenGroupCheck(answer.table(), truth);
     synchronized (this) {
       violations.addAll(check.getViolations());
@@ -67,6 +71,10 @@ public final class CoverageTally {
 
   public synchronized int getAnswerCount() {
     return medianHalfWidths.size();
+  }
+
+  public synchronized long getPresentRowCount() {
+    return presentRowCount;
   }
 
   public synchronized List<String> getViolations() {

@@ -13,28 +13,18 @@ import dev.cohash.bench.retail.RetailSpec;
 import dev.cohash.bench.retail.RetailTable;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
-import dev.cohash.common.catalog.Distribution;
-import dev.cohash.common.catalog.ForeignKey;
-import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.common.plan.Fragment;
-import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
-import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.BatchBuilder;
-import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
-import dev.cohash.engine.OptimizedFragment;
-import dev.cohash.engine.PreparedFragment;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerLabel;
 import dev.cohash.estimation.AnswerMode;
@@ -76,34 +66,43 @@ import org.jspecify.annotations.Nullable;
  * The production parser, planner, estimator, engine and storage without a network, so that a test
  * decides which partitions are missing and why. Queries may run concurrently.
  */
-final class InProcessWarehouse implements AutoCloseable {
+public final class InProcessWarehouse implements AutoCloseable {
   private static final ExecutionContext EXECUTION =
       ExecutionContext.createSerial(() -> false, 2L << 30);
 
   private final int partitionCount;
   private final ReplicaStore store;
   private final List<Table> tables = new ArrayList<>();
-  private final Map<Integer, Map<List<@Nullable Object>, Integer>> partitionsByKey =
-      new HashMap<>();
+  private final List<View> views = new ArrayList<>();
+  private final InProcessRouter router;
   private final Map<Integer, PartitionEntry> entries = new HashMap<>();
   private Manifest manifest;
 
-  InProcessWarehouse(Path directory, int partitionCount, List<String> schemaStatements) {
+  /** {@code statements} are those that {@link #executeStatement} accepts. */
+  public InProcessWarehouse(Path directory, int partitionCount, List<String> statements) {
     this.partitionCount = partitionCount;
     store = ReplicaStore.open(directory);
-    for (String sql : schemaStatements) {
-      Table table =
-          ((CatalogChange.CreateTable) ((Statement.ChangeCatalog) bindStatement(sql)).change())
-              .table();
-      tables.add(table.withId(tables.size()));
-    }
+    router = new InProcessRouter(partitionCount);
     manifest = createManifest(0);
+    statements.forEach(this::executeStatement);
   }
 
-  static InProcessWarehouse createRetail(
+  /** If {@code spec} has heavy keys, customers are split at the threshold of a real cluster. */
+  public static InProcessWarehouse createRetail(
       Path directory, int partitionCount, RetailSpec spec, int batchCount) throws IOException {
+    String distribution = "DISTRIBUTED BY (customer_id)";
+    String options =
+        spec.heavyKeyCount() == 0
+            ? ""
+            : " WITH (split_threshold = %d)"
+                .formatted(Math.max(500, spec.getOrderCount() / partitionCount / 2));
     InProcessWarehouse warehouse =
-        new InProcessWarehouse(directory, partitionCount, RetailTable.getSchemaStatements());
+        new InProcessWarehouse(
+            directory,
+            partitionCount,
+            Lists.transform(
+                RetailTable.getSchemaStatements(),
+                sql -> sql.replace(distribution, distribution + options)));
     RetailGenerator generator = new RetailGenerator(spec);
     for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
       RetailSpec.OrderRange batch = spec.getHistoryBatch(batchIndex, batchCount);
@@ -119,7 +118,7 @@ final class InProcessWarehouse implements AutoCloseable {
     return warehouse;
   }
 
-  static InProcessWarehouse createSkewed(
+  public static InProcessWarehouse createSkewed(
       Path directory, int partitionCount, SkewedSales sales, int batchCount) {
     InProcessWarehouse warehouse =
         new InProcessWarehouse(directory, partitionCount, SkewedSales.getSchemaStatements());
@@ -127,25 +126,50 @@ final class InProcessWarehouse implements AutoCloseable {
     return warehouse;
   }
 
+  /** Executes CREATE TABLE, CREATE VIEW or INSERT. */
+  public void executeStatement(String sql) {
+    Statement statement = bindStatement(sql);
+    if (statement instanceof Statement.Insert insert) {
+      Answer rows = new RepeatedQuery(insert.source()).executeRounds(AnswerMode.EXACT, Map::of);
+      loadRows(Map.of(insert.table().id(), rows.rows().toRows()));
+    } else if (((Statement.ChangeCatalog) statement).change()
+        instanceof CatalogChange.CreateView change) {
+      views.add(change.view());
+    } else {
+      tables.add(
+          ((CatalogChange.CreateTable) ((Statement.ChangeCatalog) statement).change())
+              .table()
+              .withId(tables.size()));
+    }
+  }
+
   /** Loads lines of CSV without quoting, by table name. An empty field is NULL. */
-  void loadBatch(Map<String, List<String>> linesByTable) {
-    Map<Integer, Map<Integer, BatchBuilder>> rowsByPartition = new HashMap<>();
+  public void loadBatch(Map<String, List<String>> linesByTable) {
+    Map<Integer, List<List<@Nullable Object>>> rowsByTable = new HashMap<>();
     for (Table table : tables) {
       List<DataType> types = table.getColumnTypes();
-      for (String line : linesByTable.getOrDefault(table.name(), List.of())) {
-        List<@Nullable Object> row = new ArrayList<>();
-        for (String field : Splitter.on(',').split(line)) {
-          row.add(
-              field.isEmpty()
-                  ? null
-                  : TextFormat.parseValue(types.get(row.size()), field, ZoneOffset.UTC));
-        }
-        rowsByPartition
-            .computeIfAbsent(routeRow(table, row), _ -> new HashMap<>())
-            .computeIfAbsent(table.id(), _ -> new BatchBuilder(types))
-            .appendValues(row);
-      }
+      rowsByTable.put(
+          table.id(),
+          Lists.transform(
+              linesByTable.getOrDefault(table.name(), List.of()), line -> parseRow(types, line)));
     }
+    loadRows(rowsByTable);
+  }
+
+  private static List<@Nullable Object> parseRow(List<DataType> types, String line) {
+    List<@Nullable Object> row = new ArrayList<>();
+    for (String field : Splitter.on(',').split(line)) {
+      row.add(
+          field.isEmpty()
+              ? null
+              : TextFormat.parseValue(types.get(row.size()), field, ZoneOffset.UTC));
+    }
+    return row;
+  }
+
+  private void loadRows(Map<Integer, List<List<@Nullable Object>>> rowsByTable) {
+    Map<Integer, Map<Integer, BatchBuilder>> rowsByPartition =
+        router.routeBatch(getCatalog(), rowsByTable);
     long version = manifest.loadVersion() + 1;
     Map<Integer, Long> contentIds = new HashMap<>();
     DeltaEncoder encoder = new DeltaEncoder(getCatalog());
@@ -169,7 +193,7 @@ final class InProcessWarehouse implements AutoCloseable {
   }
 
   /** Returns a random set of all but {@code percent} of the partitions. */
-  BitSet drawMissingPartitions(double percent, SplittableRandom random) {
+  public BitSet drawMissingPartitions(double percent, SplittableRandom random) {
     List<Integer> partitions =
         IntStream.range(0, partitionCount).boxed().collect(Collectors.toList());
     Collections.shuffle(partitions, random);
@@ -182,20 +206,12 @@ final class InProcessWarehouse implements AutoCloseable {
     return missing;
   }
 
-  ResultTable computeTruth(String sql) {
-    return formatRows(executeQuery(sql, AnswerMode.EXACT, Map.of()));
+  public ResultTable computeTruth(String sql) {
+    return prepareQuery(sql).computeTruth();
   }
 
-  LabeledAnswer runQuery(String sql, Map<MissingReason, BitSet> missing) {
-    Answer answer = executeQuery(sql, AnswerMode.BEST_EFFORT, missing);
-    AnswerLabel label = requireNonNull(answer.label());
-    return new LabeledAnswer(
-        formatRows(answer),
-        label.isExact(),
-        label.includedPartitionCount(),
-        label.totalPartitionCount(),
-        label.loadVersion(),
-        label.formatNotice());
+  public LabeledAnswer runQuery(String sql, Map<MissingReason, BitSet> missing) {
+    return prepareQuery(sql).runQuery(missing);
   }
 
   Answer executeQuery(String sql, AnswerMode mode, Map<MissingReason, BitSet> missing) {
@@ -204,25 +220,66 @@ final class InProcessWarehouse implements AutoCloseable {
 
   /** {@code missing} is called once for each fragment. */
   Answer executeRounds(String sql, AnswerMode mode, Supplier<Map<MissingReason, BitSet>> missing) {
-    FragmentRunner runner =
-        (fragment, _) -> CompletableFuture.completedFuture(runFragment(fragment, missing.get()));
-    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(10);
-    return QueryExecutor.executeQuery(
-        planQuery(sql),
-        new QueryEnvironment(
-            getCatalog(),
-            manifest,
-            runner,
-            deadlineNanos,
-            mode,
-            20,
-            VersionStatus.COMPLETE,
-            EXECUTION));
+    return prepareQuery(sql).executeRounds(mode, missing);
   }
 
-  List<String> explainQuery(String sql) {
+  public RepeatedQuery prepareQuery(String sql) {
+    return new RepeatedQuery(((Statement.Query) bindStatement(sql)).plan());
+  }
+
+  /** A query that is planned once and runs on many samples, until the next load. Thread-safe. */
+  public final class RepeatedQuery {
+    private final QueryPlan plan;
+    private final InProcessNodes nodes =
+        new InProcessNodes(partitionCount, InProcessWarehouse.this::getSnapshot, EXECUTION);
+
+    private RepeatedQuery(QueryPlan logicalPlan) {
+      plan = Planner.planQuery(logicalPlan, getCatalog(), manifest, () -> {});
+    }
+
+    public ResultTable computeTruth() {
+      return formatRows(executeRounds(AnswerMode.EXACT, Map::of));
+    }
+
+    /** Runs on a random {@code percent} of the partitions. */
+    public LabeledAnswer runSample(double percent, SplittableRandom random) {
+      return runQuery(Map.of(MissingReason.DOWN, drawMissingPartitions(percent, random)));
+    }
+
+    public LabeledAnswer runQuery(Map<MissingReason, BitSet> missing) {
+      Answer answer = executeRounds(AnswerMode.BEST_EFFORT, () -> missing);
+      AnswerLabel label = requireNonNull(answer.label());
+      return new LabeledAnswer(
+          formatRows(answer),
+          label.isExact(),
+          label.includedPartitionCount(),
+          label.totalPartitionCount(),
+          label.loadVersion(),
+          label.formatNotice());
+    }
+
+    private Answer executeRounds(AnswerMode mode, Supplier<Map<MissingReason, BitSet>> missing) {
+      FragmentRunner runner =
+          (fragment, _) ->
+              CompletableFuture.completedFuture(nodes.runFragment(fragment, missing.get()));
+      long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(10);
+      return QueryExecutor.executeQuery(
+          plan,
+          new QueryEnvironment(
+              getCatalog(),
+              manifest,
+              runner,
+              deadlineNanos,
+              mode,
+              20,
+              VersionStatus.COMPLETE,
+              EXECUTION));
+    }
+  }
+
+  public List<String> explainQuery(String sql) {
     return QueryExecutor.explainQuery(
-        planQuery(sql), getCatalog(), manifest, AnswerMode.BEST_EFFORT);
+        prepareQuery(sql).plan, getCatalog(), manifest, AnswerMode.BEST_EFFORT);
   }
 
   static ResultTable formatRows(Answer answer) {
@@ -246,70 +303,8 @@ final class InProcessWarehouse implements AutoCloseable {
     store.close();
   }
 
-  private FragmentResult runFragment(Fragment fragment, Map<MissingReason, BitSet> missing) {
-    OptimizedFragment optimized =
-        OptimizedFragment.fromBytes(Engine.optimizeFragment(fragment).toBytes());
-    PreparedFragment prepared = prepareFragment(optimized);
-    if (!Plans.containsMatch(fragment.plan(), PlanNode.ForEachPartition.class::isInstance)) {
-      return new FragmentResult(List.of(prepared.execute(List.of())), new BitSet(), Map.of(), 1, 0);
-    }
-    BitSet included = new BitSet();
-    included.set(0, partitionCount);
-    missing.values().forEach(included::andNot);
-    // Up to two partial results, one of each form, so that the merge plan runs too.
-    List<Batch> results = new ArrayList<>();
-    for (List<PartitionSnapshot> snapshots :
-        Lists.partition(
-            included.stream().mapToObj(this::getSnapshot).toList(),
-            Math.ceilDiv(partitionCount, 2))) {
-      results.add(prepared.execute(snapshots));
-      prepared = prepareFragment(optimized.deferAggregation().orElse(optimized));
-    }
-    return new FragmentResult(results, included, missing, included.cardinality(), 0);
-  }
-
-  private PreparedFragment prepareFragment(OptimizedFragment fragment) {
-    return Engine.prepareFragment(
-        fragment, getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX), EXECUTION);
-  }
-
   private PartitionSnapshot getSnapshot(int partition) {
     return store.findSnapshot(partition, manifest.getEntry(partition).contentId()).orElseThrow();
-  }
-
-  private int routeRow(Table table, List<@Nullable Object> row) {
-    int partition =
-        switch (table.distribution()) {
-          case Distribution.Replicated _ -> PartitionEntry.REPLICATED_PARTITION_INDEX;
-          case Distribution.Hashed hashed -> hashColumns(table, row, hashed.columnIndexes());
-          case Distribution.Colocated(ForeignKey parent) ->
-              requireNonNull(partitionsByKey.get(parent.referencedTableId()))
-                  .getOrDefault(
-                      selectValues(row, parent.columnIndexes()),
-                      hashColumns(table, row, table.primaryKey()));
-        };
-    if (tables.stream()
-        .anyMatch(
-            child ->
-                child.distribution() instanceof Distribution.Colocated(ForeignKey key)
-                    && key.referencedTableId() == table.id())) {
-      partitionsByKey
-          .computeIfAbsent(table.id(), _ -> new HashMap<>())
-          .put(selectValues(row, table.primaryKey()), partition);
-    }
-    return partition;
-  }
-
-  private int hashColumns(Table table, List<@Nullable Object> row, List<Integer> columnIndexes) {
-    return PartitionHash.computePartition(
-        columnIndexes.stream().map(index -> table.columns().get(index).type()).toList(),
-        selectValues(row, columnIndexes),
-        partitionCount);
-  }
-
-  private static List<@Nullable Object> selectValues(
-      List<@Nullable Object> row, List<Integer> columnIndexes) {
-    return columnIndexes.stream().<@Nullable Object>map(row::get).toList();
   }
 
   private Manifest createManifest(long version) {
@@ -318,16 +313,12 @@ final class InProcessWarehouse implements AutoCloseable {
     return new Manifest(
         version,
         IntStream.range(0, partitionCount).mapToObj(getEntry).toList(),
-        getEntry.apply(PartitionEntry.REPLICATED_PARTITION_INDEX));
+        getEntry.apply(PartitionEntry.REPLICATED_PARTITION_INDEX),
+        router.getSplitRows(getCatalog()));
   }
 
   private Catalog getCatalog() {
-    return new Catalog(partitionCount, List.copyOf(tables), List.of());
-  }
-
-  private QueryPlan planQuery(String sql) {
-    return Planner.planQuery(
-        ((Statement.Query) bindStatement(sql)).plan(), getCatalog(), manifest, () -> {});
+    return new Catalog(partitionCount, List.copyOf(tables), List.copyOf(views));
   }
 
   private Statement bindStatement(String sql) {

@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Doubles;
 import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.system.Sql;
-import dev.cohash.system.TestCluster;
-import java.io.IOException;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.system.estimation.InProcessWarehouse;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,7 +32,6 @@ final class RandomApproximationTest {
   private static final long DATA_SEED = Long.getLong("random.dataSeed", 2);
   private static final int PARTITION_COUNT = 48;
   private static final List<Integer> SAMPLE_PERCENTS = List.of(10, 50, 97);
-  private static final int LABEL_COLUMN_COUNT = 6;
   private static final int MAX_COMPARED_PAIRS = 2_000_000;
 
   /** A query that misses once by chance must miss in most of this many further samples to fail. */
@@ -48,15 +47,16 @@ final class RandomApproximationTest {
 
   @ParameterizedTest
   @MethodSource("listSchemas")
-  void keepsThePromisesOfApproximateAnswers(SyntheticSchema schema, @TempDir Path directory)
-      throws IOException, SQLException {
+  void keepsThePromisesOfApproximateAnswers(SyntheticSchema schema, @TempDir Path directory) {
     List<String> failures = new ArrayList<>();
-    try (TestCluster cluster = TestCluster.start(directory, 2, PARTITION_COUNT);
-        Connection connection = cluster.openConnection()) {
-      schema.loadTables(connection, true);
+    List<String> statements = schema.listStatements(true);
+    statements.removeAll(List.of("BEGIN", "COMMIT"));
+    try (InProcessWarehouse warehouse =
+        new InProcessWarehouse(directory, PARTITION_COUNT, statements)) {
       for (long seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT; seed++) {
         String sql = QueryGenerator.generateQuery(schema, seed).sql();
-        Optional<String> failure = findFailure(connection, sql);
+        Optional<String> failure =
+            findFailure(warehouse.prepareQuery(sql), new SplittableRandom(seed));
         if (failure.isPresent()) {
           failures.add("\n%s seed %d: %s\n%s\n".formatted(schema, seed, sql, failure.get()));
         }
@@ -68,41 +68,34 @@ final class RandomApproximationTest {
         .isEmpty();
   }
 
-  private static Optional<String> findFailure(Connection connection, String sql)
-      throws SQLException {
-    Sql.execute(connection, "SET cohash.sample_percent = 100");
-    LabeledAnswer truth = LabeledAnswer.runQuery(connection, sql);
+  private static Optional<String> findFailure(
+      InProcessWarehouse.RepeatedQuery query, SplittableRandom random) {
+    LabeledAnswer truth = query.runQuery(Map.of());
     for (int percent : SAMPLE_PERCENTS) {
-      Sql.execute(connection, "SET cohash.sample_percent = " + percent);
+      Supplier<Comparison> samples = () -> new Comparison(query.runSample(percent, random), truth);
       try {
-        Comparison comparison = new Comparison(LabeledAnswer.runQuery(connection, sql), truth);
+        Comparison comparison = samples.get();
         Optional<String> failure = comparison.findFalseProof();
-        if (failure.isEmpty()
-            && comparison.findMiss().isPresent()
-            && missesUsually(connection, sql, truth)) {
+        if (failure.isEmpty() && comparison.findMiss().isPresent() && missesUsually(samples)) {
           failure = comparison.findMiss();
         }
         if (failure.isPresent()) {
           return Optional.of("at " + percent + "%: " + failure.get());
         }
-      } catch (SQLException error) {
+      } catch (SqlException error) {
         return Optional.of(
-            "at " + percent + "%: " + error.getSQLState() + " " + error.getMessage());
+            "at " + percent + "%: " + error.getSqlState() + " " + error.getMessage());
       }
     }
     return Optional.empty();
   }
 
-  private static boolean missesUsually(Connection connection, String sql, LabeledAnswer truth)
-      throws SQLException {
-    int missCount = 0;
-    for (int repetition = 0; repetition < REPETITION_COUNT; repetition++) {
-      missCount +=
-          new Comparison(LabeledAnswer.runQuery(connection, sql), truth).findMiss().isPresent()
-              ? 1
-              : 0;
-    }
-    return missCount > REPETITION_COUNT / 2;
+  private static boolean missesUsually(Supplier<Comparison> samples) {
+    return Stream.generate(samples)
+            .limit(REPETITION_COUNT)
+            .filter(sample -> sample.findMiss().isPresent())
+            .count()
+        > REPETITION_COUNT / 2;
   }
 
   /** The rows have no known key, so a row matches any true row that lies within its intervals. */
@@ -161,7 +154,7 @@ final class RandomApproximationTest {
 
     private boolean containsRow(List<@Nullable String> row, List<@Nullable String> trueRow) {
       List<String> names = answer.table().columnNames();
-      for (int index = 0; index < names.size() - LABEL_COLUMN_COUNT; index++) {
+      for (int index = 0; index < names.indexOf("_answer"); index++) {
         String name = names.get(index);
         int lowIndex = names.indexOf(name + "_low");
         String expected = trueRow.get(index);

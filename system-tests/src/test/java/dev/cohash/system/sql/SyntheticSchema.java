@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,21 +183,28 @@ record SyntheticSchema(String name, List<SyntheticTable> tables, int batchCount)
   /** Creates and loads the tables; {@code distributed} says whether the database is Cohash. */
   void loadTables(Connection connection, boolean distributed) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      for (SyntheticTable table : tables) {
-        statement.execute(table.formatDefinition(distributed));
-      }
-      Map<SyntheticTable, int[]> batchIndexes = assignBatches();
-      for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
-        statement.execute("BEGIN");
-        for (SyntheticTable table : tables) {
-          String rows = formatBatch(table, batchIndexes.get(table), batchIndex);
-          if (!rows.isEmpty()) {
-            statement.execute("INSERT INTO %s VALUES %s".formatted(table.name, rows));
-          }
-        }
-        statement.execute("COMMIT");
+      for (String sql : listStatements(distributed)) {
+        statement.execute(sql);
       }
     }
+  }
+
+  /** Returns the statements that {@link #loadTables} executes. */
+  List<String> listStatements(boolean distributed) {
+    List<String> statements = new ArrayList<>();
+    tables.forEach(table -> statements.add(table.formatDefinition(distributed)));
+    Map<SyntheticTable, int[]> batchIndexes = assignBatches();
+    for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+      statements.add("BEGIN");
+      for (SyntheticTable table : tables) {
+        String rows = formatBatch(table, batchIndexes.get(table), batchIndex);
+        if (!rows.isEmpty()) {
+          statements.add("INSERT INTO %s VALUES %s".formatted(table.name, rows));
+        }
+      }
+      statements.add("COMMIT");
+    }
+    return statements;
   }
 
   private static String formatBatch(SyntheticTable table, int[] batchIndexes, int batchIndex) {

@@ -1,0 +1,123 @@
+package dev.cohash.system.coverage;
+
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Futures;
+import dev.cohash.bench.check.ResultTable;
+import dev.cohash.bench.coverage.CoverageReport;
+import dev.cohash.system.estimation.InProcessWarehouse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.apache.commons.statistics.distribution.BinomialDistribution;
+
+/**
+ * Draws seeded samples for each query of a scenario. A query gets further draws, up to a conclusive
+ * number, only while its errors are too frequent to rule out a broken promise.
+ *
+ * @param screeningDrawCount the fewest draws of a query at one percentage
+ */
+record CoverageSweep(
+    long seed, int partitionCount, List<Double> percents, int screeningDrawCount, int threadCount) {
+  static final List<Double> ALL_PERCENTS = List.of(1.0, 5.0, 50.0, 90.0, 99.9);
+
+  /** The draws stop once a coverage of 90% would give so few misses with this probability. */
+  private static final double OVERSIGHT_PROBABILITY = 0.05;
+
+  private static final double DETECTED_MISS_RATE = 0.1;
+
+  /**
+   * The figures of one query at one percentage; see {@link SampleTally}.
+   *
+   * @param failures the broken promises, or the error that the query raised
+   */
+  record Result(
+      String queryName,
+      double percent,
+      List<String> failures,
+      int drawCount,
+      double coverage,
+      double wrongPresentRate,
+      double openShare,
+      double halfWidth,
+      double trueError,
+      double widthRatio,
+      double meanEstimate) {}
+
+  /** Returns the results in the order of the queries and percentages. */
+  List<Result> runScenario(Scenario scenario, Path directory) throws IOException {
+    try (InProcessWarehouse warehouse = scenario.loader().loadWarehouse(directory, partitionCount);
+        ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      List<Future<Result>> results = new ArrayList<>();
+      scenario
+          .queries()
+          .forEach(
+              (name, sql) -> {
+                Supplier<InProcessWarehouse.RepeatedQuery> query =
+                    Suppliers.memoize(() -> warehouse.prepareQuery(sql));
+                Supplier<ResultTable> truth = Suppliers.memoize(() -> query.get().computeTruth());
+                percents.forEach(
+                    percent ->
+                        results.add(
+                            executor.submit(() -> measureQuery(name, query, truth, percent))));
+              });
+      return results.stream().map(Futures::getUnchecked).toList();
+    }
+  }
+
+  private Result measureQuery(
+      String name,
+      Supplier<InProcessWarehouse.RepeatedQuery> query,
+      Supplier<ResultTable> truth,
+      double percent) {
+    SplittableRandom random = new SplittableRandom(Objects.hash(seed, name, percent));
+    SampleTally tally = new SampleTally(new ResultTable(List.of(), List.of()));
+    List<String> failures;
+    int drawCount = 0;
+    try {
+      tally = new SampleTally(truth.get());
+      do {
+        for (int index = 0; index < screeningDrawCount; index++, drawCount++) {
+          tally.addAnswer(query.get().runSample(percent, random));
+        }
+      } while (drawCount < CoverageReport.CONCLUSIVE_ANSWER_COUNT
+          && isInconclusive(tally, drawCount));
+      failures = tally.listFailures();
+    } catch (RuntimeException error) {
+      failures =
+          List.of(
+              "%s at %s".formatted(error, Arrays.stream(error.getStackTrace()).limit(4).toList()));
+    }
+    return new Result(
+        name,
+        percent,
+        failures,
+        drawCount,
+        tally.getCoverage(),
+        tally.getWrongPresentRate(),
+        tally.getAnswers().getOpenShare(),
+        tally.getAnswers().getMedianHalfWidth(),
+        tally.getTrueError(),
+        tally.getWidthRatio(),
+        tally.getMeanEstimate());
+  }
+
+  private static boolean isInconclusive(SampleTally tally, int drawCount) {
+    int missCount =
+        (int)
+            Math.round(drawCount * Math.max(1 - tally.getCoverage(), tally.getWrongPresentRate()));
+    return tally.getAnswers().getViolations().isEmpty()
+        && (!tally.listFailures().isEmpty()
+            || (missCount > 0
+                && BinomialDistribution.of(drawCount, DETECTED_MISS_RATE)
+                        .cumulativeProbability(missCount)
+                    > OVERSIGHT_PROBABILITY));
+  }
+}

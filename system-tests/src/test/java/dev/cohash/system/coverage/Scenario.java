@@ -1,0 +1,136 @@
+package dev.cohash.system.coverage;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import com.google.common.io.Resources;
+import dev.cohash.bench.coverage.SkewedSales;
+import dev.cohash.bench.retail.PricingQuery;
+import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.system.estimation.InProcessWarehouse;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * A data set and queries on it.
+ *
+ * @param queries SQL by name; a name is unique among all scenarios
+ */
+record Scenario(String description, Loader loader, Map<String, String> queries) {
+  /** Uniform numbers u, v and w in (0, 1), from which a script derives its rows. */
+  private static final String DRAWS_VIEW =
+      """
+      CREATE OR REPLACE VIEW draws AS
+      SELECT i, (a + 0.5)::float8 / 2147483647 AS u, (b + 0.5)::float8 / 2147483647 AS v, (c + 0.5)::float8 / 2147483647 AS w
+      FROM (SELECT i, a, b, (b * b + 13 * i) % 2147483647 AS c
+        FROM (SELECT i, a, (a * a + 11 * i) % 2147483647 AS b
+          FROM (SELECT i, (h * h + 7 * i) % 2147483647 AS a
+            FROM (SELECT i::bigint AS i, (i::bigint * 1103515245 + $seed * 987654321::bigint) % 2147483647 AS h
+              FROM generate_series(1, 100000) AS g (i)) AS s1) AS s2) AS s3) AS s4
+      """;
+
+  static final List<String> SCRIPT_NAMES =
+      List.of(
+          "b2b_dominates_product",
+          "distinct_products",
+          "having_average",
+          "huge_order_join",
+          "margin_percent",
+          "rare_penalties",
+          "sparse_rebates");
+
+  /** Creates the warehouse in an empty directory. */
+  interface Loader {
+    InProcessWarehouse loadWarehouse(Path directory, int partitionCount) throws IOException;
+  }
+
+  /** Returns one of {@link #SCRIPT_NAMES}. */
+  static Scenario readScript(String name, long seed) throws IOException {
+    return parseScript(
+        name,
+        Resources.toString(
+            Resources.getResource("coverage/" + name + ".sql"), StandardCharsets.UTF_8),
+        seed);
+  }
+
+  /** {@code script} has CREATE and INSERT statements, which may read {@code draws}, and queries. */
+  static Scenario parseScript(String name, String script, long seed) {
+    List<String> statements = new ArrayList<>();
+    if (!script.contains("VIEW draws")) {
+      statements.add(DRAWS_VIEW.replace("$seed", String.valueOf(seed)));
+    }
+    Map<String, String> queries = new LinkedHashMap<>();
+    for (String sql : splitStatements(script)) {
+      if (sql.matches("(?is)(SELECT|WITH)\\b.*")) {
+        queries.put(name + "/" + (queries.size() + 1), sql);
+      } else if (!sql.matches("(?is)SET\\b.*")) {
+        statements.add(sql);
+      }
+    }
+    return new Scenario(
+        name,
+        (directory, partitionCount) ->
+            new InProcessWarehouse(directory, partitionCount, statements),
+        queries);
+  }
+
+  static Scenario createRetail(RetailSpec spec, int batchCount, List<PricingQuery> queries) {
+    return new Scenario(
+        spec.toString(),
+        (directory, partitionCount) ->
+            InProcessWarehouse.createRetail(directory, partitionCount, spec, batchCount),
+        drawLiterals(queries, spec));
+  }
+
+  static Scenario createSkewed(long seed, int customerCount, int batchCount) {
+    return new Scenario(
+        "skewed sales in %d batches".formatted(batchCount),
+        (directory, partitionCount) ->
+            InProcessWarehouse.createSkewed(
+                directory,
+                partitionCount,
+                new SkewedSales(seed, partitionCount, customerCount),
+                batchCount),
+        drawLiterals(SkewedSales.listQueries(), new RetailSpec(seed, customerCount, 0)));
+  }
+
+  static Scenario createRandom(long seed, int queryCount) {
+    RandomSales sales = new RandomSales(seed);
+    Map<String, String> queries = new LinkedHashMap<>();
+    for (int index = 0; index < queryCount; index++) {
+      queries.put(
+          "random-%d/%d".formatted(seed, index),
+          new RandomSalesQuery(new SplittableRandom(seed * 1000 + index)).generateSql());
+    }
+    return new Scenario(sales.toString(), sales::loadWarehouse, queries);
+  }
+
+  /** Returns this scenario with the queries whose names match {@code pattern}. */
+  Scenario selectQueries(String pattern) {
+    return new Scenario(
+        description, loader, Maps.filterKeys(queries, name -> name.matches(pattern)));
+  }
+
+  static List<String> splitStatements(String script) {
+    return Splitter.on(';')
+        .trimResults()
+        .omitEmptyStrings()
+        .splitToList(script.replaceAll("(?m)^--.*$", ""));
+  }
+
+  private static Map<String, String> drawLiterals(List<PricingQuery> queries, RetailSpec spec) {
+    Map<String, String> sqlByName = new LinkedHashMap<>();
+    queries.forEach(
+        query ->
+            sqlByName.put(
+                query.name(),
+                query.createSql(
+                    spec, new SplittableRandom(spec.seed() + query.name().hashCode()))));
+    return sqlByName;
+  }
+}

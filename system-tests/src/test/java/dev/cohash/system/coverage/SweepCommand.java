@@ -1,0 +1,266 @@
+package dev.cohash.system.coverage;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.cohash.bench.TextTable;
+import dev.cohash.bench.coverage.CoverageReport;
+import dev.cohash.bench.retail.PricingQuery;
+import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.system.coverage.CoverageSweep.Result;
+import dev.cohash.system.estimation.InProcessWarehouse;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * The program behind {@code system-tests/sweep-coverage}. It exits with 1 if a promise is broken.
+ */
+@Command(
+    name = "sweep-coverage",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description =
+        "Measures the coverage and width of intervals on seeded samples, without a cluster.")
+final class SweepCommand implements Callable<Integer> {
+  private static final int RANDOM_QUERIES_PER_DATA_SET = 25;
+
+  @Parameters(
+      paramLabel = "SOURCE",
+      arity = "1..*",
+      description = {
+        "scripts: the scripts in src/test/resources/coverage.",
+        "retail: the pricing mix and each SQL construct.",
+        "skewed: the skewed tables of bench coverage.",
+        "random: random queries on random data.",
+        "FILE.sql: a script, or queries on the retail data if it creates no table."
+      })
+  private List<String> sources = List.of();
+
+  @Option(names = "--seed", description = "Determines data, queries and samples.")
+  private long seed = 1;
+
+  @Option(names = "--queries", paramLabel = "REGEX", description = "Selects queries by name.")
+  private String queryPattern = ".*";
+
+  @Option(names = "--percents", split = ",")
+  private List<Double> percents = CoverageSweep.ALL_PERCENTS;
+
+  @Option(names = "--draws", description = "The fewest draws; a doubtful query gets up to 1,000.")
+  private int drawCount = 40;
+
+  @Option(names = "--partitions")
+  private int partitionCount = 1000;
+
+  @Option(names = "--random-queries")
+  private int randomQueryCount = 1000;
+
+  @Option(names = "--lines", description = "Retail line items.")
+  private long lineCount = 100_000;
+
+  @Option(names = "--heavy-keys", description = "Of the retail data; with any, keys are split.")
+  private int heavyKeyCount;
+
+  @Option(names = "--batches", description = "Of the retail and skewed data.")
+  private int batchCount = 4;
+
+  @Option(names = "--threads")
+  private int threadCount = 4;
+
+  @Option(names = "--all", description = "Prints the figures of every query, not only of failures.")
+  private boolean printsAll;
+
+  @Option(names = "--explain", description = "Prints each query's plan and one answer instead.")
+  private boolean explainsQueries;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SweepCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    CoverageSweep sweep = new CoverageSweep(seed, partitionCount, percents, drawCount, threadCount);
+    List<Result> results = new ArrayList<>();
+    for (String source : sources) {
+      for (Scenario scenario :
+          Lists.transform(createScenarios(source), all -> all.selectQueries(queryPattern))) {
+        if (scenario.queries().isEmpty()) {
+          continue;
+        }
+        System.out.println("## " + scenario.description());
+        Path directory = Files.createTempDirectory("cohash-sweep");
+        try {
+          if (explainsQueries) {
+            explainQueries(scenario, directory);
+          } else {
+            List<Result> scenarioResults = sweep.runScenario(scenario, directory);
+            printResults(scenario, scenarioResults);
+            results.addAll(scenarioResults);
+          }
+        } finally {
+          MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+      }
+    }
+    printSummary(results);
+    return results.stream().allMatch(result -> result.failures().isEmpty()) ? 0 : 1;
+  }
+
+  private List<Scenario> createScenarios(String source) throws IOException {
+    RetailSpec retail = new RetailSpec(seed, lineCount, heavyKeyCount);
+    List<Scenario> scenarios = new ArrayList<>();
+    switch (source) {
+      case "scripts" -> {
+        for (String name : Scenario.SCRIPT_NAMES) {
+          scenarios.add(Scenario.readScript(name, seed));
+        }
+      }
+      case "retail" ->
+          scenarios.add(
+              Scenario.createRetail(
+                  retail,
+                  batchCount,
+                  Stream.concat(
+                          PricingQuery.listQueries().stream(),
+                          CoverageReport.listConstructQueries().stream())
+                      .toList()));
+      case "skewed" -> scenarios.add(Scenario.createSkewed(seed, 25_000, batchCount));
+      case "random" -> {
+        for (int index = 0; index * RANDOM_QUERIES_PER_DATA_SET < randomQueryCount; index++) {
+          scenarios.add(Scenario.createRandom(1000 * seed + index, RANDOM_QUERIES_PER_DATA_SET));
+        }
+      }
+      default -> {
+        Path file = Path.of(source);
+        String text = Files.readString(file);
+        Scenario script = Scenario.parseScript(MoreFiles.getNameWithoutExtension(file), text, seed);
+        scenarios.add(
+            text.contains("CREATE TABLE")
+                ? script
+                : Scenario.createRetail(
+                    retail,
+                    batchCount,
+                    script.queries().entrySet().stream()
+                        .map(query -> new PricingQuery(query.getKey(), query.getValue()))
+                        .toList()));
+      }
+    }
+    return scenarios;
+  }
+
+  private void explainQueries(Scenario scenario, Path directory) throws IOException {
+    try (InProcessWarehouse warehouse =
+        scenario.loader().loadWarehouse(directory, partitionCount)) {
+      for (String sql : scenario.queries().values()) {
+        System.out.println(sql + "\n" + String.join("\n", warehouse.explainQuery(sql)));
+        InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+        query.computeTruth().rows().stream()
+            .limit(10)
+            .forEach(row -> System.out.println("true: " + row));
+        for (double percent : percents) {
+          query.runSample(percent, new SplittableRandom(seed)).table().rows().stream()
+              .limit(10)
+              .forEach(row -> System.out.println(percent + "%: " + row));
+        }
+      }
+    }
+  }
+
+  private void printResults(Scenario scenario, List<Result> results) {
+    if (printsAll) {
+      TextTable table =
+          new TextTable(
+              "query",
+              "%",
+              "draws",
+              "coverage %",
+              "wrong present %",
+              "open %",
+              "half-width %",
+              "true error %",
+              "width / error",
+              "mean / truth");
+      for (Result result : results) {
+        table.addRow(
+            result.queryName(),
+            result.percent(),
+            result.drawCount(),
+            formatNumber(100 * result.coverage()),
+            formatNumber(100 * result.wrongPresentRate()),
+            formatNumber(100 * result.openShare()),
+            formatNumber(100 * result.halfWidth()),
+            formatNumber(100 * result.trueError()),
+            formatNumber(result.widthRatio()),
+            formatNumber(result.meanEstimate()));
+      }
+      System.out.println(table);
+    }
+    scenario
+        .queries()
+        .forEach(
+            (name, sql) -> {
+              List<String> failures =
+                  describeFailures(
+                      results.stream().filter(result -> result.queryName().equals(name)).toList());
+              failures.forEach(failure -> System.out.println("FAILED " + failure));
+              if (!failures.isEmpty()) {
+                System.out.println("  " + sql);
+              }
+            });
+  }
+
+  static List<String> describeFailures(List<Result> results) {
+    return results.stream()
+        .flatMap(
+            result ->
+                result.failures().stream()
+                    .map(
+                        failure ->
+                            "%s at %s%%: %s"
+                                .formatted(result.queryName(), result.percent(), failure)))
+        .toList();
+  }
+
+  private void printSummary(List<Result> results) {
+    TextTable table =
+        new TextTable(
+            "%",
+            "queries",
+            "failed",
+            "lowest coverage %",
+            "with open bounds",
+            "within ±5%",
+            "median width / error");
+    for (double percent : percents) {
+      List<Result> level = results.stream().filter(result -> result.percent() == percent).toList();
+      table.addRow(
+          percent,
+          level.size(),
+          level.stream().filter(result -> !result.failures().isEmpty()).count(),
+          formatNumber(100 * level.stream().mapToDouble(Result::coverage).min().orElse(1)),
+          level.stream().filter(result -> result.openShare() > 0).count(),
+          level.stream().filter(result -> result.halfWidth() <= 0.05).count(),
+          formatNumber(
+              SampleTally.findPercentile(
+                  level.stream().map(Result::widthRatio).filter(ratio -> !ratio.isNaN()), 50)));
+    }
+    System.out.println(table);
+  }
+
+  private static String formatNumber(double value) {
+    return Double.isFinite(value)
+        ? new BigDecimal(value).round(new MathContext(3)).toPlainString()
+        : String.valueOf(value);
+  }
+}
