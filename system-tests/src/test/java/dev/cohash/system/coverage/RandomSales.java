@@ -183,7 +183,7 @@ final class RandomSales {
 
   @Override
   public String toString() {
-    return ("random sales %d: %d customers of skew %s, spread %s and loyalty %s, %s guests, %d products of skew %s, %s rare amounts of Pareto shape %s, %d batches, split keys %s")
+    return "random sales %d: %d customers of skew %s, spread %s and loyalty %s, %s guests, %d products of skew %s, %s rare amounts of Pareto shape %s, %d batches, split keys %s"
         .formatted(
             seed,
             customerCount,

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.coverage.CoverageTally;
-import dev.cohash.common.query.MissingReason;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,14 +77,12 @@ final class HiddenOutlierTest {
         "50 | SELECT count(*) AS total FROM orders a JOIN orders b USING (customer_id)"
       })
   void coversTheGroupThatHoldsIt(double percent, String sql) {
-    ResultTable truth = warehouse.computeTruth(sql);
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+    ResultTable truth = query.computeTruth();
     SplittableRandom random = new SplittableRandom(2);
     CoverageTally tally = new CoverageTally();
     for (int draw = 0; draw < DRAW_COUNT; draw++) {
-      tally.addAnswer(
-          warehouse.runQuery(
-              sql, Map.of(MissingReason.DOWN, warehouse.drawMissingPartitions(percent, random))),
-          truth);
+      tally.addAnswer(query.runSample(percent, random), truth);
     }
     assertThat(tally.getOpenShare()).isZero();
     assertThat(tally.getCoverage()).isGreaterThanOrEqualTo(0.93);

@@ -14,7 +14,6 @@ import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.engine.PreparedFragment;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,19 +47,22 @@ final class InProcessNodes {
     BitSet included = new BitSet();
     included.set(0, partitionCount);
     missing.values().forEach(included::andNot);
-    Map<Integer, Batch> cache =
-        fragment.inputs().isEmpty()
-            ? resultsByPlan.computeIfAbsent(
-                Plans.renumberVariables(fragment.plan()), _ -> new ConcurrentHashMap<>())
-            : new HashMap<>();
-    List<Batch> results =
-        included.stream()
-            .mapToObj(
-                partition ->
-                    cache.computeIfAbsent(
-                        partition,
-                        _ -> prepared.get().execute(List.of(snapshots.apply(partition)))))
-            .toList();
+    List<Batch> results;
+    if (fragment.inputs().isEmpty()) {
+      Map<Integer, Batch> cache =
+          resultsByPlan.computeIfAbsent(
+              Plans.renumberVariables(fragment.plan()), _ -> new ConcurrentHashMap<>());
+      results =
+          included.stream()
+              .mapToObj(
+                  partition ->
+                      cache.computeIfAbsent(
+                          partition,
+                          _ -> prepared.get().execute(List.of(snapshots.apply(partition)))))
+              .toList();
+    } else {
+      results = List.of(prepared.get().execute(included.stream().mapToObj(snapshots).toList()));
+    }
     // Two partial results, so that the merge plan runs too.
     List<Batch> partialResults =
         results.isEmpty()

@@ -127,7 +127,8 @@ final class IntervalCoverageTest {
                 PARTITION_COUNT);
         costs[partition] += "0".equals(row.getLast()) ? 1 + matchCost : 1;
       }
-      ResultTable truth = warehouse.computeTruth(sql);
+      InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+      ResultTable truth = query.computeTruth();
       SplittableRandom random = new SplittableRandom(SEED);
       for (int missingCount : List.of(1, 6, 40, 200, 380)) {
         for (int draw = 0; draw < 100; draw++) {
@@ -144,7 +145,7 @@ final class IntervalCoverageTest {
           report.addAnswer(
               "region total",
               missingCount + " missing",
-              warehouse.runQuery(sql, Map.of(reason, missing)),
+              query.runQuery(Map.of(reason, missing)),
               truth);
         }
       }
@@ -160,13 +161,12 @@ final class IntervalCoverageTest {
     SplittableRandom random = new SplittableRandom(SEED);
     for (PricingQuery query : queries) {
       String sql = query.createSql(RETAIL, random);
-      ResultTable truth = warehouse.computeTruth(sql);
+      InProcessWarehouse.RepeatedQuery prepared = warehouse.prepareQuery(sql);
+      ResultTable truth = prepared.computeTruth();
       for (double percent : percents) {
         for (int draw = 0; draw < drawCount; draw++) {
-          Map<MissingReason, BitSet> missing =
-              Map.of(MissingReason.DOWN, warehouse.drawMissingPartitions(percent, random));
           report.addAnswer(
-              query.name(), String.valueOf(percent), warehouse.runQuery(sql, missing), truth);
+              query.name(), String.valueOf(percent), prepared.runSample(percent, random), truth);
         }
       }
     }
