@@ -28,14 +28,14 @@ TABLES = {
     "shipments": Table(
         ("shipment_id", "shipper_code", "lane_id", "ship_date", "declared_value"),
         ("shipment_id",),
-        "shipment_id bigint, shipper_code text REFERENCES {prefix}shippers (shipper_code){cascade}, "
+        "shipment_id bigint, shipper_code text REFERENCES {prefix}shippers (shipper_code) ON DELETE CASCADE, "
         "lane_id integer REFERENCES {prefix}lanes (lane_id), ship_date date, declared_value numeric(12,2)",
         "COLOCATE WITH {prefix}shippers (shipper_code)",
     ),
     "parcels": Table(
         ("shipment_id", "parcel_number", "handling", "weight_grams", "charge"),
         ("shipment_id", "parcel_number"),
-        "shipment_id bigint REFERENCES {prefix}shipments (shipment_id){cascade}, parcel_number smallint, "
+        "shipment_id bigint REFERENCES {prefix}shipments (shipment_id) ON DELETE CASCADE, parcel_number smallint, "
         "handling text, weight_grams integer, charge numeric(10,2)",
         "COLOCATE WITH {prefix}shipments (shipment_id)",
     ),
@@ -45,9 +45,7 @@ TABLES = {
 def get_create_statement(name, prefix, for_sqlite=False):
     table = TABLES[name]
     statement = f"CREATE TABLE {prefix}{name} ({table.definition}, PRIMARY KEY ({', '.join(table.key_columns)})) "
-    if for_sqlite:
-        return statement.format(prefix=prefix, cascade=" ON DELETE CASCADE") + "WITHOUT ROWID"
-    return (statement + table.distribution).format(prefix=prefix, cascade="")
+    return (statement + ("WITHOUT ROWID" if for_sqlite else table.distribution)).format(prefix=prefix)
 
 
 def get_conflict_clause(operation, prefix):

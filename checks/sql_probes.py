@@ -30,12 +30,13 @@ SETUP = [
     "CREATE TABLE {p}sites (country text, site_id integer, area integer NOT NULL, PRIMARY KEY (country, site_id)) "
     "DISTRIBUTED BY (country, site_id)",
     "CREATE TABLE {p}rooms (room_id integer PRIMARY KEY, site_id integer, country text) "
-    "COLOCATE WITH {p}sites (country, site_id)",
-    "CREATE TABLE {p}alarms (alarm_id integer PRIMARY KEY, room_id integer) COLOCATE WITH {p}rooms (room_id)",
+    "COLOCATE WITH {p}sites (country, site_id) ON DELETE CASCADE",
+    "CREATE TABLE {p}alarms (alarm_id integer PRIMARY KEY, room_id integer) "
+    "COLOCATE WITH {p}rooms (room_id) ON DELETE CASCADE",
     "CREATE TABLE {p}sensors (sensor_id integer PRIMARY KEY, room_id integer, model_id integer REFERENCES {p}models) "
-    "COLOCATE WITH {p}rooms (room_id)",
+    "COLOCATE WITH {p}rooms (room_id) ON DELETE CASCADE",
     "CREATE TABLE {p}readings (sensor_id integer, day date, level integer, PRIMARY KEY (sensor_id, day)) "
-    "COLOCATE WITH {p}sensors (sensor_id)",
+    "COLOCATE WITH {p}sensors (sensor_id) ON DELETE CASCADE",
     """CREATE TABLE {p}values (id smallint PRIMARY KEY, a boolean, b integer, c bigint, d numeric(30,4), e real,
          f double precision, g text, h varchar(3), i char(3), j date, k timestamp, l timestamptz)""",
     "INSERT INTO {p}models SELECT n, 'maker ' || n FROM generate_series(0, 49) n",
@@ -149,8 +150,9 @@ PROBES = {
     "transactions": [
         EXACT,
         "BEGIN; INSERT INTO {p}models VALUES (101, 'new')",
-        Step("SELECT count(*) FROM {p}models WHERE model_id = 101", rows="0"),
-        Step("DELETE FROM {p}models WHERE model_id = 1", error="0A000"),
+        Step("SELECT count(*) FROM {p}models WHERE model_id = 101", rows="1"),
+        "INSERT INTO {p}sensors VALUES (9001, 1, 101)",
+        Step("DELETE FROM {p}models WHERE model_id = 101", error="0A000"),
         "ROLLBACK",
         "BEGIN; SET LOCAL cohash.check_only = on; INSERT INTO {p}models VALUES (101, 'new'); COMMIT",
         Step("SELECT count(*) FROM {p}models WHERE model_id = 101", rows="0"),
@@ -165,7 +167,9 @@ PROBES = {
             "JOIN {p}alarms USING (room_id) JOIN {p}sensors USING (room_id) JOIN {p}readings USING (sensor_id)",
             rows="2178",
         ),
-        Step("COPY {p}rooms FROM STDIN (FORMAT csv, ON_CONFLICT update)", copy_data="1,2,c2\n", error="0A000"),
+        Step("COPY {p}rooms FROM STDIN (FORMAT csv, ON_CONFLICT update)", copy_data="1,2,c2\n"),
+        Step("SELECT count(*) FROM {p}rooms JOIN {p}alarms USING (room_id) WHERE site_id = 2", rows="2"),
+        Step("COPY {p}rooms FROM STDIN (FORMAT csv, ON_CONFLICT update)", copy_data="1,1,c1\n"),
         Step("COPY {p}sites FROM STDIN (FORMAT csv, ON_CONFLICT update)", copy_data="c1,1,5\nc1,1,6\n", error="21000"),
         Step("DELETE FROM {p}models WHERE model_id = 1", error="23503"),
         "DELETE FROM {p}sites WHERE site_id = 1",

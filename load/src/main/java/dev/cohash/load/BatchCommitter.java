@@ -2,7 +2,6 @@ package dev.cohash.load;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
-import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.BatchCommit;
@@ -167,15 +166,8 @@ final class BatchCommitter {
             contents.deletions().stream().map(DeletedKeys.Chunk::table),
             contents.chunks().stream().map(SpooledChunk::getTable))
         .distinct()
-        .forEach(table -> checkTableUnchanged(table, read.state()));
+        .forEach(table -> LoadContext.checkTableUnchanged(table, read.state().catalog()));
     return read.state();
-  }
-
-  private static void checkTableUnchanged(Table table, ClusterState state) {
-    if (!state.catalog().tables().contains(table)) {
-      throw LoadContext.createRetryableError(
-          "table \"%s\" was altered or dropped during the load".formatted(table.name()));
-    }
   }
 
   private StagedBatch stageRows(ClusterState state) {

@@ -2,7 +2,6 @@ package dev.cohash.load;
 
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * The spooled statements of a batch.
@@ -13,12 +12,7 @@ record BatchContents(
     List<DeletedKeys.Chunk> deletions, List<SpooledChunk> chunks, Map<Integer, Long> readVersions) {
   /** Returns about the size of the rows in the heap. */
   long estimateByteCount() {
-    return chunks.stream()
-        .mapToLong(
-            chunk ->
-                chunk.estimateByteCount(
-                    IntStream.range(0, chunk.getTable().columns().size()).boxed().toList()))
-        .sum();
+    return chunks.stream().mapToLong(SpooledChunk::estimateByteCount).sum();
   }
 
   long getRowCount() {

@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import com.google.common.collect.Iterables;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.vector.Batch;
@@ -11,7 +12,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * Assigns each row of a batch to a partition and enforces its keys, against the batch itself and
@@ -39,6 +39,7 @@ final class BatchRouter implements AutoCloseable {
   private final BatchContents contents;
   private final RowSink sink;
   private final RoutingState state;
+  private final RowMover mover;
   private final Map<Integer, Batch> splitRows = new HashMap<>();
 
   BatchRouter(
@@ -48,6 +49,7 @@ final class BatchRouter implements AutoCloseable {
     this.contents = contents;
     this.sink = sink;
     this.state = new RoutingState(context, clusterState);
+    this.mover = new RowMover(context, clusterState, state, sink);
   }
 
   /** {@code countsStoredRows} is as in {@link KeySplitter#detectKeys}. */
@@ -56,7 +58,8 @@ final class BatchRouter implements AutoCloseable {
     DeletedKeys deletedKeys = state.getDeletedKeys();
     List<TableWrite> tableWrites = new ArrayList<>();
     for (Table table : state.getCatalog().tables()) {
-      TableRows rows = new TableRows(context, table, contents.chunks());
+      List<SpooledChunk> carried = mover.readCarriedRows(table, contents.chunks());
+      TableRows rows = new TableRows(context, table, Iterables.concat(carried, contents.chunks()));
       KeySplitter splitter = state.findSplitter(table);
       if (splitter == null) {
         routeRows(rows, sink);
@@ -81,12 +84,14 @@ final class BatchRouter implements AutoCloseable {
 
   @Override
   public void close() {
+    mover.close();
     state.close();
   }
 
   private void routeRows(TableRows rows, RowSink tableSink) {
     if (rows.getRowCount() > 0) {
-      new TableRouter(state, rows).routeRows(tableSink);
+      new TableRouter(state, rows, mover).routeRows(tableSink);
+      mover.finishTable(rows.getTable());
     }
   }
 
@@ -106,14 +111,9 @@ final class BatchRouter implements AutoCloseable {
 
   private void routeDeletions() {
     List<DeletedKeys.Chunk> deletions = contents.deletions();
-    Map<Table, KeyIndex> indexes = new HashMap<>();
     for (DeletedKeys.Chunk chunk : deletions) {
       Table table = chunk.table();
       Batch keys = chunk.readKeys();
-      KeyIndex index = indexes.computeIfAbsent(table, this::createDeletionIndex);
-      KeyFingerprints fingerprints = KeyFingerprints.hashKeys(keys);
-      IntStream.range(0, keys.rowCount())
-          .forEach(rowIndex -> index.putIfAbsent(fingerprints, rowIndex, 0));
       int[] partitions = state.getLocator().locateKeys(table, keys);
       state.extendRouteDigest(RoutingState.hashRoutes(partitions));
       state.addKeyRanges(table, KeyLocator.coverKeys(keys));
@@ -123,17 +123,9 @@ final class BatchRouter implements AutoCloseable {
         splitter.deleteCopies(keys, sink);
       }
     }
-    indexes.forEach(state.getDeletedKeys()::addTable);
+    deletions.forEach(
+        chunk -> state.getDeletedKeys().addDeletedKeys(chunk.table(), chunk.readKeys()));
     ReferenceCheck check = new ReferenceCheck(context, clusterState, state.getDeletedKeys());
     deletions.forEach(chunk -> check.checkReferences(chunk.table(), chunk.readKeys()));
-  }
-
-  private KeyIndex createDeletionIndex(Table table) {
-    return new KeyIndex(
-        contents.deletions().stream()
-            .filter(chunk -> chunk.table().equals(table))
-            .mapToLong(DeletedKeys.Chunk::keyCount)
-            .sum(),
-        state.getMemory()::allocateZeroes);
   }
 }

@@ -1,53 +1,75 @@
 package dev.cohash.load;
 
-import static dev.cohash.load.KeyIndex.ABSENT;
-
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.load.FindKeys;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * The primary keys that a batch deletes. A stored row is deleted if its own key or that of an
- * ancestor is among them, so the descendants never have to be listed.
+ * The stored rows that a batch removes from their partitions, by deleting them or by moving them to
+ * another parent. A row is removed with an ancestor, so the descendants never have to be listed.
  */
 final class DeletedKeys {
   /** Primary keys of {@code table} in {@code spool}. */
   record Chunk(Table table, int keyCount, SpoolFile spool, SpoolFile.Extent keys) {
+    static Chunk spoolKeys(Table table, Batch keys, SpoolFile spool) {
+      return new Chunk(
+          table, keys.rowCount(), spool, spool.appendBytes(ByteBuffer.wrap(keys.toBytes())));
+    }
+
     Batch readKeys() {
       return Batch.fromBytes(spool.readBytes(keys));
     }
   }
 
   private final Catalog catalog;
-  private final Map<Integer, KeyIndex> indexes = new HashMap<>();
+  private final ScratchMemory memory;
+  private final Map<Integer, KeyFingerprintSet> deletedKeys = new HashMap<>();
+  private final Map<Integer, KeyFingerprintSet> movedKeys = new HashMap<>();
 
-  DeletedKeys(Catalog catalog) {
+  DeletedKeys(Catalog catalog, ScratchMemory memory) {
     this.catalog = catalog;
+    this.memory = memory;
   }
 
-  /** Adds the keys of one table. No search may be running. */
-  void addTable(Table table, KeyIndex keys) {
-    indexes.put(table.id(), keys);
+  /** No search may be running. */
+  void addDeletedKeys(Table table, Batch keys) {
+    deletedKeys.computeIfAbsent(table.id(), _ -> new KeyFingerprintSet(memory)).addKeys(keys);
   }
 
-  /** Returns whether rows of {@code table} may be deleted, directly or with an ancestor. */
+  /** No search may be running. */
+  void addMovedKeys(Table table, Batch keys) {
+    movedKeys.computeIfAbsent(table.id(), _ -> new KeyFingerprintSet(memory)).addKeys(keys);
+  }
+
+  /** Returns whether rows of {@code table} may be removed, directly or with an ancestor. */
   boolean affectsTable(Table table) {
-    return listLineage(table).stream().anyMatch(member -> indexes.containsKey(member.id()));
+    return listRemovedKeys(table).stream().anyMatch(sets -> !sets.isEmpty());
   }
 
   /** Returns whether rows of {@code table} may be deleted with an ancestor, under unknown keys. */
   boolean cascadesTo(Table table) {
-    return listLineage(table).stream().skip(1).anyMatch(member -> indexes.containsKey(member.id()));
+    return listLineage(table).stream()
+        .limit(countCascadingLevels(table))
+        .skip(1)
+        .anyMatch(member -> deletedKeys.containsKey(member.id()));
   }
 
-  /** Returns the outputs that {@link #markDeletedRows} needs of rows of {@code table}. */
+  /** Returns whether a DELETE of {@code table} itself names each of {@code keys}. */
+  boolean[] markDeletedKeys(Table table, Batch keys) {
+    KeyFingerprintSet keySet = deletedKeys.get(table.id());
+    return keySet == null ? new boolean[keys.rowCount()] : keySet.markKeys(keys);
+  }
+
+  /** Returns the outputs that {@link #markRemovedRows} needs of rows of {@code table}. */
   List<FindKeys.Output> listKeyOutputs(Table table) {
     return listLineage(table).stream()
         .map(member -> createOutput(member, member.primaryKey()))
@@ -55,21 +77,19 @@ final class DeletedKeys {
   }
 
   /** Returns a flag for each row of a result that was asked for {@link #listKeyOutputs}. */
-  boolean[] markDeletedRows(Table table, List<Batch> keyOutputs) {
-    List<Table> lineage = listLineage(table);
-    boolean[] isDeleted = new boolean[keyOutputs.getFirst().rowCount()];
-    for (int level = 0; level < lineage.size(); level++) {
-      KeyIndex index = indexes.get(lineage.get(level).id());
-      if (index != null) {
-        Batch keys = keyOutputs.get(level);
-        int[] values = index.getValues(KeyFingerprints.hashKeys(keys));
-        for (int rowIndex = 0; rowIndex < isDeleted.length; rowIndex++) {
-          isDeleted[rowIndex] |=
-              !keys.columns().getFirst().isNull(rowIndex) && values[rowIndex] != ABSENT;
+  boolean[] markRemovedRows(Table table, List<Batch> keyOutputs) {
+    List<List<KeyFingerprintSet>> levels = listRemovedKeys(table);
+    boolean[] isRemoved = new boolean[keyOutputs.getFirst().rowCount()];
+    for (int level = 0; level < levels.size(); level++) {
+      Batch keys = keyOutputs.get(level);
+      for (KeyFingerprintSet keySet : levels.get(level)) {
+        boolean[] isPresent = keySet.markKeys(keys);
+        for (int rowIndex = 0; rowIndex < isRemoved.length; rowIndex++) {
+          isRemoved[rowIndex] |= isPresent[rowIndex] && !keys.columns().getFirst().isNull(rowIndex);
         }
       }
     }
-    return isDeleted;
+    return isRemoved;
   }
 
   static FindKeys.Output createOutput(Table table, List<Integer> columnIndexes) {
@@ -77,6 +97,31 @@ final class DeletedKeys {
         table.id(),
         columnIndexes,
         columnIndexes.stream().map(table.getColumnTypes()::get).toList());
+  }
+
+  /** Returns, for each table of the lineage, its keys that remove rows of {@code table}. */
+  private List<List<KeyFingerprintSet>> listRemovedKeys(Table table) {
+    int cascadingLevelCount = countCascadingLevels(table);
+    List<List<KeyFingerprintSet>> levels = new ArrayList<>();
+    for (Table member : listLineage(table)) {
+      levels.add(
+          Stream.concat(
+                  Stream.ofNullable(
+                      levels.size() < cascadingLevelCount ? deletedKeys.get(member.id()) : null),
+                  Stream.ofNullable(movedKeys.get(member.id())))
+              .toList());
+    }
+    return levels;
+  }
+
+  /** Counts {@code table} and the ancestors from which a deletion cascades to it. */
+  private int countCascadingLevels(Table table) {
+    return 1
+        + table
+            .findParentKey()
+            .filter(table::cascadesDeletes)
+            .map(key -> countCascadingLevels(catalog.getTable(key.referencedTableId())))
+            .orElse(0);
   }
 
   /** Returns {@code table}, its parent, and so on to the root. */

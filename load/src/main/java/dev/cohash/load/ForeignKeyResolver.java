@@ -31,12 +31,7 @@ final class ForeignKeyResolver {
         .createGroups(rows, foreignKey.columnIndexes())
         .lookUpKeys(
             (chunk, firstRowNumber) -> routeToBatchParents(chunk, firstRowNumber, routes),
-            group -> {
-              int[] partitions = locateStoredRows(group);
-              for (int position = 0; position < partitions.length; position++) {
-                routes.setPartition(group.rowNumbers()[position], partitions[position]);
-              }
-            });
+            group -> routes.setPartitions(group.rowNumbers(), locateStoredRows(group)));
   }
 
   void checkReferences() {

@@ -74,6 +74,17 @@ final class KeyIndex {
     }
   }
 
+  /** Adds the entries of {@code other}, none of whose keys is present. */
+  void putAll(KeyIndex other) {
+    for (long offset = 0; offset < other.slotCount * SLOT_BYTES; offset += SLOT_BYTES) {
+      long tail = other.slots.get(JAVA_LONG_UNALIGNED, offset + Long.BYTES);
+      if (tail != 0) {
+        long slotOffset = findSlot(other.slots.get(JAVA_LONG_UNALIGNED, offset), tail);
+        MemorySegment.copy(other.slots, offset, slots, slotOffset, SLOT_BYTES);
+      }
+    }
+  }
+
   void clearKeys() {
     slots.fill((byte) 0);
   }
@@ -106,13 +117,16 @@ final class KeyIndex {
   }
 
   private long findSlot(KeyFingerprints keys, int rowIndex) {
-    long first = keys.first()[rowIndex];
+    return findSlot(keys.first()[rowIndex], keys.second()[rowIndex]);
+  }
+
+  private long findSlot(long first, long second) {
     for (long slot = Math.unsignedMultiplyHigh(first, slotCount);
         ;
         slot = slot + 1 == slotCount ? 0 : slot + 1) {
       long tail = slots.get(JAVA_LONG_UNALIGNED, slot * SLOT_BYTES + Long.BYTES);
       if (tail == 0
-          || (((tail ^ keys.second()[rowIndex]) & ~VALUE_MASK) == 0
+          || (((tail ^ second) & ~VALUE_MASK) == 0
               && slots.get(JAVA_LONG_UNALIGNED, slot * SLOT_BYTES) == first)) {
         return slot * SLOT_BYTES;
       }

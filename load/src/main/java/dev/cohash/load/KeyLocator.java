@@ -78,7 +78,7 @@ final class KeyLocator {
               boolean[] isDeleted =
                   outputs.size() == 1
                       ? new boolean[keyIndexes.length]
-                      : deletedKeys.markDeletedRows(
+                      : deletedKeys.markRemovedRows(
                           table, result.outputs().subList(1, outputs.size()));
               for (int rowIndex = 0; rowIndex < keyIndexes.length; rowIndex++) {
                 if (!isDeleted[rowIndex]) {

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 /** One search for the stored rows that have certain keys, at one load version. */
 final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys.PartitionResult> {
   /** The most rows that a node returns for a key that is not unique, over all its partitions. */
-  private static final int MAX_MATCH_COUNT = 1 << 16;
+  static final int MAX_MATCH_COUNT = 1 << 16;
 
   /**
    * What to search for.

@@ -1,27 +1,29 @@
 package dev.cohash.load;
 
+import com.google.common.collect.Sets;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.common.vector.BatchBuilder;
 import dev.cohash.load.copy.CopyBlock;
 import dev.cohash.load.copy.CopyParser;
 import dev.cohash.metadata.BatchIdentity;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,27 +32,21 @@ import org.jspecify.annotations.Nullable;
  * Not thread-safe.
  */
 public final class LoadBatch implements AutoCloseable {
-  private static final int INSERT_CHUNK_ROWS = 1 << 15;
-
   private final LoadContext context;
   private final SpoolFile spool;
+  private final BatchRows rows;
+  private final StatementKeyCheck keyCheck;
   private final ContentDigest digest = new ContentDigest();
-  private final List<DeletedKeys.Chunk> deletions = new ArrayList<>();
   private final Map<Integer, Long> readVersions = new HashMap<>();
-  private final List<SpooledChunk> chunks = new ArrayList<>();
-
-  /** Rows of consecutive INSERT statements, which would otherwise each be a chunk. */
-  private @Nullable PendingInserts pendingInserts;
-
-  private record PendingInserts(
-      Table table, ConflictAction onConflict, BatchBuilder rows, LongStream.Builder lineNumbers) {}
 
   LoadBatch(LoadContext context) {
     this.context = context;
-    this.spool = new SpoolFile(context.spoolDirectory());
+    spool = new SpoolFile(context.spoolDirectory());
+    rows = new BatchRows(spool);
+    keyCheck = new StatementKeyCheck(context, rows);
   }
 
-  /** Adds the data of a COPY statement, and returns its row count. */
+  /** Adds the data of a COPY statement, and returns the count of the rows that it does not skip. */
   public long copyRows(
       InputStream input,
       Table table,
@@ -60,8 +56,7 @@ public final class LoadBatch implements AutoCloseable {
       ZoneId timeZone,
       DateOrder dateOrder)
       throws IOException {
-    flushInserts();
-    long earlierRowCount = getRowCount();
+    List<SpooledChunk> chunks = new ArrayList<>();
     try (TaskWindow<Optional<SpooledChunk>> tasks =
         new TaskWindow<>(
             context.cpuExecutor(),
@@ -83,112 +78,92 @@ public final class LoadBatch implements AutoCloseable {
           });
       tasks.finishTasks();
     }
-    return getRowCount() - earlierRowCount;
-  }
-
-  /** Adds {@code rows}, which have all columns of {@code table}. Errors call row n line n. */
-  public void insertRows(Table table, Batch rows, ConflictAction onConflict) {
-    RowChunk chunk = createChunk(table, rows, onConflict);
-    digest.addRows(chunk);
-    appendInserts(chunk);
+    if (skipsConflicts(table, onConflict)) {
+      return keyCheck.appendNewRows(table, chunks);
+    }
+    for (SpooledChunk chunk : chunks) {
+      rows.addChunk(chunk);
+      keyCheck.recordRows(table, () -> chunk.readColumns(table.primaryKey()));
+    }
+    return chunks.stream().mapToLong(SpooledChunk::getRowCount).sum();
   }
 
   /**
-   * Adds the {@code rows} that {@code query} computed from stored rows. If they are upserts, the
-   * commit fails with SQLSTATE 40001 if a later batch may have written the same keys. The batch's
-   * digest covers the query, since a resent batch computes other rows.
+   * Adds {@code newRows}, which have all columns of {@code table}, and returns the count of those
+   * that it does not skip. Errors call row n line n.
    */
-  public void insertQueryResult(
-      Table table, Batch rows, ConflictAction onConflict, SourceQuery query) {
+  public long insertRows(Table table, Batch newRows, ConflictAction onConflict) {
+    RowChunk chunk = RowChunk.numberRows(table, onConflict, newRows);
+    digest.addRows(chunk);
+    return appendRows(chunk);
+  }
+
+  /**
+   * Like {@link #insertRows}, for the rows that {@code query} computed from stored rows. If they
+   * are upserts, the commit fails with SQLSTATE 40001 if a later batch may have written the same
+   * keys. The batch's digest covers the query, since a resent batch computes other rows.
+   */
+  public long insertQueryResult(
+      Table table, Batch newRows, ConflictAction onConflict, SourceQuery query) {
+    RowChunk chunk = RowChunk.numberRows(table, onConflict, newRows);
     if (onConflict == ConflictAction.REPLACE) {
-      if (!deletions.isEmpty()) {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "an upsert that reads stored rows is not supported after DELETE in one transaction, since it would still see the deleted rows",
-            "Commit the DELETE first.");
-      }
       readVersions.merge(table.id(), query.readVersion(), Math::min);
+      // Past the limits the query cannot have read the table, and the commit rejects a repeated
+      // key.
+      if (WriteOverlay.isWithinLimits(rows, table)) {
+        supersedeRows(table, chunk.getKeys());
+      }
     }
     digest.addStatement(table, query);
-    appendInserts(createChunk(table, rows, onConflict));
-  }
-
-  private static RowChunk createChunk(Table table, Batch rows, ConflictAction onConflict) {
-    RowChunk chunk =
-        new RowChunk(table, onConflict, rows, LongStream.rangeClosed(1, rows.rowCount()).toArray());
-    chunk.checkNotNullConstraints();
-    return chunk;
-  }
-
-  private void appendInserts(RowChunk chunk) {
-    Table table = chunk.table();
-    Batch rows = chunk.rows();
-    ConflictAction onConflict = chunk.onConflict();
-    for (int start = 0; start < rows.rowCount(); start += INSERT_CHUNK_ROWS) {
-      if (pendingInserts == null
-          || !pendingInserts.table().equals(table)
-          || pendingInserts.onConflict() != onConflict
-          || pendingInserts.rows().getRowCount() >= INSERT_CHUNK_ROWS) {
-        flushInserts();
-        pendingInserts =
-            new PendingInserts(
-                table, onConflict, new BatchBuilder(table.getColumnTypes()), LongStream.builder());
-      }
-      int end = Math.min(rows.rowCount(), start + INSERT_CHUNK_ROWS);
-      pendingInserts.rows().appendRows(rows, start, end);
-      LongStream.rangeClosed(start + 1L, end).forEach(pendingInserts.lineNumbers());
-    }
+    return appendRows(chunk);
   }
 
   /**
-   * Deletes the stored rows with the primary keys {@code keys}, and their descendants; {@code
-   * query} is as in {@link #insertQueryResult}.
+   * Deletes the rows with the primary keys {@code keys}, and the descendants to which that
+   * cascades; {@code query} is as in {@link #insertQueryResult}.
    */
   public void deleteRows(Table table, Batch keys, SourceQuery query) {
-    if (!chunks.isEmpty() || pendingInserts != null) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "DELETE after INSERT or COPY in one transaction is not supported, since it would not see their rows",
-          "Put the DELETE first, or in a transaction of its own.");
+    if (keys.rowCount() > 0) {
+      checkReferencingTablesUnwritten(table);
     }
     readVersions.merge(table.id(), query.readVersion(), Math::min);
     digest.addStatement(table, query);
-    for (int start = 0; start < keys.rowCount(); start += INSERT_CHUNK_ROWS) {
-      Batch chunk =
-          keys.selectRows(
-              IntStream.range(start, Math.min(keys.rowCount(), start + INSERT_CHUNK_ROWS))
-                  .toArray());
-      deletions.add(
-          new DeletedKeys.Chunk(
-              table, chunk.rowCount(), spool, spool.appendBytes(ByteBuffer.wrap(chunk.toBytes()))));
-    }
+    supersedeRows(table, keys);
+    rows.addDeletedKeys(table, keys);
+  }
+
+  /** Returns {@code query} as it reads the tables after the writes so far, or fails with 0A000. */
+  public QueryPlan applyWrites(QueryPlan query, Catalog catalog) {
+    return new QueryPlan(
+        new WriteOverlay(rows, catalog, query.variables()).rewritePlan(query.root()),
+        query.columns(),
+        query.readsUserTable(),
+        query.variables());
   }
 
   /** Returns once the batch is committed and on two nodes. {@code batchId} may be null. */
   public LoadResult commitBatch(@Nullable String batchId) {
-    flushInserts();
     BatchIdentity identity = batchId == null ? null : createIdentity(batchId);
     return new BatchCommitter(context, getContents(), identity).commitBatch();
   }
 
   /** Fails as {@link #commitBatch} would on a key violation, and stores nothing. */
   public void checkKeys() {
-    flushInserts();
     new BatchCommitter(context, getContents(), null).checkKeys();
   }
 
   /** Returns the number of rows added so far. */
   public long getRowCount() {
-    return getContents().getRowCount()
-        + (pendingInserts == null ? 0 : pendingInserts.rows().getRowCount());
+    return rows.countRows();
   }
 
   public boolean isEmpty() {
-    return deletions.isEmpty() && chunks.isEmpty() && pendingInserts == null;
+    return rows.getDeletions().isEmpty() && rows.countRows() == 0;
   }
 
   @Override
   public void close() {
+    keyCheck.close();
     spool.close();
   }
 
@@ -206,20 +181,55 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   BatchContents getContents() {
-    return new BatchContents(deletions, chunks, readVersions);
+    return new BatchContents(rows.getDeletions(), rows.flushChunks(), readVersions);
   }
 
-  private void flushInserts() {
-    if (pendingInserts != null) {
-      chunks.add(
-          new SpooledChunk(
-              new RowChunk(
-                  pendingInserts.table(),
-                  pendingInserts.onConflict(),
-                  pendingInserts.rows().build(),
-                  pendingInserts.lineNumbers().build().toArray()),
-              spool));
-      pendingInserts = null;
+  private long appendRows(RowChunk chunk) {
+    chunk.checkNotNullConstraints();
+    int rowCount = chunk.rows().rowCount();
+    if (skipsConflicts(chunk.table(), chunk.onConflict())) {
+      List<SpooledChunk> chunks = new ArrayList<>();
+      for (int start = 0; start < rowCount; start += BatchRows.CHUNK_ROW_COUNT) {
+        int end = Math.min(rowCount, start + BatchRows.CHUNK_ROW_COUNT);
+        chunks.add(
+            new SpooledChunk(chunk.selectRows(IntStream.range(start, end).toArray()), spool));
+      }
+      return keyCheck.appendNewRows(chunk.table(), chunks);
+    }
+    rows.appendRows(chunk);
+    keyCheck.recordRows(chunk.table(), chunk::getKeys);
+    return rowCount;
+  }
+
+  private static boolean skipsConflicts(Table table, ConflictAction onConflict) {
+    return onConflict == ConflictAction.IGNORE && !table.primaryKey().isEmpty();
+  }
+
+  private void supersedeRows(Table table, Batch keys) {
+    if (rows.countRows(table.id()) > 0) {
+      keyCheck.supersedeRows(table, keys);
+    }
+  }
+
+  /** The commit applies all deletions first, so they would miss the references in earlier rows. */
+  private void checkReferencingTablesUnwritten(Table table) {
+    Set<Integer> affectedTableIds = Sets.newHashSet(table.id());
+    for (Table other : context.metadata().getLastKnownState().catalog().tables()) {
+      for (ForeignKey key : other.foreignKeys()) {
+        if (!affectedTableIds.contains(key.referencedTableId())) {
+          continue;
+        }
+        if (rows.countRows(other.id()) > 0) {
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "DELETE from table \"%s\" is not supported after its transaction has written rows of table \"%s\", which depends on it"
+                  .formatted(table.name(), other.name()),
+              "Put the DELETE first, or commit the other writes before it.");
+        }
+        if (other.cascadesDeletes(key)) {
+          affectedTableIds.add(other.id());
+        }
+      }
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.cohash.load;
 
 import com.google.common.collect.Queues;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.MetadataService;
@@ -62,6 +64,13 @@ record LoadContext(
     Queues.drainUninterruptibly(completions, completed, 1, POLL_INTERVAL);
     completions.drainTo(completed);
     return completed;
+  }
+
+  static void checkTableUnchanged(Table table, Catalog catalog) {
+    if (!catalog.tables().contains(table)) {
+      throw createRetryableError(
+          "table \"%s\" was altered or dropped during the load".formatted(table.name()));
+    }
   }
 
   static SqlException createRetryableError(String problem) {

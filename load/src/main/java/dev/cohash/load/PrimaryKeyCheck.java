@@ -6,20 +6,21 @@ import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.KeyGroups.NumberedKeys;
+import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the primary keys of one table's rows with the stored rows and with each other. A row
- * that replaces a stored one is routed to it, and one that ON CONFLICT DO NOTHING omits to ABSENT.
+ * that replaces a stored one is routed to it, unless it has another parent.
  */
 final class PrimaryKeyCheck {
   private record ChunkKeys(long firstRowNumber, KeyFingerprints fingerprints) {}
@@ -28,19 +29,24 @@ final class PrimaryKeyCheck {
   private final TableRows rows;
   private final RowRoutes routes;
   private final Table table;
+  private final RowMover mover;
 
   /**
    * The parent key, if the primary key contains it; a row can then exist only beside its parent.
    */
   private final @Nullable ForeignKey containedParentKey;
 
-  /** The primary key, and then the columns of a {@link PlacementCheck}. */
+  /** The parent key, if an upsert may change it. */
+  private final List<Integer> changeableParentKey;
+
+  /** The primary key, and then {@link #changeableParentKey}. */
   private final List<Integer> lookupColumns;
 
   private volatile boolean mayHaveDuplicates;
 
-  PrimaryKeyCheck(RoutingState state, TableRows rows, RowRoutes routes) {
+  PrimaryKeyCheck(RoutingState state, TableRows rows, RowRoutes routes, RowMover mover) {
     this.state = state;
+    this.mover = mover;
     this.rows = rows;
     this.routes = routes;
     table = rows.getTable();
@@ -49,9 +55,14 @@ final class PrimaryKeyCheck {
                 && table.primaryKey().containsAll(parentKey.columnIndexes())
             ? parentKey
             : null;
+    changeableParentKey =
+        table
+            .findParentKey()
+            .filter(_ -> containedParentKey == null && rows.hasUpserts())
+            .map(ForeignKey::columnIndexes)
+            .orElse(List.of());
     lookupColumns =
-        Stream.concat(table.primaryKey().stream(), PlacementCheck.listColumns(rows).stream())
-            .toList();
+        Stream.concat(table.primaryKey().stream(), changeableParentKey.stream()).toList();
   }
 
   void checkKeys() {
@@ -95,7 +106,8 @@ final class PrimaryKeyCheck {
   private void checkStoredRows(NumberedKeys group) {
     long[] rowNumbers = group.rowNumbers();
     Batch keys = selectColumns(group.keys(), table.primaryKey());
-    List<Integer> placementColumns = PlacementCheck.listColumns(rows);
+    Batch parentKeys = selectColumns(group.keys(), changeableParentKey);
+    BitSet movedPositions = new BitSet();
     int[] storedPartitions =
         state
             .getLocator()
@@ -105,9 +117,10 @@ final class PrimaryKeyCheck {
                 containedParentKey == null
                     ? null
                     : Arrays.stream(rowNumbers).mapToInt(routes::getPartition).toArray(),
-                placementColumns,
-                new PlacementCheck(
-                    rows, selectColumns(group.keys(), placementColumns), rowNumbers));
+                changeableParentKey,
+                (position, stored, rowIndex) ->
+                    movedPositions.set(
+                        position, !areEqual(parentKeys.getRow(position), stored.getRow(rowIndex))));
     if (containedParentKey != null) {
       searchHomePartitions(group.keys(), containedParentKey, storedPartitions);
     }
@@ -115,13 +128,30 @@ final class PrimaryKeyCheck {
       if (storedPartitions[position] == ABSENT) {
         continue;
       }
-      if (rows.getOnConflict(rowNumbers[position]) == ConflictAction.REPLACE) {
+      if (rows.getOnConflict(rowNumbers[position]) != ConflictAction.REPLACE) {
+        throw rows.createKeyConflict(rowNumbers[position], "it already exists");
+      }
+      if (!movedPositions.get(position)) {
         // A row that was stored before its root key was split stays in the home partition.
         routes.setPartition(rowNumbers[position], storedPartitions[position]);
-      } else {
-        omitRow(rowNumbers[position], "it already exists");
       }
     }
+    mover.addMovedRows(
+        table,
+        keys.selectRows(movedPositions.stream().toArray()),
+        movedPositions.stream().map(position -> storedPartitions[position]).toArray());
+  }
+
+  private static boolean areEqual(List<@Nullable Object> first, List<@Nullable Object> second) {
+    for (int index = 0; index < first.size(); index++) {
+      if ((first.get(index) instanceof BigDecimal left
+              && second.get(index) instanceof BigDecimal right)
+          ? left.compareTo(right) != 0
+          : !Objects.equals(first.get(index), second.get(index))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Adds to {@code storedPartitions} the rows stored before their root keys were split. */
@@ -149,8 +179,7 @@ final class PrimaryKeyCheck {
     int[] partitions = routes.getPartitions(keys.firstRowNumber(), fingerprints.first().length);
     for (int rowIndex = 0; rowIndex < partitions.length && !mayHaveDuplicates; rowIndex++) {
       index.prefetchSlots(fingerprints, rowIndex);
-      if (partitions[rowIndex] != ABSENT
-          && !index.tryPutNewKey(fingerprints, rowIndex, partitions[rowIndex])) {
+      if (!index.tryPutNewKey(fingerprints, rowIndex, partitions[rowIndex])) {
         mayHaveDuplicates = true;
       }
     }
@@ -161,33 +190,11 @@ final class PrimaryKeyCheck {
     int[] partitions = routes.getPartitions(keys.firstRowNumber(), fingerprints.first().length);
     for (int rowIndex = 0; rowIndex < partitions.length; rowIndex++) {
       index.prefetchSlots(fingerprints, rowIndex);
-      if (partitions[rowIndex] != ABSENT
-          && index.putIfAbsent(fingerprints, rowIndex, partitions[rowIndex]) != ABSENT) {
-        omitRow(keys.firstRowNumber() + rowIndex, "it occurs earlier in this batch");
+      if (index.putIfAbsent(fingerprints, rowIndex, partitions[rowIndex]) != ABSENT) {
+        throw rows.createKeyConflict(
+            keys.firstRowNumber() + rowIndex, "it occurs earlier in this batch");
       }
     }
-  }
-
-  /** Omits a row whose key is taken, or fails if its statement does not allow that. */
-  private void omitRow(long rowNumber, String reason) {
-    switch (rows.getOnConflict(rowNumber)) {
-      case REPLACE ->
-          throw createViolation(
-              SqlState.CARDINALITY_VIOLATION,
-              rowNumber,
-              "ON CONFLICT DO UPDATE cannot affect a row a second time: " + reason);
-      case ERROR ->
-          throw createViolation(
-              SqlState.UNIQUE_VIOLATION,
-              rowNumber,
-              "duplicate key value violates unique constraint \"%s_pkey\": %s"
-                  .formatted(table.name(), reason));
-      default -> routes.setPartition(rowNumber, ABSENT);
-    }
-  }
-
-  private SqlException createViolation(SqlState sqlState, long rowNumber, String problem) {
-    return rows.createViolation(sqlState, rowNumber, table.primaryKey(), problem);
   }
 
   /** Returns the table's {@code columnIndexes} of rows that have the lookup columns. */

@@ -1,8 +1,6 @@
 package dev.cohash.load;
 
-import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
-
-import dev.cohash.common.catalog.Distribution;
+import com.google.common.primitives.Booleans;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -12,16 +10,16 @@ import dev.cohash.metadata.ClusterState;
 import dev.cohash.rpc.load.FindKeys;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
- * Rejects a deletion that would leave a foreign key dangling. A deletion cascades along parent
- * keys; every other foreign key restricts it, unless the referencing row is deleted too.
+ * Rejects a deletion that would leave a foreign key dangling. It cascades along the parent keys
+ * that declare ON DELETE CASCADE; every other foreign key restricts it, unless the referencing row
+ * is deleted too.
  */
 record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys deletedKeys) {
   /**
-   * Checks the references to the rows of {@code table} with {@code keys}, and to their descendants.
+   * Checks the references to the rows of {@code table} with {@code keys}, and to those deleted with
+   * them.
    */
   void checkReferences(Table table, Batch keys) {
     for (Table other : state.catalog().tables()) {
@@ -29,11 +27,14 @@ record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys delet
         if (foreignKey.referencedTableId() != table.id()) {
           continue;
         }
-        if (!isParentKey(other, foreignKey)) {
-          findRows(other, foreignKey, keys, result -> checkRowsDeleted(table, keys, other, result));
+        ReferenceSearch search =
+            new ReferenceSearch(
+                context, state, other, foreignKey, deletedKeys.listKeyOutputs(other));
+        if (!other.cascadesDeletes(foreignKey)) {
+          search.findRows(keys, result -> checkRowsDeleted(table, keys, other, result));
         } else if (isRestricted(other)) {
           List<Batch> childKeys = new ArrayList<>();
-          findRows(other, foreignKey, keys, result -> childKeys.add(result.outputs().getFirst()));
+          search.findRows(keys, result -> childKeys.add(result.outputs().getFirst()));
           if (!childKeys.isEmpty()) {
             checkReferences(
                 other, Batch.concatenateBatches(childKeys.getFirst().types(), childKeys));
@@ -44,7 +45,7 @@ record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys delet
   }
 
   /**
-   * Returns whether a foreign key other than a parent key references {@code table} or a descendant.
+   * Returns whether a restricting key references {@code table}, or a table to which it cascades.
    */
   private boolean isRestricted(Table table) {
     return state.catalog().tables().stream()
@@ -54,55 +55,20 @@ record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys delet
                     .anyMatch(
                         key ->
                             key.referencedTableId() == table.id()
-                                && (!isParentKey(other, key) || isRestricted(other))));
-  }
-
-  private void findRows(
-      Table table, ForeignKey foreignKey, Batch keys, Consumer<FindKeys.PartitionResult> consumer) {
-    KeySearch search =
-        new KeySearch(
-            context,
-            state,
-            new KeySearch.Query(
-                table, foreignKey.columnIndexes(), keys, deletedKeys.listKeyOutputs(table)),
-            result -> {
-              consumer.accept(result);
-              if (result.truncated()) {
-                throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "more than %d rows of table \"%s\" in one partition depend on the deleted rows, too many to check their foreign keys"
-                        .formatted(result.keyIndexes().length, table.name()),
-                    "Delete the rows of that table in an earlier transaction.");
-              }
-              return true;
-            });
-    int[] keyIndexes = IntStream.range(0, keys.rowCount()).toArray();
-    IntStream.range(
-            REPLICATED_PARTITION_INDEX,
-            keys.rowCount() == 0 ? REPLICATED_PARTITION_INDEX : state.catalog().partitionCount())
-        .filter(
-            index ->
-                state.manifest().getEntry(index).statistics().getTable(table.id()).rowCount() > 0)
-        .forEach(index -> search.addPartition(index, keyIndexes));
-    search.searchPartitions();
+                                && (!other.cascadesDeletes(key) || isRestricted(other))));
   }
 
   private void checkRowsDeleted(
       Table table, Batch keys, Table referencing, FindKeys.PartitionResult result) {
-    boolean[] isDeleted = deletedKeys.markDeletedRows(referencing, result.outputs());
-    for (int rowIndex = 0; rowIndex < isDeleted.length; rowIndex++) {
-      if (!isDeleted[rowIndex]) {
-        throw new SqlException(
-            SqlState.FOREIGN_KEY_VIOLATION,
-            "delete on table \"%s\" violates a foreign key constraint: key %s is still referenced from table \"%s\""
-                .formatted(
-                    table.name(), keys.getRow(result.keyIndexes()[rowIndex]), referencing.name()),
-            "Delete the referencing rows first.");
-      }
+    int rowIndex =
+        Booleans.indexOf(deletedKeys.markRemovedRows(referencing, result.outputs()), false);
+    if (rowIndex >= 0) {
+      throw new SqlException(
+          SqlState.FOREIGN_KEY_VIOLATION,
+          "delete on table \"%s\" violates a foreign key constraint: key %s is still referenced from table \"%s\""
+              .formatted(
+                  table.name(), keys.getRow(result.keyIndexes()[rowIndex]), referencing.name()),
+          "Delete the referencing rows first. To change a row, update it: it keeps the rows that reference it.");
     }
-  }
-
-  private static boolean isParentKey(Table table, ForeignKey foreignKey) {
-    return table.distribution().equals(new Distribution.Colocated(foreignKey));
   }
 }

@@ -46,9 +46,9 @@ final class RoutingState implements AutoCloseable {
   RoutingState(LoadContext context, ClusterState clusterState) {
     this.context = context;
     this.clusterState = clusterState;
-    deletedKeys = new DeletedKeys(clusterState.catalog());
-    locator = new KeyLocator(context, clusterState, deletedKeys);
     memory = new ScratchMemory(context.spoolDirectory());
+    deletedKeys = new DeletedKeys(clusterState.catalog(), memory);
+    locator = new KeyLocator(context, clusterState, deletedKeys);
     for (Table table : clusterState.catalog().tables()) {
       if (SplitKeys.supportsSplitting(table)) {
         splitters.put(table.id(), new KeySplitter(context, clusterState, table, locator));

@@ -6,10 +6,30 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.copy.RowLocation;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Rows with all columns of {@code table}, and the input line of each. */
 record RowChunk(Table table, ConflictAction onConflict, Batch rows, long[] lineNumbers) {
+  /** Returns a chunk in which row n is line n. */
+  static RowChunk numberRows(Table table, ConflictAction onConflict, Batch rows) {
+    return new RowChunk(
+        table, onConflict, rows, LongStream.rangeClosed(1, rows.rowCount()).toArray());
+  }
+
+  Batch getKeys() {
+    return rows.selectColumns(table.primaryKey());
+  }
+
+  RowChunk selectRows(int[] rowIndexes) {
+    return new RowChunk(
+        table,
+        onConflict,
+        rows.selectRows(rowIndexes),
+        Arrays.stream(rowIndexes).mapToLong(index -> lineNumbers[index]).toArray());
+  }
+
   void checkNotNullConstraints() {
     for (int columnIndex = 0; columnIndex < table.columns().size(); columnIndex++) {
       boolean[] nulls = rows.columns().get(columnIndex).nulls();
@@ -27,6 +47,31 @@ record RowChunk(Table table, ConflictAction onConflict, Batch rows, long[] lineN
         }
       }
     }
+  }
+
+  /** Returns the error for a row whose primary key is taken, for {@code reason}. */
+  SqlException createKeyConflict(int rowIndex, String reason) {
+    return switch (onConflict) {
+      case REPLACE ->
+          createViolation(
+              SqlState.CARDINALITY_VIOLATION,
+              rowIndex,
+              table.primaryKey(),
+              "a statement cannot update a row a second time: " + reason);
+      case ERROR ->
+          createViolation(
+              SqlState.UNIQUE_VIOLATION,
+              rowIndex,
+              table.primaryKey(),
+              "duplicate key value violates unique constraint \"%s_pkey\": %s"
+                  .formatted(table.name(), reason));
+      case IGNORE ->
+          createViolation(
+              SqlState.SERIALIZATION_FAILURE,
+              rowIndex,
+              table.primaryKey(),
+              "could not serialize access: a concurrent batch inserted the key after ON CONFLICT DO NOTHING had counted the row; nothing was loaded");
+    };
   }
 
   SqlException createViolation(

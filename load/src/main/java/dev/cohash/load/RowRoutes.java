@@ -37,6 +37,12 @@ final class RowRoutes {
         values, 0, partitions, JAVA_INT_UNALIGNED, firstRowNumber * Integer.BYTES, values.length);
   }
 
+  void setPartitions(long[] rowNumbers, int[] values) {
+    for (int position = 0; position < values.length; position++) {
+      setPartition(rowNumbers[position], values[position]);
+    }
+  }
+
   /** Returns 1 for each row whose parent is new, and 0 for the others. */
   byte[] getNewParentFlags(long firstRowNumber, int rowCount) {
     return newParentFlags.asSlice(firstRowNumber, rowCount).toArray(ValueLayout.JAVA_BYTE);

@@ -65,6 +65,10 @@ final class SpooledChunk {
         .sum();
   }
 
+  long estimateByteCount() {
+    return estimateByteCount(IntStream.range(0, table.columns().size()).boxed().toList());
+  }
+
   Batch readColumns(List<Integer> columnIndexes) {
     List<DataType> types = columnIndexes.stream().map(table.getColumnTypes()::get).toList();
     List<Vector> columns = new ArrayList<>();

@@ -20,8 +20,10 @@ final class TableRouter {
   private final TableRows rows;
   private final Table table;
   private final RowRoutes routes;
+  private final RowMover mover;
 
-  TableRouter(RoutingState state, TableRows rows) {
+  TableRouter(RoutingState state, TableRows rows, RowMover mover) {
+    this.mover = mover;
     this.state = state;
     this.rows = rows;
     this.table = rows.getTable();
@@ -39,7 +41,7 @@ final class TableRouter {
         },
         _ -> {});
     if (!table.primaryKey().isEmpty()) {
-      new PrimaryKeyCheck(state, rows, routes).checkKeys();
+      new PrimaryKeyCheck(state, rows, routes, mover).checkKeys();
     }
     for (ForeignKey foreignKey : table.foreignKeys()) {
       if (!table.distribution().equals(new Distribution.Colocated(foreignKey))) {

@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import com.google.common.collect.Streams;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -22,10 +23,11 @@ final class TableRows {
   private final long[] firstRowNumbers;
 
   /** Selects the chunks of {@code table} among {@code allChunks}. */
-  TableRows(LoadContext context, Table table, List<SpooledChunk> allChunks) {
+  TableRows(LoadContext context, Table table, Iterable<SpooledChunk> allChunks) {
     this.context = context;
     this.table = table;
-    chunks = allChunks.stream().filter(chunk -> chunk.getTable().id() == table.id()).toList();
+    chunks =
+        Streams.stream(allChunks).filter(chunk -> chunk.getTable().id() == table.id()).toList();
     firstRowNumbers = new long[chunks.size() + 1];
     for (int index = 0; index < chunks.size(); index++) {
       firstRowNumbers[index + 1] = firstRowNumbers[index] + chunks.get(index).getRowCount();
@@ -71,12 +73,19 @@ final class TableRows {
 
   SqlException createViolation(
       SqlState sqlState, long rowNumber, List<Integer> columnIndexes, String problem) {
+    return readRow(rowNumber).createViolation(sqlState, 0, columnIndexes, problem);
+  }
+
+  SqlException createKeyConflict(long rowNumber, String reason) {
+    return readRow(rowNumber).createKeyConflict(0, reason);
+  }
+
+  private RowChunk readRow(long rowNumber) {
     int chunkIndex = findChunkIndex(rowNumber);
-    int rowIndex = (int) (rowNumber - firstRowNumbers[chunkIndex]);
     return chunks
         .get(chunkIndex)
         .readChunk()
-        .createViolation(sqlState, rowIndex, columnIndexes, problem);
+        .selectRows(new int[] {(int) (rowNumber - firstRowNumbers[chunkIndex])});
   }
 
   private int findChunkIndex(long rowNumber) {

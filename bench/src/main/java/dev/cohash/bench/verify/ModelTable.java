@@ -19,19 +19,19 @@ enum ModelTable {
       "tenant, number, contact_index, score",
       """
       tenant text, number bigint, contact_index bigint, score bigint,
-        PRIMARY KEY (tenant, number, contact_index)) COLOCATE WITH @accounts (tenant, number)""",
+        PRIMARY KEY (tenant, number, contact_index)) COLOCATE WITH @accounts (tenant, number) ON DELETE CASCADE""",
       3),
   INVOICES(
       "invoice_id, tenant, number, category, amount",
       """
       invoice_id text PRIMARY KEY, tenant text, number bigint, category text, amount bigint)
-        COLOCATE WITH @accounts (tenant, number)""",
+        COLOCATE WITH @accounts (tenant, number) ON DELETE CASCADE""",
       1),
   LINES(
       "invoice_id, line_number, quantity",
       """
       invoice_id text, line_number bigint, quantity bigint, PRIMARY KEY (invoice_id, line_number))
-        COLOCATE WITH @invoices (invoice_id)""",
+        COLOCATE WITH @invoices (invoice_id) ON DELETE CASCADE""",
       2),
   /** Unlike those of ACCOUNTS, its keys can be split. */
   SELLERS(
@@ -40,13 +40,13 @@ enum ModelTable {
       1),
   SALES(
       "sale_id, seller_id, amount",
-      "sale_id text PRIMARY KEY, seller_id text, amount bigint) COLOCATE WITH @sellers (seller_id)",
+      "sale_id text PRIMARY KEY, seller_id text, amount bigint) COLOCATE WITH @sellers (seller_id) ON DELETE CASCADE",
       1),
   ITEMS(
       "sale_id, item_number, quantity",
       """
       sale_id text, item_number bigint, quantity bigint, PRIMARY KEY (sale_id, item_number))
-        COLOCATE WITH @sales (sale_id)""",
+        COLOCATE WITH @sales (sale_id) ON DELETE CASCADE""",
       2),
   /** Has no primary key, so a batch that is applied twice shows. */
   EVENTS("batch_index, value", "batch_index bigint, value bigint) DISTRIBUTED BY (value)", 0);

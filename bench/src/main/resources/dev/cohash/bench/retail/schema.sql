@@ -33,7 +33,7 @@ CREATE TABLE orders (
   order_date date NOT NULL,
   channel text NOT NULL,
   status text NOT NULL
-) COLOCATE WITH customers (customer_id);
+) COLOCATE WITH customers (customer_id) ON DELETE CASCADE;
 
 CREATE TABLE line_items (
   order_id bigint NOT NULL REFERENCES orders (order_id),
@@ -45,7 +45,7 @@ CREATE TABLE line_items (
   discount numeric(3,2) NOT NULL,
   amount numeric(12,2) NOT NULL,
   PRIMARY KEY (order_id, line_number)
-) COLOCATE WITH orders (order_id);
+) COLOCATE WITH orders (order_id) ON DELETE CASCADE;
 
 CREATE TABLE returns (
   order_id bigint NOT NULL REFERENCES orders (order_id),
@@ -54,4 +54,4 @@ CREATE TABLE returns (
   reason text NOT NULL,
   refund_amount numeric(12,2) NOT NULL,
   PRIMARY KEY (order_id, line_number)
-) COLOCATE WITH orders (order_id);
+) COLOCATE WITH orders (order_id) ON DELETE CASCADE;

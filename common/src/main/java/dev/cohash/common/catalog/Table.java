@@ -2,6 +2,7 @@ package dev.cohash.common.catalog;
 
 import dev.cohash.common.type.DataType;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param foreignKeys every enforced reference, including the parent key of a colocated table
  * @param splitThreshold of a root table, the number of rows in one child table at which a key is
  *     split, or {@link #SPLITTING_DISABLED}; null to derive it from the mean partition size
+ * @param onParentDelete applies to the parent key only; every other foreign key restricts
  */
 public record Table(
     int id,
@@ -22,8 +24,29 @@ public record Table(
     List<Integer> primaryKey,
     List<ForeignKey> foreignKeys,
     Distribution distribution,
-    @Nullable Long splitThreshold) {
+    @Nullable Long splitThreshold,
+    DeleteAction onParentDelete) {
   public static final long SPLITTING_DISABLED = Long.MAX_VALUE;
+
+  /** {@code onParentDelete} is null in metadata that was stored when every deletion cascaded. */
+  public Table(
+      int id,
+      String name,
+      List<Column> columns,
+      List<Integer> primaryKey,
+      List<ForeignKey> foreignKeys,
+      Distribution distribution,
+      @Nullable Long splitThreshold,
+      @Nullable DeleteAction onParentDelete) {
+    this.id = id;
+    this.name = name;
+    this.columns = columns;
+    this.primaryKey = primaryKey;
+    this.foreignKeys = foreignKeys;
+    this.distribution = distribution;
+    this.splitThreshold = splitThreshold;
+    this.onParentDelete = onParentDelete == null ? DeleteAction.CASCADE : onParentDelete;
+  }
 
   public Table(
       int id,
@@ -32,11 +55,30 @@ public record Table(
       List<Integer> primaryKey,
       List<ForeignKey> foreignKeys,
       Distribution distribution) {
-    this(id, name, columns, primaryKey, foreignKeys, distribution, null);
+    this(id, name, columns, primaryKey, foreignKeys, distribution, null, DeleteAction.RESTRICT);
   }
 
   public Table withId(int newId) {
-    return new Table(newId, name, columns, primaryKey, foreignKeys, distribution, splitThreshold);
+    return new Table(
+        newId,
+        name,
+        columns,
+        primaryKey,
+        foreignKeys,
+        distribution,
+        splitThreshold,
+        onParentDelete);
+  }
+
+  public Optional<ForeignKey> findParentKey() {
+    return distribution instanceof Distribution.Colocated(ForeignKey parentKey)
+        ? Optional.of(parentKey)
+        : Optional.empty();
+  }
+
+  /** Returns whether deleting the row that {@code key} references deletes the referencing rows. */
+  public boolean cascadesDeletes(ForeignKey key) {
+    return onParentDelete == DeleteAction.CASCADE && findParentKey().equals(Optional.of(key));
   }
 
   public boolean isReplicated() {

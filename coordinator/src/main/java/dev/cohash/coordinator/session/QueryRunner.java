@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
@@ -23,6 +24,7 @@ import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +39,21 @@ final class QueryRunner {
   private final SessionServices services;
   private final SessionSettings settings;
   private final String user;
+
+  /** Makes a query see the uncommitted writes of the session. */
+  private final BiFunction<QueryPlan, Catalog, QueryPlan> writeOverlay;
+
   private String statementSql = "";
   private long statementReceiptNanos;
   private volatile boolean cancelled;
   private volatile @Nullable DispatchedQuery runningQuery;
 
-  QueryRunner(SessionServices services, SessionSettings settings, String user) {
+  QueryRunner(
+      SessionServices services,
+      SessionSettings settings,
+      String user,
+      BiFunction<QueryPlan, Catalog, QueryPlan> writeOverlay) {
+    this.writeOverlay = writeOverlay;
     this.services = services;
     this.settings = settings;
     this.user = user;
@@ -147,7 +158,10 @@ final class QueryRunner {
 
   private QueryPlan planQuery(QueryPlan query, ClusterState state, long deadlineNanos) {
     return Planner.planQuery(
-        query, state.catalog(), state.manifest(), () -> checkPlanning(deadlineNanos));
+        writeOverlay.apply(query, state.catalog()),
+        state.catalog(),
+        state.manifest(),
+        () -> checkPlanning(deadlineNanos));
   }
 
   private void checkPlanning(long deadlineNanos) {

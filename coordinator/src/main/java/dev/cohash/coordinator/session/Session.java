@@ -1,10 +1,12 @@
 package dev.cohash.coordinator.session;
 
 import dev.cohash.common.catalog.AccessLevel;
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Literal;
+import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
@@ -79,7 +81,7 @@ public final class Session implements ClientSession {
             noticeListener.accept(notice);
           }
         };
-    queryRunner = new QueryRunner(services, settings, user);
+    queryRunner = new QueryRunner(services, settings, user, this::applyWrites);
     transaction =
         new Transaction(
             settings,
@@ -150,6 +152,10 @@ public final class Session implements ClientSession {
           .checkAccess(AccessLevel.LOADER, "COMMIT of a load");
     }
     return services.monitoring().getBatchLog().commitBatch(user, batch, batchId);
+  }
+
+  private QueryPlan applyWrites(QueryPlan query, Catalog catalog) {
+    return transaction.applyWrites(query, catalog);
   }
 
   private RoleManager resolveRole(StateRead read) {

@@ -208,19 +208,17 @@ final class StatementExecutor {
   private StatementResult insertRows(Statement.Insert insert, Execution execution) {
     checkWritable(AccessLevel.LOADER, "INSERT", execution);
     Answer source = queryRunner.runExactQuery(insert.source(), execution.read());
-    if (source.label() != null) {
-      transaction
-          .getBatch()
-          .insertQueryResult(
-              insert.table(),
-              source.rows(),
-              insert.onConflict(),
-              new SourceQuery(
-                  execution.text().get(), insert.source(), source.label().loadVersion()));
-    } else {
-      transaction.getBatch().insertRows(insert.table(), source.rows(), insert.onConflict());
-    }
-    return new Command("INSERT 0 " + source.rows().rowCount());
+    LoadBatch batch = transaction.getBatch();
+    long rowCount =
+        source.label() == null
+            ? batch.insertRows(insert.table(), source.rows(), insert.onConflict())
+            : batch.insertQueryResult(
+                insert.table(),
+                source.rows(),
+                insert.onConflict(),
+                new SourceQuery(
+                    execution.text().get(), insert.source(), source.label().loadVersion()));
+    return new Command("INSERT 0 " + rowCount);
   }
 
   private StatementResult deleteRows(Statement.Delete delete, Execution execution) {

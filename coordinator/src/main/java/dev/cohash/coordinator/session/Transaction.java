@@ -1,7 +1,9 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadResult;
 import dev.cohash.pgwire.ClientSession.TransactionStatus;
@@ -89,6 +91,11 @@ final class Transaction {
       batch = batchFactory.get();
     }
     return batch;
+  }
+
+  /** Returns {@code query} as it reads the tables after the transaction's writes. */
+  QueryPlan applyWrites(QueryPlan query, Catalog catalog) {
+    return batch == null ? query : batch.applyWrites(query, catalog);
   }
 
   void recordCatalogChange() {

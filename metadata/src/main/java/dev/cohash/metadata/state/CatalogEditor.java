@@ -248,6 +248,7 @@ final class CatalogEditor {
         table.primaryKey(),
         foreignKeys,
         table.distribution(),
-        table.splitThreshold());
+        table.splitThreshold(),
+        table.onParentDelete());
   }
 }

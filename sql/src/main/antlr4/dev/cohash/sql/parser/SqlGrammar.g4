@@ -57,11 +57,12 @@ tableElement : columnDefinition | (CONSTRAINT name)? tableConstraint;
 columnDefinition : name typeName ((CONSTRAINT name)? columnConstraint)*;
 columnConstraint : NOT NULL | DEFAULT? NULL | PRIMARY KEY | reference;
 tableConstraint : PRIMARY KEY nameList | FOREIGN KEY nameList reference;
-reference : REFERENCES qualifiedName nameList?;
+reference : REFERENCES qualifiedName nameList? onDelete?;
+onDelete : ON DELETE (CASCADE | RESTRICT | NO ACTION);
 distribution
     : DISTRIBUTED REPLICATED
     | DISTRIBUTED BY nameList (WITH '(' name '=' optionValue ')')?
-    | COLOCATE WITH qualifiedName nameList
+    | COLOCATE WITH qualifiedName nameList onDelete?
     ;
 
 roleOption : LOGIN | ENCRYPTED? PASSWORD string | ACCESS name;
@@ -228,6 +229,7 @@ unreservedKeyword
     | TEMP | TEMPORARY | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNCOMMITTED
     | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR
     | ZONE | ACCEPT | LOST | PARTITIONS
+    | ACTION | NO | RENAME | TRUNCATE
     ;
 
 reservedKeyword

@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
@@ -24,6 +25,7 @@ import dev.cohash.sql.system.Definitions;
 import dev.cohash.sql.type.PseudoTypes;
 import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -65,7 +67,8 @@ final class TableBinder {
             primaryKey,
             List.copyOf(foreignKeys),
             distribution,
-            bindSplitThreshold(create));
+            bindSplitThreshold(create),
+            bindDeleteAction(draft, create, distribution));
     checkReplicatedReferences(table);
     List<String> notices =
         create.distribution() != null || catalog.findTable(name).isPresent()
@@ -254,16 +257,44 @@ final class TableBinder {
   }
 
   private Distribution bindParentKey(Table table, Command.ColocateWith clause) {
-    ForeignKey parentKey =
-        bindForeignKey(
-            table, new Command.References(clause.columnNames(), clause.parent(), List.of()));
+    ForeignKey parentKey = bindForeignKey(table, clause.parentKey());
     if (!isPartitioned(parentKey)) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
-          "cannot colocate with table \"%s\", which is replicated".formatted(clause.parent()),
+          "cannot colocate with table \"%s\", which is replicated"
+              .formatted(clause.parentKey().table()),
           "Every table joins locally with a replicated one. Use DISTRIBUTED BY (columns).");
     }
     return new Distribution.Colocated(parentKey);
+  }
+
+  /** The parent key may be declared both as a constraint and by COLOCATE WITH. */
+  private DeleteAction bindDeleteAction(
+      Table table, Command.CreateTable create, Distribution distribution) {
+    List<Command.References> declarations =
+        Lists.newArrayList(Iterables.filter(create.constraints(), Command.References.class));
+    if (create.distribution() instanceof Command.ColocateWith clause) {
+      declarations.add(clause.parentKey());
+    }
+    Set<DeleteAction> actions = EnumSet.noneOf(DeleteAction.class);
+    for (Command.References references : declarations) {
+      DeleteAction action = references.onDelete();
+      if (action != null
+          && distribution.equals(new Distribution.Colocated(bindForeignKey(table, references)))) {
+        actions.add(action);
+      } else if (action == DeleteAction.CASCADE) {
+        throw createUnsupportedError(
+            "ON DELETE CASCADE on the foreign key to table \"%s\"".formatted(references.table()),
+            "Only the key by which a table is colocated with its parent can cascade.");
+      }
+    }
+    if (actions.size() > 1) {
+      throw createError(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "the parent key of table \"%s\" has conflicting ON DELETE actions",
+          table.name());
+    }
+    return actions.contains(DeleteAction.CASCADE) ? DeleteAction.CASCADE : DeleteAction.RESTRICT;
   }
 
   /** The default is never replication, which would copy a large table to every node. */

@@ -8,6 +8,7 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
@@ -202,7 +203,11 @@ final class CommandBuilder {
                         : Map.of(readName(clause.name()), readOptionValue(clause.optionValue())));
             default ->
                 new Command.ColocateWith(
-                    readQualifiedName(clause.qualifiedName()), readNames(clause.nameList()));
+                    new Command.References(
+                        readNames(clause.nameList()),
+                        readQualifiedName(clause.qualifiedName()),
+                        List.of(),
+                        readDeleteAction(clause.onDelete())));
           };
     }
     return new Command.CreateTable(
@@ -244,7 +249,16 @@ final class CommandBuilder {
         : new Command.References(
             columnNames,
             readQualifiedName(reference.qualifiedName()),
-            readNames(reference.nameList()));
+            readNames(reference.nameList()),
+            readDeleteAction(reference.onDelete()));
+  }
+
+  private static @Nullable DeleteAction readDeleteAction(
+      SqlGrammar.@Nullable OnDeleteContext clause) {
+    if (clause == null) {
+      return null;
+    }
+    return clause.CASCADE() == null ? DeleteAction.RESTRICT : DeleteAction.CASCADE;
   }
 
   private static Statement buildSet(SqlGrammar.SetContext set) {

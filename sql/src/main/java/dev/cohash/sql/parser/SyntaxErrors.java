@@ -104,6 +104,10 @@ final class SyntaxErrors {
     if (first.equals("ALTER")) {
       return "ALTER TABLE ... " + last;
     }
+    if (first.equals("CREATE")
+        && Set.of("ON UPDATE", "DELETE SET").contains(previous + " " + last)) {
+      return "a referential action other than ON DELETE CASCADE, RESTRICT or NO ACTION";
+    }
     if (first.equals("COPY") && (previous.equals("FROM") || previous.equals("TO"))) {
       return "COPY with a file or program on the server (use STDIN, STDOUT or psql's \\copy)";
     }

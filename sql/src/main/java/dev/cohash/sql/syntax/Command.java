@@ -1,5 +1,6 @@
 package dev.cohash.sql.syntax;
 
+import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.sql.Statement;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,12 @@ public sealed interface Command {
 
   record PrimaryKey(List<String> columnNames) implements Constraint {}
 
-  record References(List<String> columnNames, QualifiedName table, List<String> referencedNames)
+  /** {@code onDelete} is null if the constraint has no ON DELETE clause. */
+  record References(
+      List<String> columnNames,
+      QualifiedName table,
+      List<String> referencedNames,
+      @Nullable DeleteAction onDelete)
       implements Constraint {}
 
   sealed interface DistributionClause {}
@@ -73,8 +79,7 @@ public sealed interface Command {
   record DistributedBy(List<String> columnNames, Map<String, String> options)
       implements DistributionClause {}
 
-  record ColocateWith(QualifiedName parent, List<String> columnNames)
-      implements DistributionClause {}
+  record ColocateWith(References parentKey) implements DistributionClause {}
 
   record AddColumn(QualifiedName table, ColumnDefinition column, boolean ifNotExists)
       implements Command {}

@@ -1,5 +1,6 @@
 package dev.cohash.sql.system;
 
+import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,16 @@ public record Constraint(
     String columns = Definitions.listColumns(table, columnIndexes);
     return referencedTable == null
         ? "PRIMARY KEY " + columns
-        : "FOREIGN KEY %s REFERENCES %s%s"
+        : "FOREIGN KEY %s REFERENCES %s%s%s"
             .formatted(
                 columns,
                 Definitions.quoteName(referencedTable.name()),
-                Definitions.listColumns(referencedTable, referencedTable.primaryKey()));
+                Definitions.listColumns(referencedTable, referencedTable.primaryKey()),
+                cascadesDeletes() ? " ON DELETE CASCADE" : "");
+  }
+
+  boolean cascadesDeletes() {
+    return referencedTable != null
+        && table.cascadesDeletes(new ForeignKey(columnIndexes, referencedTable.id()));
   }
 }

@@ -29,10 +29,11 @@ public final class Definitions {
       case Distribution.Hashed hashed ->
           "DISTRIBUTED BY " + listColumns(table, hashed.columnIndexes()) + describeOptions(table);
       case Distribution.Colocated(ForeignKey key) ->
-          "COLOCATE WITH %s %s"
+          "COLOCATE WITH %s %s%s"
               .formatted(
                   quoteName(catalog.getTable(key.referencedTableId()).name()),
-                  listColumns(table, key.columnIndexes()));
+                  listColumns(table, key.columnIndexes()),
+                  table.cascadesDeletes(key) ? " ON DELETE CASCADE" : "");
     };
   }
 

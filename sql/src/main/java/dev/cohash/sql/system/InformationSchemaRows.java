@@ -124,6 +124,7 @@ final class InformationSchemaRows {
     return new Row()
         .setValue("constraint_name", constraint.name())
         .setValue("table_name", constraint.table().name())
+        .setValue("delete_rule", constraint.cascadesDeletes() ? "CASCADE" : null)
         .setValue("constraint_type", referenced == null ? "PRIMARY KEY" : "FOREIGN KEY")
         .setValue(
             "unique_constraint_name",

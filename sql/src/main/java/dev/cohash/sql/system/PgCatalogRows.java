@@ -136,7 +136,8 @@ final class PgCatalogRows {
             .setValue("conindid", SystemCatalog.getIndexOid(referenced))
             .setValue("confrelid", SystemCatalog.getTableOid(referenced))
             .setValue("confkey", getColumnNumbers(referenced.primaryKey()))
-            .setValue("confupdtype confdeltype", "a")
+            .setValue("confupdtype", "a")
+            .setValue("confdeltype", constraint.cascadesDeletes() ? "c" : "a")
             .setValue("confmatchtype", "s");
   }
 

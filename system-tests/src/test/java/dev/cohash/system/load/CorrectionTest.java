@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -61,9 +63,9 @@ class CorrectionTest {
         CREATE TABLE products (sku text PRIMARY KEY, category text) DISTRIBUTED REPLICATED;
         CREATE TABLE customers (customer_id bigint PRIMARY KEY, segment text) DISTRIBUTED BY (customer_id);
         CREATE TABLE orders (order_id bigint PRIMARY KEY, customer_id bigint REFERENCES customers (customer_id), status text)
-          COLOCATE WITH customers (customer_id);
+          COLOCATE WITH customers (customer_id) ON DELETE CASCADE;
         CREATE TABLE lines (order_id bigint REFERENCES orders (order_id), position integer, sku text REFERENCES products (sku),
-          amount integer, PRIMARY KEY (order_id, position)) COLOCATE WITH orders (order_id);
+          amount integer, PRIMARY KEY (order_id, position)) COLOCATE WITH orders (order_id) ON DELETE CASCADE;
         CREATE TABLE disputes (dispute_id bigint PRIMARY KEY, order_id bigint REFERENCES orders (order_id)) DISTRIBUTED BY (dispute_id);
         BEGIN;
         INSERT INTO products VALUES ('a', 'food'), ('b', 'toys'), ('c', 'toys');
@@ -100,15 +102,63 @@ class CorrectionTest {
   }
 
   @Test
-  void rejectsAnUpsertThatMovesARowOrRepeatsAKey() throws SQLException {
-    for (String row : List.of("(10, 2, 'moved')", "(10, NULL, 'moved')", "(30, 1, 'moved')")) {
-      assertSqlState("0A000", () -> execute(connection, UPSERT_ORDER.formatted(row)))
-          .hasMessageContaining("cannot change its parent");
-    }
+  void rejectsAnUpsertThatRepeatsAKey() throws SQLException {
     assertSqlState(
         "21000", () -> execute(connection, UPSERT_ORDER.formatted("(10, 1, 'x'), (10, 1, 'y')")));
 
     assertThat(sumAmounts("status")).containsExactly("open 31");
+  }
+
+  @Test
+  void movesARowToAnotherParentWithItsDescendants() throws SQLException {
+    execute(connection, "INSERT INTO disputes VALUES (1, 10)");
+    execute(
+        connection,
+        UPSERT_ORDER.formatted("(10, 2, 'moved'), (20, NULL, 'moved'), (30, 3, 'moved')"));
+    assertThat(sumAmounts("concat(customer_id, ' ', status)"))
+        .containsExactly(" moved 8", "1 open 4", "2 moved 3", "3 moved 16");
+    assertSqlState("23503", () -> execute(connection, UPSERT_ORDER.formatted("(10, 99, 'moved')")));
+    execute(connection, "DELETE FROM customers WHERE customer_id = 1");
+    assertThat(sumAmounts("status")).containsExactly("moved 27");
+  }
+
+  @Test
+  void combinesAMoveWithWritesToTheDescendants() throws SQLException {
+    String move = UPSERT_ORDER.formatted("(10, 3, 'moved')");
+    assertSqlState(
+        "23505", () -> execute(connection, move + "; INSERT INTO lines VALUES (10, 1, 'a', 1)"));
+    execute(
+        connection,
+        "DELETE FROM lines WHERE order_id = 10 AND position = 1; %s; %s"
+            .formatted(move, UPSERT_LINE.formatted("(10, 2, 'a', 32), (10, 3, 'a', 64)")));
+    assertThat(sumAmounts("concat(customer_id, ' ', status)"))
+        .containsExactly(" open 16", "1 open 4", "2 open 8", "3 moved 96");
+  }
+
+  @Test
+  void losesNoLineOfAnOrderThatMovesMeanwhile() throws InterruptedException, SQLException {
+    int stepCount = 15;
+    List<IntFunction<String>> writers =
+        List.of(
+            step -> UPSERT_ORDER.formatted("(10, %d, 'moved')".formatted(1 + step % 3)),
+            step -> "INSERT INTO lines VALUES (10, %d, 'a', 100)".formatted(3 + step),
+            step -> UPSERT_LINE.formatted("(10, 1, 'a', %d)".formatted(step + 1)));
+    try (ExecutorService executor = Executors.newFixedThreadPool(writers.size())) {
+      List<Callable<Integer>> tasks = new ArrayList<>();
+      for (IntFunction<String> writer : writers) {
+        tasks.add(
+            () -> {
+              try (Connection other = cluster.openConnection()) {
+                for (int step = 0; step < stepCount; step++) {
+                  execute(other, writer.apply(step));
+                }
+              }
+              return stepCount;
+            });
+      }
+      assertThat(executor.invokeAll(tasks)).extracting(Future::resultNow).containsOnly(stepCount);
+    }
+    assertThat(sumAmounts("status")).containsExactly("moved " + (101 * stepCount + 2), "open 28");
   }
 
   @Test
@@ -152,7 +202,8 @@ class CorrectionTest {
                 "DELETE FROM customers WHERE customer_id = 1; INSERT INTO lines VALUES (11, 2, 'a', 1)"));
     assertSqlState(
         "0A000",
-        () -> execute(connection, "INSERT INTO lines VALUES (11, 2, 'a', 1); DELETE FROM lines"));
+        () ->
+            execute(connection, "INSERT INTO lines VALUES (11, 2, 'a', 1); DELETE FROM customers"));
 
     assertThat(sumAmounts("status")).containsExactly("open 31");
   }
@@ -335,7 +386,7 @@ class CorrectionTest {
           execute(writer, sql);
           commitCount++;
         } catch (SQLException e) {
-          assertThat(e.getSQLState()).as(e.getMessage()).isIn("23503", "0A000", "40001");
+          assertThat(e.getSQLState()).as(e.getMessage()).isIn("23503", "40001");
         }
       }
     }

@@ -199,7 +199,7 @@ class KeySplittingTest {
         """
         CREATE TABLE customers (customer_id bigint PRIMARY KEY, segment text) DISTRIBUTED BY (customer_id) %s;
         CREATE TABLE orders (customer_id bigint REFERENCES customers (customer_id), order_number integer,
-          amount integer, PRIMARY KEY (customer_id, order_number)) COLOCATE WITH customers (customer_id);
+          amount integer, PRIMARY KEY (customer_id, order_number)) COLOCATE WITH customers (customer_id) ON DELETE CASCADE;
         INSERT INTO customers VALUES %s"""
             .formatted(
                 options,

@@ -92,7 +92,9 @@ final class SyntheticTable {
 
   /** Adds the foreign key by which this table is co-located with {@code parent}. */
   SyntheticTable addParentKey(SyntheticTable parent, int nullPercent, String... columnNames) {
-    distribution = "COLOCATE WITH %s (%s)".formatted(parent.name, String.join(", ", columnNames));
+    distribution =
+        "COLOCATE WITH %s (%s) ON DELETE CASCADE"
+            .formatted(parent.name, String.join(", ", columnNames));
     return addReference(parent, nullPercent, columnNames);
   }
 

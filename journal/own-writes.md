@@ -1,0 +1,47 @@
+# A transaction's own writes, moves and cascades
+
+## Problem
+
+Three writes silently did something else.
+
+1. `BEGIN; DELETE FROM stage; INSERT INTO stage ...; INSERT INTO final SELECT * FROM stage; COMMIT` filled `final` with the
+   old rows, because every query read only the committed version. It was documented, and still a wrong result.
+2. An order could not change its customer. The error advised deleting and inserting it, and the deletion cascaded to its lines
+   although no table had declared that.
+3. `ON CONFLICT DO NOTHING` reported the rows that it was given, because conflicts were found only at `COMMIT`.
+
+## Reading one's own writes
+
+| Option | Verdict |
+|---|---|
+| Refuse every read of a written table | Correct and ten lines, but psycopg and JDBC put all statements in one transaction, so a loop of partial upserts, which worked, would fail at its second statement. Not built. |
+| Stage the batch so far, and let nodes apply it to a private snapshot | No size limit and local joins, but each read after a write costs a routing, a staging and an application, and foreign keys could no longer wait for `COMMIT`. Not built. |
+| Rewrite each scan to `(stored rows, minus deleted and replaced keys) UNION ALL (rows of the batch)` | Chosen. The planner and the estimator see ordinary SQL, and the rows travel as those of a temporary table do, with the same limits. Past them the statement is refused. |
+
+The rewrite (`WriteOverlay`) runs on the bound plan just before planning, so views, subqueries and `CREATE TEMP TABLE AS` need
+no code of their own. It must not run in the binder: the digest of a batch covers the rows that a plan embeds, and the keys that
+a resent `DELETE` finds differ from those of the first attempt.
+
+A batch still has one net effect: deletions first, then at most one row per key. A later statement that changes a row of the
+batch therefore removes that row (`StatementKeyCheck.supersedeRows`). The commit then no longer sees it, so its duplicate key is
+checked at that moment. Without that check, inserting a duplicate and deleting it would delete the stored row.
+
+One order cannot be expressed: a `DELETE` after rows were written to a table that references the deleted one. Applying the
+deletion first would cascade to an order that the transaction had already moved elsewhere, and lose its lines. That is refused.
+
+## Moving a row
+
+`RowMover` turns a move into writes that storage already had: the key is deleted in its old partition, which removes the
+descendants there, and the descendants are read from that partition and join the batch as insertions. Storage, deltas and the
+commit did not change. The carried rows are part of the route digest, and every table below the moved one counts as removing
+rows, so a line that another batch adds or changes meanwhile makes the commit read them again.
+
+Restricting parent keys exposed a limit: a node returned at most 65,536 referencing rows, so deleting a month of lines and then
+their orders would have failed. `ReferenceSearch` now asks a truncated partition again with half the keys.
+
+## The count of DO NOTHING
+
+The statement now looks its keys up and keeps only the new rows, so a bulk `ON_CONFLICT nothing` looks up its new keys twice. If
+another batch commits one of those keys first, the reported count has become wrong. Skipping the row anyway would tell two
+clients that each inserted it, which breaks the common use as a claim, so the commit fails with the retryable `40001`.
+PostgreSQL blocks the second writer instead; Cohash holds no locks.

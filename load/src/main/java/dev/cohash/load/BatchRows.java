@@ -1,0 +1,133 @@
+package dev.cohash.load;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.ImmutableLongArray;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.BatchBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The rows and deleted keys that the statements of a batch have added so far. Not thread-safe. */
+final class BatchRows {
+  static final int CHUNK_ROW_COUNT = 1 << 15;
+
+  /** Rows of consecutive statements, which would otherwise each be a chunk. */
+  private record Buffer(
+      Table table,
+      ConflictAction onConflict,
+      BatchBuilder rows,
+      ImmutableLongArray.Builder lineNumbers) {
+    RowChunk buildChunk() {
+      return new RowChunk(table, onConflict, rows.build(), lineNumbers.build().toArray());
+    }
+  }
+
+  private final SpoolFile spool;
+  private final List<DeletedKeys.Chunk> deletions = new ArrayList<>();
+  private final ListMultimap<Integer, SpooledChunk> chunksByTableId =
+      MultimapBuilder.treeKeys().arrayListValues().build();
+  private final Map<Integer, Buffer> buffersByTableId = new HashMap<>();
+
+  BatchRows(SpoolFile spool) {
+    this.spool = spool;
+  }
+
+  void addChunk(SpooledChunk chunk) {
+    flushBuffer(chunk.getTable().id());
+    chunksByTableId.put(chunk.getTable().id(), chunk);
+  }
+
+  void appendRows(RowChunk chunk) {
+    Table table = chunk.table();
+    int rowCount = chunk.rows().rowCount();
+    for (int start = 0; start < rowCount; start += CHUNK_ROW_COUNT) {
+      Buffer buffer = buffersByTableId.get(table.id());
+      if (buffer == null
+          || !buffer.table().equals(table)
+          || buffer.onConflict() != chunk.onConflict()
+          || buffer.rows().getRowCount() >= CHUNK_ROW_COUNT) {
+        flushBuffer(table.id());
+        buffer =
+            new Buffer(
+                table,
+                chunk.onConflict(),
+                new BatchBuilder(table.getColumnTypes()),
+                ImmutableLongArray.builder());
+        buffersByTableId.put(table.id(), buffer);
+      }
+      int end = Math.min(rowCount, start + CHUNK_ROW_COUNT);
+      buffer.rows().appendRows(chunk.rows(), start, end);
+      buffer.lineNumbers().addAll(Arrays.copyOfRange(chunk.lineNumbers(), start, end));
+    }
+  }
+
+  void addDeletedKeys(Table table, Batch keys) {
+    for (int start = 0; start < keys.rowCount(); start += CHUNK_ROW_COUNT) {
+      int[] rowIndexes =
+          IntStream.range(start, Math.min(keys.rowCount(), start + CHUNK_ROW_COUNT)).toArray();
+      deletions.add(DeletedKeys.Chunk.spoolKeys(table, keys.selectRows(rowIndexes), spool));
+    }
+  }
+
+  /** Removes the rows of {@code table}, and keeps its deleted keys. */
+  void clearRows(Table table) {
+    chunksByTableId.removeAll(table.id());
+    buffersByTableId.remove(table.id());
+  }
+
+  List<DeletedKeys.Chunk> getDeletions() {
+    return deletions;
+  }
+
+  List<DeletedKeys.Chunk> listDeletions(Table table) {
+    return deletions.stream().filter(chunk -> chunk.table().id() == table.id()).toList();
+  }
+
+  /** Returns the rows of {@code table} in their order, reading one chunk at a time. */
+  Stream<RowChunk> readRows(Table table) {
+    return Stream.concat(
+        chunksByTableId.get(table.id()).stream().map(SpooledChunk::readChunk),
+        Stream.ofNullable(buffersByTableId.get(table.id())).map(Buffer::buildChunk));
+  }
+
+  long countRows(int tableId) {
+    Buffer buffer = buffersByTableId.get(tableId);
+    return chunksByTableId.get(tableId).stream().mapToLong(SpooledChunk::getRowCount).sum()
+        + (buffer == null ? 0 : buffer.rows().getRowCount());
+  }
+
+  long countRows() {
+    return Sets.union(chunksByTableId.keySet(), buffersByTableId.keySet()).stream()
+        .mapToLong(this::countRows)
+        .sum();
+  }
+
+  /**
+   * Returns about the heap that reading the spooled rows and deleted keys of {@code table} takes.
+   */
+  long estimateByteCount(Table table) {
+    return chunksByTableId.get(table.id()).stream().mapToLong(SpooledChunk::estimateByteCount).sum()
+        + listDeletions(table).stream().mapToLong(chunk -> chunk.keys().length()).sum();
+  }
+
+  List<SpooledChunk> flushChunks() {
+    List.copyOf(buffersByTableId.keySet()).forEach(this::flushBuffer);
+    return List.copyOf(chunksByTableId.values());
+  }
+
+  private void flushBuffer(int tableId) {
+    Buffer buffer = buffersByTableId.remove(tableId);
+    if (buffer != null) {
+      chunksByTableId.put(tableId, new SpooledChunk(buffer.buildChunk(), spool));
+    }
+  }
+}

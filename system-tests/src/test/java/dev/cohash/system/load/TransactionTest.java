@@ -1,0 +1,254 @@
+package dev.cohash.system.load;
+
+import static dev.cohash.system.Sql.assertSqlState;
+import static dev.cohash.system.Sql.copyIn;
+import static dev.cohash.system.Sql.execute;
+import static dev.cohash.system.Sql.queryColumn;
+import static dev.cohash.system.Sql.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the statements of one transaction see, count and keep, in a schema without cascades. */
+class TransactionTest {
+  private static TestCluster cluster;
+  private Connection connection;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = TestCluster.start(directory, 2, 8);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    connection = cluster.openConnection();
+    execute(
+        connection,
+        """
+        SET cohash.answer_mode = exact;
+        CREATE TABLE stage (id integer PRIMARY KEY, note text) DISTRIBUTED BY (id);
+        CREATE TABLE final (id integer PRIMARY KEY, note text) DISTRIBUTED REPLICATED;
+        CREATE VIEW staged AS SELECT * FROM stage;
+        CREATE TABLE customers (customer_id integer PRIMARY KEY) DISTRIBUTED BY (customer_id);
+        CREATE TABLE orders (order_id integer PRIMARY KEY, customer_id integer REFERENCES customers);
+        CREATE TABLE lines (line_id integer PRIMARY KEY, order_id integer REFERENCES orders);
+        CREATE TABLE returns (line_id integer REFERENCES lines ON DELETE CASCADE, reason text);
+        INSERT INTO stage VALUES (1, 'old'), (2, 'old');
+        INSERT INTO customers SELECT generate_series(1, 20);
+        INSERT INTO orders VALUES (10, 1), (20, 2);
+        INSERT INTO lines VALUES (100, 10), (101, 10), (200, 20);
+        INSERT INTO returns VALUES (100, 'late'), (100, 'late'), (200, 'broken')""");
+  }
+
+  @AfterEach
+  void dropTables() throws SQLException {
+    connection.close();
+    try (Connection other = cluster.openConnection()) {
+      execute(
+          other,
+          "DROP TABLE %s CASCADE"
+              .formatted(String.join(", ", queryColumn(other, "SELECT tablename FROM pg_tables"))));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM stage",
+        "SELECT * FROM staged",
+        "SELECT id, (SELECT note FROM stage WHERE stage.id = series.id) FROM generate_series(2, 3) series (id)",
+        "SELECT id, 'new' FROM generate_series(0, 9) id WHERE id IN (SELECT id FROM staged WHERE note = 'new')",
+        "SELECT * FROM copied"
+      })
+  void readsTheRowsThatItsTransactionWrote(String source) throws SQLException {
+    String batch =
+        """
+        BEGIN; SET LOCAL cohash.batch_id = '%s';
+        DELETE FROM stage; INSERT INTO stage VALUES (2, 'new'), (3, 'new');
+        CREATE TEMP TABLE copied AS SELECT * FROM stage;
+        INSERT INTO final %s; DROP TABLE copied; COMMIT"""
+            .formatted(source.hashCode(), source);
+    execute(connection, batch);
+    execute(connection, batch);
+    assertThat(readRows("final")).containsExactly("2 new", "3 new");
+  }
+
+  @Test
+  void showsItsWritesOnlyToItsOwnSession() throws SQLException, IOException {
+    execute(connection, "BEGIN");
+    copyIn(connection, "COPY stage FROM STDIN (FORMAT csv, ON_CONFLICT update)", "2,new\n3,new\n");
+    assertThat(readRows("stage")).containsExactly("1 old", "2 new", "3 new");
+    assertThat(queryColumn(connection, "SELECT count(*) FROM staged")).containsExactly("3");
+    try (Connection other = cluster.openConnection()) {
+      assertThat(queryColumn(other, "SELECT count(*) FROM staged")).containsExactly("2");
+    }
+    execute(connection, "ROLLBACK");
+    assertThat(readRows("stage")).containsExactly("1 old", "2 old");
+  }
+
+  @Test
+  void changesARowThatAnEarlierStatementWrote() throws SQLException {
+    String append =
+        "INSERT INTO stage VALUES (1, 'x'), (3, 'x') ON CONFLICT (id) DO UPDATE SET note = stage.note || '+'";
+    execute(
+        connection,
+        "BEGIN; INSERT INTO stage VALUES (3, 'new'), (4, 'new'); %s; %s".formatted(append, append));
+    assertThat(countChangedRows("DELETE FROM stage WHERE id IN (2, 4)")).isEqualTo(2);
+    assertThat(countChangedRows("DELETE FROM stage WHERE id IN (2, 4)")).isZero();
+    execute(connection, "COMMIT");
+    assertThat(readRows("stage")).containsExactly("1 old++", "3 new++");
+  }
+
+  @Test
+  void reportsTheDuplicateKeyOfARowThatALaterStatementDeletes() throws SQLException {
+    for (String rows : List.of("(1, 'new')", "(5, 'new'), (5, 'new')")) {
+      assertSqlState(
+          "23505",
+          () ->
+              execute(
+                  connection,
+                  "INSERT INTO stage VALUES %s; DELETE FROM stage WHERE note = 'new'"
+                      .formatted(rows)));
+    }
+    assertThat(readRows("stage")).containsExactly("1 old", "2 old");
+  }
+
+  @Test
+  void hidesTheRowsToWhichItsDeletionCascades() throws SQLException {
+    execute(
+        connection,
+        """
+        CREATE TABLE parcels (parcel_id integer PRIMARY KEY, id integer) COLOCATE WITH stage (id) ON DELETE CASCADE;
+        CREATE TABLE scans (parcel_id integer, site text) COLOCATE WITH parcels (parcel_id) ON DELETE CASCADE;
+        INSERT INTO parcels VALUES (10, 1), (20, 2), (30, NULL);
+        INSERT INTO scans VALUES (10, 'a'), (20, 'b'), (30, 'c'), (NULL, 'd')""");
+    execute(connection, "BEGIN; DELETE FROM stage WHERE id = 1");
+    assertThat(readRows("parcels")).containsExactly("20 2", "30 null");
+    assertThat(readRows("scans")).containsExactly("20 b", "30 c", "null d");
+  }
+
+  @Test
+  void refusesToReadMoreWritesThanAQueryCanCarry() throws SQLException {
+    execute(
+        connection,
+        "BEGIN; INSERT INTO stage SELECT 10 * a + b, 'new' FROM generate_series(1, 10001) a, generate_series(0, 9) b");
+    assertThat(readRows("final")).isEmpty();
+    assertSqlState("0A000", () -> execute(connection, "INSERT INTO final SELECT * FROM staged"))
+        .hasMessageContaining("\"stage\"");
+  }
+
+  @Test
+  void countsOnlyTheRowsThatDoNothingInserts() throws SQLException, IOException {
+    execute(
+        connection, "BEGIN; DELETE FROM stage WHERE id = 2; INSERT INTO stage VALUES (3, 'first')");
+    assertThat(
+            countChangedRows(
+                "INSERT INTO stage VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd'), (4, 'e') ON CONFLICT DO NOTHING"))
+        .isEqualTo(2);
+    execute(connection, "INSERT INTO stage VALUES (5, 'first')");
+    assertThat(
+            copyIn(
+                connection,
+                "COPY stage FROM STDIN (FORMAT csv, ON_CONFLICT nothing)",
+                "1,f\n4,g\n5,h\n6,i\n"))
+        .isEqualTo(1);
+    execute(connection, "COMMIT");
+    assertThat(readRows("stage"))
+        .containsExactly("1 old", "2 b", "3 first", "4 d", "5 first", "6 i");
+    assertThat(countChangedRows("INSERT INTO orders VALUES (10, 999) ON CONFLICT DO NOTHING"))
+        .isZero();
+  }
+
+  @Test
+  void failsIfAConcurrentBatchInvalidatesTheCountOfDoNothing() throws SQLException {
+    execute(connection, "BEGIN");
+    assertThat(countChangedRows("INSERT INTO stage VALUES (3, 'late') ON CONFLICT DO NOTHING"))
+        .isEqualTo(1);
+    try (Connection other = cluster.openConnection()) {
+      execute(other, "INSERT INTO stage VALUES (3, 'early')");
+    }
+    assertSqlState("40001", () -> execute(connection, "COMMIT"));
+  }
+
+  @Test
+  void cascadesOnlyWhereATableDeclaresIt() throws SQLException {
+    for (String sql :
+        List.of(
+            "DELETE FROM orders WHERE order_id = 10; INSERT INTO orders VALUES (10, 2)",
+            "DELETE FROM customers WHERE customer_id = 1",
+            "DELETE FROM orders WHERE order_id = 10; DELETE FROM customers WHERE customer_id = 1")) {
+      assertSqlState("23503", () -> execute(connection, sql));
+    }
+    execute(
+        connection,
+        "DELETE FROM lines WHERE order_id = 10; DELETE FROM orders WHERE order_id = 10; DELETE FROM customers WHERE customer_id <> 2");
+    assertThat(readRows("returns")).containsExactly("200 broken");
+    assertThat(readRows("orders")).containsExactly("20 2");
+    assertThat(
+            queryColumn(
+                connection,
+                "SELECT concat(constraint_name, ' ', delete_rule) FROM information_schema.referential_constraints ORDER BY 1"))
+        .containsExactly(
+            "lines_order_id_fkey NO ACTION",
+            "orders_customer_id_fkey NO ACTION",
+            "returns_line_id_fkey CASCADE");
+  }
+
+  @Test
+  void movesAndDeletesRowsWithMoreDescendantsThanANodeReturnsAtOnce() throws SQLException {
+    execute(
+        connection,
+        """
+        INSERT INTO orders SELECT generate_series(1001, 1100), 3;
+        INSERT INTO lines SELECT 1000 * a + b, a FROM generate_series(1001, 1100) a, generate_series(1, 700) b""");
+    execute(
+        connection,
+        "INSERT INTO orders SELECT order_id, 4 + order_id % 16 FROM orders ON CONFLICT (order_id) DO UPDATE SET customer_id = excluded.customer_id");
+    assertThat(
+            queryColumn(
+                connection,
+                "SELECT count(*) FROM lines JOIN orders USING (order_id) WHERE customer_id = 4 + order_id % 16"))
+        .containsExactly("70003");
+    assertThat(
+            queryColumn(
+                connection,
+                "SELECT concat(customer_id, ' ', reason) FROM returns JOIN lines USING (line_id) JOIN orders USING (order_id) ORDER BY 1"))
+        .containsExactly("14 late", "14 late", "8 broken");
+    execute(
+        connection,
+        "DELETE FROM lines WHERE order_id > 1000; DELETE FROM orders WHERE order_id > 1000");
+    assertThat(readRows("lines")).hasSize(3);
+  }
+
+  private int countChangedRows(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.executeUpdate(sql);
+    }
+  }
+
+  private List<String> readRows(String tableName) throws SQLException {
+    return queryRows(connection, "SELECT * FROM " + tableName).stream()
+        .map(row -> String.join(" ", row.values()))
+        .sorted()
+        .toList();
+  }
+}
