@@ -36,13 +36,17 @@ final class BatchCommitter {
       long stagingId,
       ClusterState state,
       BatchRouter.Routing routing,
-      List<PartitionDelta> deltas,
+      DeltaStager stager,
       Set<Integer> removingPartitions) {}
 
   private final LoadContext context;
   private final BatchContents contents;
   private final @Nullable BatchIdentity identity;
   private @Nullable Long openStagingId;
+
+  /** Stays open until the batch ends, for deltas that lose a copy before the commit. */
+  private @Nullable SpoolFile openSpool;
+
   private boolean countsStoredRows = true;
 
   BatchCommitter(LoadContext context, BatchContents contents, @Nullable BatchIdentity identity) {
@@ -93,7 +97,7 @@ final class BatchCommitter {
         }
         List<PartitionDelta> deltas =
             new RemovalMeasurement(context, state, staged.stagingId())
-                .subtractRemovedRows(staged.deltas(), staged.removingPartitions());
+                .subtractRemovedRows(staged.stager().stageDeltas(), staged.removingPartitions());
         context.checkCancellation();
         long commitStartNanos = System.nanoTime();
         switch (context
@@ -105,6 +109,7 @@ final class BatchCommitter {
                     state.getLoadVersion(),
                     routing.tableWrites(),
                     deltas,
+                    staged.stager().getStagedRevision(),
                     routing.splitRows()))) {
           case CommitResult.Committed(long loadVersion) -> {
             openStagingId = null;
@@ -121,10 +126,13 @@ final class BatchCommitter {
             return reportRepeat(loadVersion, false);
           }
           case CommitResult.Conflict(long loadVersion) -> checkRetryable(loadVersion, state);
+          case CommitResult.CopiesLost() ->
+              LOG.info("Staging again for nodes that have restarted or were given up");
         }
       }
       throw LoadContext.createRetryableError(
-          "the batch conflicted with concurrent batches %d times".formatted(MAX_ATTEMPT_COUNT));
+          "the batch conflicted with concurrent batches or node restarts %d times"
+              .formatted(MAX_ATTEMPT_COUNT));
     } finally {
       abortStaging();
     }
@@ -173,39 +181,36 @@ final class BatchCommitter {
   private StagedBatch stageRows(ClusterState state) {
     abortStaging();
     long startNanos = System.nanoTime();
-    try (SpoolFile deltaSpool = new SpoolFile(context.spoolDirectory())) {
-      BatchRouter.Routing routing;
-      SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
-      long routedNanos;
-      try (DeltaBuilder builder =
-          new DeltaBuilder(context, state.catalog(), contents.estimateByteCount())) {
-        routing = routeRows(state, builder);
-        routedNanos = System.nanoTime();
-        deltas = builder.encodeDeltas(deltaSpool);
-      }
-      long encodedNanos = System.nanoTime();
-      long stagingId = context.metadata().beginBatch();
-      openStagingId = stagingId;
-      List<PartitionDelta> staged =
-          new DeltaStager(
-                  context, context.metadata().getLastKnownState(), stagingId, deltas, deltaSpool)
-              .stageDeltas();
-      LOG.info(
-          "Staged {} rows as {} bytes for {} partitions: routing {} ms, encoding {} ms, staging {} ms",
-          contents.getRowCount(),
-          deltaSpool.getSize(),
-          staged.size(),
-          (routedNanos - startNanos) / 1_000_000,
-          (encodedNanos - routedNanos) / 1_000_000,
-          (System.nanoTime() - encodedNanos) / 1_000_000);
-      return new StagedBatch(
-          stagingId,
-          state,
-          routing,
-          staged,
-          Set.copyOf(
-              Maps.filterValues(deltas, DeltaBuilder.PartitionDeltas::removesRows).keySet()));
+    SpoolFile deltaSpool = new SpoolFile(context.spoolDirectory());
+    openSpool = deltaSpool;
+    BatchRouter.Routing routing;
+    SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
+    long routedNanos;
+    try (DeltaBuilder builder =
+        new DeltaBuilder(context, state.catalog(), contents.estimateByteCount())) {
+      routing = routeRows(state, builder);
+      routedNanos = System.nanoTime();
+      deltas = builder.encodeDeltas(deltaSpool);
     }
+    long encodedNanos = System.nanoTime();
+    long stagingId = context.metadata().beginBatch();
+    openStagingId = stagingId;
+    DeltaStager stager = new DeltaStager(context, stagingId, deltas, deltaSpool);
+    List<PartitionDelta> staged = stager.stageDeltas();
+    LOG.info(
+        "Staged {} rows as {} bytes for {} partitions: routing {} ms, encoding {} ms, staging {} ms",
+        contents.getRowCount(),
+        deltaSpool.getSize(),
+        staged.size(),
+        (routedNanos - startNanos) / 1_000_000,
+        (encodedNanos - routedNanos) / 1_000_000,
+        (System.nanoTime() - encodedNanos) / 1_000_000);
+    return new StagedBatch(
+        stagingId,
+        state,
+        routing,
+        stager,
+        Set.copyOf(Maps.filterValues(deltas, DeltaBuilder.PartitionDeltas::removesRows).keySet()));
   }
 
   private BatchRouter.Routing routeRows(ClusterState state, BatchRouter.RowSink sink) {
@@ -226,6 +231,10 @@ final class BatchCommitter {
   }
 
   private void abortStaging() {
+    if (openSpool != null) {
+      openSpool.close();
+      openSpool = null;
+    }
     if (openStagingId != null) {
       context.metadata().abortBatch(openStagingId);
       openStagingId = null;

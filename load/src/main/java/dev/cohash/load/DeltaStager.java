@@ -34,7 +34,6 @@ final class DeltaStager {
   private static final int MAX_TRANSFERS_PER_NODE = 4;
 
   private final LoadContext context;
-  private final ClusterState state;
   private final long stagingId;
   private final SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
   private final SpoolFile spool;
@@ -43,16 +42,17 @@ final class DeltaStager {
   private final Map<Integer, Long> retryNanosByNode = new HashMap<>();
   private final BlockingQueue<DeltaTransfer> completions = new LinkedBlockingQueue<>();
   private final StragglerDetector stragglers = new StragglerDetector();
+  private ClusterState state;
+  private long stagedRevision;
   private String lastFailure = "too few nodes are up";
 
   DeltaStager(
       LoadContext context,
-      ClusterState state,
       long stagingId,
       SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas,
       SpoolFile spool) {
     this.context = context;
-    this.state = state;
+    this.state = context.metadata().getLastKnownState();
     this.stagingId = stagingId;
     this.deltas = deltas;
     this.spool = spool;
@@ -61,27 +61,50 @@ final class DeltaStager {
         .forEach(partitionIndex -> holdersByPartition.put(partitionIndex, new ArrayList<>()));
   }
 
-  /** Returns the statistics and the holders of each partition's deltas. */
+  /** Returns the revision that proves the latest result of {@link #stageDeltas} at the commit. */
+  long getStagedRevision() {
+    return stagedRevision;
+  }
+
+  /**
+   * Returns the statistics and the holders of each partition's deltas. A further call replaces the
+   * copies on nodes that have restarted or gone down since.
+   */
   List<PartitionDelta> stageDeltas() {
+    // The revision is read first, so that the commit notices whatever the loop below misses.
+    long revision = context.metadata().getRevision();
+    state = context.metadata().getLastKnownState();
+    Map<Integer, List<Integer>> replicas = new HashMap<>();
+    holdersByPartition.forEach(
+        (partitionIndex, holders) -> {
+          boolean hasLostHolder =
+              holders.removeIf(
+                  nodeId ->
+                      !context.metadata().isNodeIntactSince(nodeId, stagedRevision)
+                          || !context.nodes().isUp(nodeId));
+          if (hasLostHolder || holders.isEmpty()) {
+            replicas.put(
+                partitionIndex,
+                getReplicas(partitionIndex)
+                    .filter(nodeId -> context.nodes().isUp(nodeId) && !holders.contains(nodeId))
+                    .toList());
+          }
+        });
+    stagedRevision = revision;
     try {
-      Map<Integer, List<Integer>> replicas = new HashMap<>();
-      deltas
-          .keySet()
-          .forEach(
-              partitionIndex ->
-                  replicas.put(
-                      partitionIndex,
-                      getReplicas(partitionIndex).filter(context.nodes()::isUp).toList()));
       startTransfers(replicas);
       awaitCopies();
     } finally {
       transfers.forEach(DeltaTransfer::abandonTransfer);
+      transfers.clear();
     }
     return deltas.entrySet().stream()
         .map(
             entry ->
                 new PartitionDelta(
-                    entry.getKey(), entry.getValue().statistics(), getHolders(entry.getKey())))
+                    entry.getKey(),
+                    entry.getValue().statistics(),
+                    List.copyOf(getHolders(entry.getKey()))))
         .toList();
   }
 
@@ -208,7 +231,9 @@ final class DeltaStager {
   }
 
   private void consumeCompletion(DeltaTransfer transfer) {
-    transfers.remove(transfer);
+    if (!transfers.remove(transfer)) {
+      return; // An earlier call abandoned it, before stagedRevision.
+    }
     if (transfer.getCompletion().isCompletedExceptionally()) {
       lastFailure =
           "node %d: %s"

@@ -1,6 +1,8 @@
 package dev.cohash.load;
 
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.CommitResult;
@@ -9,23 +11,25 @@ import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.storage.Delta;
 import dev.cohash.storage.DeltaEncoder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces lost partitions by ones that have only the root rows of the split keys, which every
- * partition must have. It is one batch, with the guarantees of a load. See
- * journal/lost-partitions.md.
+ * Returns lost partitions to their newest intact content, or to none, and adds the current root
+ * rows of the split keys, which every partition must have. It is one batch, with the guarantees of
+ * a load. See journal/lost-partitions.md.
  */
 record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
   private static final int MAX_ATTEMPT_COUNT = 50;
 
   void discardPartitions() {
-    context.metadata().checkPartitionsLost(partitionIndexes);
+
     for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
       if (commitReplacement() instanceof CommitResult.Committed(long loadVersion)) {
         LoggerFactory.getLogger(PartitionDiscarder.class)
@@ -39,10 +43,13 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
 
   private CommitResult commitReplacement() {
     MetadataService metadata = context.metadata();
+    Map<Integer, PartitionEntry> survivors = metadata.findSurvivingContent(partitionIndexes);
     long stagingId = metadata.beginBatch();
     try (SpoolFile spool = new SpoolFile(context.spoolDirectory())) {
       ClusterState state = metadata.getLastKnownState();
-      Delta delta = new DeltaEncoder(state.catalog()).encodeDelta(collectSplitRows(state));
+      Map<Integer, Batch> splitRows = collectSplitRows(state);
+      Delta delta =
+          new DeltaEncoder(state.catalog()).encodeDelta(splitRows, splitRows.keySet(), Map.of());
       DeltaBuilder.PartitionDeltas spooled =
           new DeltaBuilder.PartitionDeltas(
               List.of(spool.appendBytes(ByteBuffer.wrap(delta.bytes()))),
@@ -50,12 +57,29 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
               false);
       SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas = new TreeMap<>();
       partitionIndexes.forEach(index -> deltas.put(index, spooled));
+      DeltaStager stager = new DeltaStager(context, stagingId, deltas, spool);
       List<PartitionDelta> staged =
-          new DeltaStager(context, state, stagingId, deltas, spool).stageDeltas();
-      return metadata.discardPartitions(stagingId, state.getLoadVersion(), staged);
+          new RemovalMeasurement(context, replaceEntries(state, survivors), stagingId)
+              .subtractRemovedRows(
+                  stager.stageDeltas(), splitRows.isEmpty() ? Set.of() : survivors.keySet());
+      return metadata.discardPartitions(
+          stagingId, state.getLoadVersion(), staged, stager.getStagedRevision(), survivors);
     } finally {
       metadata.abortBatch(stagingId);
     }
+  }
+
+  private static ClusterState replaceEntries(
+      ClusterState state, Map<Integer, PartitionEntry> entries) {
+    Manifest manifest = state.manifest();
+    List<PartitionEntry> partitions = new ArrayList<>(manifest.partitions());
+    entries.forEach(partitions::set);
+    return new ClusterState(
+        state.catalog(),
+        new Manifest(
+            manifest.loadVersion(), partitions, manifest.replicated(), manifest.splitRows()),
+        state.placement(),
+        state.nodes());
   }
 
   private static Map<Integer, Batch> collectSplitRows(ClusterState state) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkedVersion the load version at which the batch's keys were checked
  * @param tableWrites one for each table that the batch changes
  * @param deltas one for each partition that the batch changes
+ * @param stagedRevision a revision of the metadata: each holder stored its deltas after it, or was
+ *     intact until it. See {@code Membership.Incarnation}.
  * @param splitRows the new {@code Manifest.splitRows} of each table for which the batch changes
  *     them
  */
@@ -22,13 +24,5 @@ public record BatchCommit(
     long checkedVersion,
     List<TableWrite> tableWrites,
     List<PartitionDelta> deltas,
-    Map<Integer, Batch> splitRows) {
-  public BatchCommit(
-      long stagingId,
-      @Nullable BatchIdentity identity,
-      long checkedVersion,
-      List<TableWrite> tableWrites,
-      List<PartitionDelta> deltas) {
-    this(stagingId, identity, checkedVersion, tableWrites, deltas, Map.of());
-  }
-}
+    long stagedRevision,
+    Map<Integer, Batch> splitRows) {}

@@ -2,7 +2,7 @@ package dev.cohash.metadata;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
-/** The outcome of {@link MetadataService#commitBatch}. All but a conflict end the staging id. */
+/** The outcome of {@link MetadataService#commitBatch}. The last two leave the batch open. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface CommitResult {
   record Committed(long loadVersion) implements CommitResult {}
@@ -18,4 +18,10 @@ public sealed interface CommitResult {
    * checks the keys again, at {@code loadVersion} or later, and repeats the commit.
    */
   record Conflict(long loadVersion) implements CommitResult {}
+
+  /**
+   * A holder may have lost its disk since it staged a delta, which then has too few copies. The
+   * loader stages that delta again, and repeats the commit.
+   */
+  record CopiesLost() implements CommitResult {}
 }

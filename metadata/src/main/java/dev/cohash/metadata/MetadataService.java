@@ -3,8 +3,10 @@ package dev.cohash.metadata;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.raft.RatisConsensus;
 import dev.cohash.metadata.repair.CommitSubmitter;
+import dev.cohash.metadata.repair.LossAssessor;
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
@@ -22,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -41,6 +44,7 @@ public final class MetadataService implements AutoCloseable {
 
   private final RandomGenerator random = new SecureRandom();
   private final MetadataStore store = new MetadataStore();
+  private final Transport transport;
   private final EventLoop eventLoop;
   private final RatisConsensus consensus;
   private final NodeSynchronizer synchronizer;
@@ -48,6 +52,7 @@ public final class MetadataService implements AutoCloseable {
   private volatile boolean isClosed;
 
   private MetadataService(MetadataConfig config, Transport transport) {
+    this.transport = transport;
     eventLoop = transport.getEventLoop();
     consensus = new RatisConsensus(config, transport, store);
     synchronizer = new NodeSynchronizer(consensus, transport);
@@ -123,6 +128,16 @@ public final class MetadataService implements AutoCloseable {
     return Futures.awaitResult(openBatches.beginBatch(random.nextInt(), WRITE_TIMEOUT));
   }
 
+  /** Returns the last known revision, for {@link BatchCommit#stagedRevision}. */
+  public long getRevision() {
+    return store.getState().revision();
+  }
+
+  /** Returns whether, as far as is known, a node has all that it stored after {@code revision}. */
+  public boolean isNodeIntactSince(int nodeId, long revision) {
+    return store.getState().membership().isIntactSince(nodeId, revision);
+  }
+
   /**
    * Commits a batch whose deltas are staged, retrying across leader changes, and then tells the
    * nodes to apply it. Repeating a call returns the same result.
@@ -154,19 +169,32 @@ public final class MetadataService implements AutoCloseable {
   }
 
   /**
-   * Polls every node, and fails with 55000 if one may still have a copy of one of the partitions.
+   * Polls every node, and returns the newest intact content of those of the partitions that have
+   * any. Fails with 55000 if the latest version of one may still be recovered.
    */
-  public void checkPartitionsLost(Collection<Integer> partitionIndexes) {
+  public Map<Integer, PartitionEntry> findSurvivingContent(Collection<Integer> partitionIndexes) {
     checkWritable();
-    partitionIndexes.forEach(takeCensus()::checkPartitionLost);
+    LossAssessor assessor = new LossAssessor(transport, takeCensus());
+    Map<Integer, PartitionEntry> survivors = new TreeMap<>();
+    for (int index : partitionIndexes) {
+      Futures.awaitResult(assessor.assessPartition(index))
+          .ifPresent(entry -> survivors.put(index, entry));
+    }
+    return survivors;
   }
 
   /**
-   * Commits a batch whose staged deltas replace lost partitions. Fails like {@link #commitBatch}.
+   * Commits a batch whose deltas apply to what survives of lost partitions. Fails like {@link
+   * #commitBatch}.
    */
   public CommitResult discardPartitions(
-      long stagingId, long checkedVersion, List<PartitionDelta> deltas) {
-    Command command = new Command.DiscardPartitions(stagingId, checkedVersion, deltas);
+      long stagingId,
+      long checkedVersion,
+      List<PartitionDelta> deltas,
+      long stagedRevision,
+      Map<Integer, PartitionEntry> survivors) {
+    Command command =
+        new Command.DiscardPartitions(stagingId, checkedVersion, deltas, stagedRevision, survivors);
     return ((CommandResult.CommitDecided) submitCommand(command)).result();
   }
 

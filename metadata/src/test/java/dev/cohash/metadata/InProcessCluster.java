@@ -188,7 +188,7 @@ final class InProcessCluster implements AutoCloseable {
                 transport,
                 getDisk(nodeId),
                 Thread::startVirtualThread,
-                new SplittableRandom(nodeId)),
+                new SplittableRandom()),
             addresses));
   }
 
@@ -222,6 +222,7 @@ final class InProcessCluster implements AutoCloseable {
   BatchCommit stageBatch(int coordinatorIndex, String batchId, int columnCount) {
     MetadataService service = getCoordinator(coordinatorIndex);
     long stagingId = service.beginBatch();
+    long revision = service.getRevision();
     ClusterState state = service.readState(TIMEOUT).state();
     List<PartitionDelta> deltas = new ArrayList<>();
     for (int index = PartitionEntry.REPLICATED_PARTITION_INDEX; index < partitionCount; index++) {
@@ -244,7 +245,9 @@ final class InProcessCluster implements AutoCloseable {
         new BatchIdentity(batchId, "digest"),
         state.getLoadVersion(),
         List.of(new TableWrite(Fixtures.TABLE_ID, KeyRanges.EMPTY, false)),
-        deltas);
+        deltas,
+        revision,
+        Map.of());
   }
 
   CommitResult loadBatch(int coordinatorIndex, String batchId) {

@@ -10,6 +10,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.node.replication.ReplicaStorage;
+import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   private Runnable failureListener = () -> {};
   private MetadataVersion version = MetadataVersion.NONE;
   private int importCount;
+  private boolean failsNextSync;
   private long writeCount;
 
   /** Returns a backup of this disk. */
@@ -66,6 +68,11 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
   public void delaySyncsUntil(CompletableFuture<?> signal) {
     syncDelay = signal;
+  }
+
+  /** The next sync fails, and like the real store returns to the durable replicas. */
+  public synchronized void failNextSync() {
+    failsNextSync = true;
   }
 
   public void allowWrites() {
@@ -215,6 +222,15 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
         .filter(_ -> getReplica(partitionIndex).contentId() == contentId);
   }
 
+  /** Reports no statistics, and the count of deltas in place of a load version. */
+  @Override
+  public DescribeReplica.Description describeReplica(int partitionIndex) {
+    Replica replica = getReplica(partitionIndex);
+    return new DescribeReplica.Description(
+        new PartitionEntry(replica.contentId(), PartitionStatistics.EMPTY),
+        replica.deltas().size());
+  }
+
   @Override
   public synchronized void dropPartitions(Set<Integer> partitionIndexes) {
     unsyncedReplicas.keySet().removeAll(partitionIndexes);
@@ -241,6 +257,11 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
   private synchronized void commitReplicas() {
     checkWritable();
+    if (failsNextSync) {
+      failsNextSync = false;
+      unsyncedReplicas.clear();
+      throw new SqlException(SqlState.IO_ERROR, "input/output error");
+    }
     replicas.putAll(unsyncedReplicas);
     unsyncedReplicas.clear();
     writeCount++;

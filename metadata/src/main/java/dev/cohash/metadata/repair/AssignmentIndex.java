@@ -87,7 +87,8 @@ final class AssignmentIndex {
       boolean startsWithDiscard =
           loss != null
               && !deltas.isEmpty()
-              && deltas.getFirst().loadVersion() == loss.loadVersion();
+              && deltas.getFirst().loadVersion() == loss.loadVersion()
+              && deltas.getFirst().previousContentId() == 0;
       replicas.add(
           new ReplicaAssignment(partitionIndex, contentId, deltas, startsWithDiscard, peerIds));
     }

@@ -31,7 +31,8 @@ public record CommitSubmitter(
     return decision.thenCompose(
         decided -> {
           CommitResult result = ((CommandResult.CommitDecided) decided).result();
-          if (result instanceof CommitResult.Conflict) {
+          if (result instanceof CommitResult.Conflict
+              || result instanceof CommitResult.CopiesLost) {
             return CompletableFuture.completedFuture(result);
           }
           openBatches.releaseClaim(commit.stagingId());

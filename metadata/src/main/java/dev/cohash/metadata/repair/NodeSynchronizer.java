@@ -183,9 +183,13 @@ public final class NodeSynchronizer {
 
   private CompletableFuture<MetadataState> updateState(
       AssignmentRequest request, MetadataState state) {
-    if (!request.node().equals(state.membership().nodes().get(request.node().id()))) {
+    int nodeId = request.node().id();
+    // No replica is refilled before the open batches have stopped counting on the old process.
+    if (!request.node().equals(state.membership().nodes().get(nodeId))
+        || request.processId() != state.membership().getIncarnation(nodeId).processId()) {
       return consensus
-          .submitCommand(new Command.RegisterNode(request.node()), CONSENSUS_TIMEOUT)
+          .submitCommand(
+              new Command.RegisterNode(request.node(), request.processId()), CONSENSUS_TIMEOUT)
           .thenCompose(_ -> latestState.requestRun());
     }
     if (state.revision() < request.minRevision()

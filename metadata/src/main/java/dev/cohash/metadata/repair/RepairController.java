@@ -133,7 +133,11 @@ public final class RepairController {
     Placement placement = state.placement();
     ClusterCondition condition = assessNodes(census);
     Placement next = Rebalancer.planStep(placement, condition, !outages.isMassOutage());
-    if (next.equals(placement)) {
+    boolean hasNewlyLostNode =
+        condition.lostNodeIds().stream()
+            .map(state.membership()::getIncarnation)
+            .anyMatch(incarnation -> incarnation.processId() != Membership.Incarnation.NO_PROCESS);
+    if (next.equals(placement) && !hasNewlyLostNode) {
       return Optional.empty();
     }
     Map<Integer, PartitionPlacement> changes = new TreeMap<>();
@@ -147,7 +151,11 @@ public final class RepairController {
         changes.size(),
         next.cells().size(),
         condition.lostNodeIds());
-    return Optional.of(new Command.ChangePlacement(placement.version(), next.cells(), changes));
+    List<Integer> unreachableIds =
+        List.copyOf(
+            Sets.difference(state.membership().nodes().keySet(), census.reports().keySet()));
+    return Optional.of(
+        new Command.ChangePlacement(placement.version(), next.cells(), changes, unreachableIds));
   }
 
   private ClusterCondition assessNodes(ReplicaCensus census) {

@@ -2,8 +2,6 @@ package dev.cohash.metadata.repair;
 
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.ClusterHealth;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.PartitionPlacement;
@@ -64,41 +62,6 @@ public record ReplicaCensus(MetadataState state, Map<Integer, NodeReport> report
         partitionCount,
         healthyCount,
         unavailableIndexes);
-  }
-
-  /**
-   * Fails with 55000 unless a partition is lost: each of its nodes either reports that it has no
-   * usable copy, or is unreachable and was given up by an operator.
-   */
-  public void checkPartitionLost(int partitionIndex) {
-    List<PartitionPlacement> partitions = state.placement().partitions();
-    if (partitionIndex >= partitions.size()) {
-      throw new SqlException(
-          SqlState.UNDEFINED_OBJECT,
-          "partition %d does not exist; there are %d".formatted(partitionIndex, partitions.size()));
-    }
-    for (int nodeId : partitions.get(partitionIndex).getAssignedNodeIds()) {
-      NodeReport report = reports.get(nodeId);
-      if (report == null && !state.membership().decommissionedNodeIds().contains(nodeId)) {
-        throw new SqlException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "partition %d may not be lost: node %d is unreachable"
-                .formatted(partitionIndex, nodeId),
-            "Start the node. If its disk is destroyed, run DECOMMISSION NODE %d first."
-                .formatted(nodeId));
-      }
-      // A node without the current assignment omits the partition from its report.
-      if (report != null
-          && (report.getLoadVersion(partitionIndex) != NodeReport.UNKNOWN
-              || !report.version().includesVersion(state.getVersion())
-              || report.partitionIndexes().length == 0)) {
-        throw new SqlException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "partition %d is not lost: node %d has a copy, or is catching up"
-                .formatted(partitionIndex, nodeId),
-            "If the node cannot catch up, stop and decommission it first.");
-      }
-    }
   }
 
   boolean isCurrent(int nodeId, int partitionIndex) {

@@ -2,6 +2,7 @@ package dev.cohash.metadata.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
@@ -9,6 +10,7 @@ import dev.cohash.rpc.replication.FamilyBounds;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of the replicated log. Each is safe to apply twice, or late, after a retry. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -18,7 +20,8 @@ public sealed interface Command {
       long clusterId, int partitionCount, int initialNodeCount, int replicationFactor)
       implements Command {}
 
-  record RegisterNode(NodeInfo node) implements Command {}
+  /** {@code processId} is null in logs that predate {@link Membership.Incarnation}s. */
+  record RegisterNode(NodeInfo node, @Nullable Long processId) implements Command {}
 
   /** Starts moving a node's replicas away, and forgets the node once it has nothing. */
   record DecommissionNode(int nodeId) implements Command {}
@@ -42,9 +45,17 @@ public sealed interface Command {
   /** Releases the staged copies of each partition's deltas up to a load version. */
   record ReleaseDeltas(Map<Integer, Long> loadVersions) implements Command {}
 
-  /** Replaces the cells and some partitions' nodes, if the placement is still at that version. */
+  /**
+   * Replaces the cells and some partitions' nodes, if the placement is still at that version.
+   *
+   * @param unreachableNodeIds their incarnations end, since the cluster may now look fully
+   *     replicated without them; null in logs that predate incarnations
+   */
   record ChangePlacement(
-      long expectedVersion, List<List<Integer>> cells, Map<Integer, PartitionPlacement> partitions)
+      long expectedVersion,
+      List<List<Integer>> cells,
+      Map<Integer, PartitionPlacement> partitions,
+      @Nullable List<Integer> unreachableNodeIds)
       implements Command {}
 
   /** Tightens family bounds, unless another refresh came first. See {@link FamilyRefresh}. */
@@ -53,12 +64,19 @@ public sealed interface Command {
       implements Command {}
 
   /**
-   * Commits a batch whose deltas replace the contents of their partitions, and makes the holders of
-   * the deltas the replicas.
+   * Commits a batch whose deltas apply to the surviving content of their partitions. Where none
+   * survives, the holders of the deltas become the replicas.
    *
    * @param checkedVersion the version whose split rows the deltas contain
+   * @param stagedRevision as in {@code BatchCommit}; null in logs that predate it
+   * @param survivors by partition index; null in logs that predate it
    */
-  record DiscardPartitions(long stagingId, long checkedVersion, List<PartitionDelta> deltas)
+  record DiscardPartitions(
+      long stagingId,
+      long checkedVersion,
+      List<PartitionDelta> deltas,
+      @Nullable Long stagedRevision,
+      @Nullable Map<Integer, PartitionEntry> survivors)
       implements Command {}
 
   /**

@@ -31,6 +31,7 @@ public final class CommitCodec {
       long checkedVersion,
       List<TableWrite> tableWrites,
       List<FlatDelta> deltas,
+      @Nullable Long stagedRevision,
       @Nullable Map<Integer, Batch> splitRows) {}
 
   private CommitCodec() {}
@@ -49,6 +50,7 @@ public final class CommitCodec {
                 commit.checkedVersion(),
                 commit.tableWrites(),
                 deltas,
+                commit.stagedRevision(),
                 commit.splitRows()));
     if (bytes.length > MAX_PAYLOAD_BYTES) {
       throw new SqlException(
@@ -94,6 +96,7 @@ public final class CommitCodec {
         payload.checkedVersion(),
         payload.tableWrites(),
         deltas,
+        Objects.requireNonNullElse(payload.stagedRevision(), Long.MAX_VALUE),
         Objects.requireNonNullElse(payload.splitRows(), Map.of()));
   }
 

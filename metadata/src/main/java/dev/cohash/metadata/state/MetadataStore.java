@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +103,8 @@ public final class MetadataStore {
     switch (command) {
       case Command.CreateCluster create -> editor.createCluster(create);
       case Command.RecordRollback rollback -> editor.recordRollback(rollback);
-      case Command.RegisterNode register -> editor.registerNode(register.node());
+      case Command.RegisterNode register ->
+          editor.registerNode(register.node(), register.processId());
       case Command.DecommissionNode(int nodeId) -> editor.decommissionNode(nodeId);
       case Command.RemoveNode(int nodeId) -> editor.removeNode(nodeId);
       case Command.ChangePlacement change -> editor.changePlacement(change);
@@ -159,6 +161,9 @@ public final class MetadataStore {
       if (history.hasConflict(commit, state.catalog())) {
         return new CommitResult.Conflict(state.getLoadVersion());
       }
+      if (editor.hasLostCopies(commit)) {
+        return new CommitResult.CopiesLost();
+      }
       result = new CommitResult.Committed(editor.appendBatch(commit));
     }
     closeBatch(commit.stagingId(), editor);
@@ -176,11 +181,21 @@ public final class MetadataStore {
             .toList();
     BatchCommit commit =
         new BatchCommit(
-            command.stagingId(), null, command.checkedVersion(), writes, command.deltas());
+            command.stagingId(),
+            null,
+            command.checkedVersion(),
+            writes,
+            command.deltas(),
+            Objects.requireNonNullElse(command.stagedRevision(), Long.MAX_VALUE),
+            Map.of());
     if (history.hasConflict(commit, state.catalog())) {
       return new CommitResult.Conflict(state.getLoadVersion());
     }
-    editor.emptyPartitions(command.deltas());
+    if (editor.hasLostCopies(commit)) {
+      return new CommitResult.CopiesLost();
+    }
+    editor.revertPartitions(
+        command.deltas(), Objects.requireNonNullElse(command.survivors(), Map.of()));
     CommitResult result = new CommitResult.Committed(editor.appendBatch(commit));
     closeBatch(commit.stagingId(), editor);
     history.recordOutcome(commit, result, state.catalog());

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -111,7 +112,7 @@ final class StateEditor {
     }
   }
 
-  void registerNode(NodeInfo node) {
+  void registerNode(NodeInfo node, @Nullable Long processId) {
     if (!membership.nodes().containsKey(node.id())
         && membership.decommissionedNodeIds().contains(node.id())) {
       throw new SqlException(
@@ -121,7 +122,11 @@ final class StateEditor {
     }
     Map<Integer, NodeInfo> nodes = new HashMap<>(membership.nodes());
     nodes.put(node.id(), node);
-    membership = new Membership(nodes, membership.decommissionedNodeIds());
+    membership =
+        new Membership(nodes, membership.decommissionedNodeIds(), membership.incarnations());
+    if (processId != null && processId != membership.getIncarnation(node.id()).processId()) {
+      beginIncarnations(List.of(node.id()), processId);
+    }
     if (!placement.isAssigned() && nodes.size() >= settings.initialNodeCount()) {
       placement =
           InitialPlacement.computePlacement(
@@ -146,13 +151,17 @@ final class StateEditor {
               .formatted(nodeId, remainingCount, settings.replicationFactor()),
           "Add a node first.");
     }
-    membership = new Membership(membership.nodes(), decommissionedIds);
+    membership = new Membership(membership.nodes(), decommissionedIds, membership.incarnations());
   }
 
   void removeNode(int nodeId) {
     if (original.canRemoveNode(nodeId)) {
       Map<Integer, NodeInfo> nodes = Maps.filterKeys(membership.nodes(), id -> id != nodeId);
-      membership = new Membership(nodes, membership.decommissionedNodeIds());
+      membership =
+          new Membership(
+              nodes,
+              membership.decommissionedNodeIds(),
+              Maps.filterKeys(membership.incarnations(), nodes::containsKey));
     }
   }
 
@@ -165,6 +174,9 @@ final class StateEditor {
       placement =
           new Placement(
               placement.version() + 1, placement.replicationFactor(), command.cells(), partitions);
+      beginIncarnations(
+          Objects.requireNonNullElse(command.unreachableNodeIds(), List.of()),
+          Membership.Incarnation.NO_PROCESS);
     }
   }
 
@@ -175,7 +187,7 @@ final class StateEditor {
     catalogVersion++;
     lastTableId = editor.getLastTableId();
     if (catalog.tables().size() < previousTableCount) {
-      Set<Integer> tableIds = catalog.tables().stream().map(Table::id).collect(Collectors.toSet());
+      Set<Integer> tableIds = getTableIds();
       manifest =
           new Manifest(
               manifest.loadVersion(),
@@ -206,6 +218,16 @@ final class StateEditor {
     staging = staging.closeBatch(stagingId);
   }
 
+  /** Returns whether a delta had enough copies, but too few are on disks that are still intact. */
+  boolean hasLostCopies(BatchCommit commit) {
+    int requiredCount = placement.getRequiredCopyCount();
+    return commit.deltas().stream()
+        .anyMatch(
+            delta ->
+                listIntactHolders(delta, commit.stagedRevision()).size() < requiredCount
+                    && listIntactHolders(delta, Long.MAX_VALUE).size() >= requiredCount);
+  }
+
   /** Makes the batch the next load version, and returns that version. */
   long appendBatch(BatchCommit commit) {
     long loadVersion = manifest.loadVersion() + 1;
@@ -228,7 +250,7 @@ final class StateEditor {
       } else {
         entries.set(partitionIndex, entry);
       }
-      List<Integer> holderIds = selectHolders(delta, requiredCopyCount);
+      List<Integer> holderIds = selectHolders(delta, commit.stagedRevision(), requiredCopyCount);
       List<PendingDelta> deltas = new ArrayList<>(staging.getPendingDeltas(partitionIndex));
       deltas.add(
           new PendingDelta(loadVersion, commit.stagingId(), previous.contentId(), holderIds));
@@ -244,8 +266,10 @@ final class StateEditor {
     return loadVersion;
   }
 
-  /** Prepares for the {@link #appendBatch} of {@code deltas}, which replace their partitions. */
-  void emptyPartitions(List<PartitionDelta> deltas) {
+  /**
+   * Returns partitions to their surviving content, for the {@link #appendBatch} of {@code deltas}.
+   */
+  void revertPartitions(List<PartitionDelta> deltas, Map<Integer, PartitionEntry> survivors) {
     List<PartitionEntry> entries = new ArrayList<>(manifest.partitions());
     List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
     Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
@@ -253,10 +277,17 @@ final class StateEditor {
     losses = new HashMap<>(losses);
     for (PartitionDelta delta : deltas) {
       int index = delta.partitionIndex();
-      long rowCount = entries.get(index).statistics().countRows() - delta.statistics().countRows();
+      PartitionEntry survivor =
+          retainTables(survivors.getOrDefault(index, PartitionEntry.EMPTY), getTableIds());
+      long rowCount =
+          entries.get(index).statistics().countRows()
+              - survivor.statistics().countRows()
+              - delta.statistics().countRows();
       losses.put(index, new PartitionLoss(manifest.loadVersion() + 1, rowCount, false));
-      entries.set(index, PartitionEntry.EMPTY);
-      partitions.set(index, new PartitionPlacement(selectReplicas(delta), List.of()));
+      entries.set(index, survivor);
+      if (!survivors.containsKey(index)) {
+        partitions.set(index, new PartitionPlacement(selectReplicas(delta), List.of()));
+      }
       pendingDeltas.remove(index);
       refreshedSizes.remove(index);
     }
@@ -320,6 +351,12 @@ final class StateEditor {
             manifest.splitRows());
   }
 
+  private void beginIncarnations(List<Integer> nodeIds, long processId) {
+    membership =
+        membership.beginIncarnations(
+            nodeIds, new Membership.Incarnation(processId, original.revision() + 1));
+  }
+
   /** Returns holders in one cell. If they are too few, the rebalancer adds replicas. */
   private List<Integer> selectReplicas(PartitionDelta delta) {
     int cellIndex = placement.findCellIndex(delta.holderNodeIds().getFirst());
@@ -335,9 +372,16 @@ final class StateEditor {
         .toList();
   }
 
-  private List<Integer> selectHolders(PartitionDelta delta, int requiredCopyCount) {
-    List<Integer> holderIds =
-        delta.holderNodeIds().stream().distinct().filter(membership.nodes()::containsKey).toList();
+  private List<Integer> listIntactHolders(PartitionDelta delta, long stagedRevision) {
+    return delta.holderNodeIds().stream()
+        .distinct()
+        .filter(nodeId -> membership.isIntactSince(nodeId, stagedRevision))
+        .toList();
+  }
+
+  private List<Integer> selectHolders(
+      PartitionDelta delta, long stagedRevision, int requiredCopyCount) {
+    List<Integer> holderIds = listIntactHolders(delta, stagedRevision);
     if (holderIds.size() < requiredCopyCount) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
@@ -362,6 +406,10 @@ final class StateEditor {
                 .formatted(table.columns().get(index).name(), table.name()));
       }
     }
+  }
+
+  private Set<Integer> getTableIds() {
+    return catalog.tables().stream().map(Table::id).collect(Collectors.toSet());
   }
 
   private boolean hasRows(int tableId) {

@@ -174,6 +174,7 @@ final class HistoryChecker {
   /** Expects two copies of everything again; the cluster has converged. */
   void recordRecovery() {
     isDiskLost = false;
+    stagingIdsAtDiskLoss.clear();
     commitsByPartition
         .values()
         .forEach(commits -> commits.forEach(commit -> commit.requiredCopyCount = 2));

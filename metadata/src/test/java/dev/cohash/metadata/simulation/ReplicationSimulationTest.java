@@ -102,6 +102,7 @@ class ReplicationSimulationTest {
       case 23, 24, 25 -> cutPower(nodeId);
       case 26 -> cluster.disks.get(nodeId).failWritesAfter(random.nextInt(5), () -> {});
       case 27, 28 -> cluster.disks.get(nodeId).allowWrites();
+      case 29 -> cluster.disks.get(nodeId).failNextSync();
       default -> {}
     }
   }

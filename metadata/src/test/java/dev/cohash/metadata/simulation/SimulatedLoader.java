@@ -54,17 +54,21 @@ final class SimulatedLoader {
   void sendRandomBatch() {
     int choice = sentBatches.isEmpty() ? -1 : cluster.random.nextInt(8);
     if (choice == 0) {
-      sendBatch(sentBatches.getLast(), false);
+      sendBatch(pickCoordinator(), sentBatches.getLast(), false);
     } else if (choice == 1) {
-      sendBatch(createBatch(sentBatches.getLast().key(), 0.5), false);
+      sendBatch(pickCoordinator(), createBatch(sentBatches.getLast().key(), 0.5), false);
     } else {
-      sendBatch(
-          createBatch(choice % 2 == 0 ? null : Long.valueOf(sentBatches.size()), 0.5), choice == 2);
+      Batch batch = createBatch(choice % 2 == 0 ? null : Long.valueOf(sentBatches.size()), 0.5);
+      sendBatch(pickCoordinator(), batch, choice == 2);
     }
   }
 
   void sendFullBatch() {
-    sendBatch(createBatch(null, 1), false);
+    sendFullBatch(pickCoordinator());
+  }
+
+  void sendFullBatch(Coordinator coordinator) {
+    sendBatch(coordinator, createBatch(null, 1), false);
   }
 
   /** Discards a partition although its replicas may be alive, moving or being copied. */
@@ -96,7 +100,8 @@ final class SimulatedLoader {
                     partitionIndex, Fixtures.createRowStatistics(1, partitionIndex), ids))
         .thenApply(
             delta ->
-                new Command.DiscardPartitions(stagingId, state.getLoadVersion(), List.of(delta)))
+                new Command.DiscardPartitions(
+                    stagingId, state.getLoadVersion(), List.of(delta), state.revision(), Map.of()))
         .thenCompose(
             command -> coordinator.submitter().consensus().submitCommand(command, TIMEOUT));
   }
@@ -124,9 +129,8 @@ final class SimulatedLoader {
   }
 
   /** {@code isAborted} makes an abort race with the commit, as when its coordinator seems dead. */
-  private void sendBatch(Batch batch, boolean isAborted) {
+  private void sendBatch(Coordinator coordinator, Batch batch, boolean isAborted) {
     sentBatches.add(batch);
-    Coordinator coordinator = pickCoordinator();
     coordinator
         .submitter()
         .openBatches()
@@ -235,7 +239,9 @@ final class SimulatedLoader {
             new BatchIdentity(batch.batchId(), ""),
             state.getLoadVersion(),
             List.of(write),
-            deltas);
+            deltas,
+            state.revision(),
+            Map.of());
     return submitter
         .commitBatch(commit, TIMEOUT)
         .thenAccept(
@@ -248,6 +254,7 @@ final class SimulatedLoader {
                             cluster.checker.hasKey(batch.key(), version)
                                 || cluster.checker.hasDiscardAfter(state.getLoadVersion()))
                         .isTrue();
+                case CommitResult.CopiesLost() -> {}
                 case CommitResult.DigestMismatch _ -> throw new AssertionError(result);
               }
             });

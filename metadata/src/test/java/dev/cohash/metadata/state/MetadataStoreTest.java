@@ -47,7 +47,7 @@ class MetadataStoreTest {
   void createCluster() {
     applyCommand(new Command.CreateCluster(7, PARTITION_COUNT, 3, 2));
     IntStream.range(0, 3)
-        .forEach(id -> applyCommand(new Command.RegisterNode(new NodeInfo(id, "host", id))));
+        .forEach(id -> applyCommand(new Command.RegisterNode(new NodeInfo(id, "host", id), 1L)));
     changeCatalog(createRootTable("customers"));
   }
 
@@ -118,7 +118,13 @@ class MetadataStoreTest {
     assertThat(
             commitBatch(
                 new BatchCommit(
-                    racing.stagingId(), null, 2, racing.tableWrites(), racing.deltas())))
+                    racing.stagingId(),
+                    null,
+                    2,
+                    racing.tableWrites(),
+                    racing.deltas(),
+                    racing.stagedRevision(),
+                    Map.of())))
         .isEqualTo(new Committed(3));
   }
 
@@ -148,10 +154,31 @@ class MetadataStoreTest {
   void deltaOnOneNodeIsRejected() {
     PartitionDelta delta =
         new PartitionDelta(0, Fixtures.createRowStatistics(1, 1), List.of(1, 1, 99));
-    BatchCommit commit = new BatchCommit(beginBatch(), null, 0, List.of(), List.of(delta));
+    BatchCommit commit =
+        new BatchCommit(beginBatch(), null, 0, List.of(), List.of(delta), getRevision(), Map.of());
     MetadataState before = store.getState();
     assertSqlState(SqlState.SERIALIZATION_FAILURE, () -> commitBatch(commit));
     assertThat(store.getState()).isSameAs(before);
+  }
+
+  @Test
+  void holderThatRestartedDoesNotCountEvenIfItsOldProcessRegistersLate() {
+    BatchCommit commit = createCommit(null, 0, createInsert(1));
+    applyCommand(new Command.RegisterNode(new NodeInfo(0, "host", 0), 2L));
+    assertThat(commitBatch(commit)).isEqualTo(new CommitResult.CopiesLost());
+    applyCommand(new Command.RegisterNode(new NodeInfo(0, "host", 0), 1L));
+    assertThat(commitBatch(commit)).isEqualTo(new CommitResult.CopiesLost());
+    assertThat(
+            commitBatch(
+                new BatchCommit(
+                    commit.stagingId(),
+                    null,
+                    0,
+                    commit.tableWrites(),
+                    commit.deltas(),
+                    getRevision(),
+                    Map.of())))
+        .isEqualTo(new Committed(1));
   }
 
   @Test
@@ -241,7 +268,8 @@ class MetadataStoreTest {
                         index, Fixtures.createRowStatistics(100, index + 0.1), List.of(0, 1)))
             .toList();
     List<Command> commands =
-        CommitCodec.encodeCommit(new BatchCommit(beginBatch(), null, 1, List.of(), deltas));
+        CommitCodec.encodeCommit(
+            new BatchCommit(beginBatch(), null, 1, List.of(), deltas, getRevision(), Map.of()));
     assertThat(commands).hasSize(2);
     applyCommand(commands.getFirst());
     Path file = directory.resolve("snapshot");
@@ -302,12 +330,24 @@ class MetadataStoreTest {
 
   private BatchCommit createCommit(BatchIdentity identity, long checkedVersion, TableWrite write) {
     PartitionDelta delta = new PartitionDelta(0, Fixtures.createRowStatistics(1, 1), List.of(0, 1));
-    return new BatchCommit(beginBatch(), identity, checkedVersion, List.of(write), List.of(delta));
+    return new BatchCommit(
+        beginBatch(),
+        identity,
+        checkedVersion,
+        List.of(write),
+        List.of(delta),
+        getRevision(),
+        Map.of());
   }
 
   private Command createDiscard(long checkedVersion) {
     PartitionDelta delta = new PartitionDelta(0, Fixtures.createRowStatistics(1, 1), List.of(2, 1));
-    return new Command.DiscardPartitions(beginBatch(), checkedVersion, List.of(delta));
+    return new Command.DiscardPartitions(
+        beginBatch(), checkedVersion, List.of(delta), getRevision(), Map.of());
+  }
+
+  private long getRevision() {
+    return store.getState().revision();
   }
 
   private long beginBatch() {

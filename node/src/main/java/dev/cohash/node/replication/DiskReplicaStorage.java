@@ -5,7 +5,9 @@ import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.codec.RecordFile;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.storage.ApplyOutcome;
@@ -135,6 +137,21 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   @Override
   public Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId) {
     return store.measureStatistics(partitionIndex, contentId);
+  }
+
+  @Override
+  public DescribeReplica.Description describeReplica(int partitionIndex) {
+    ReplicaState state = store.getReplicaStates().get(partitionIndex);
+    return state == null
+        ? DescribeReplica.Description.ABSENT
+        : store
+            .findSnapshot(partitionIndex, state.contentId())
+            .map(
+                snapshot ->
+                    new DescribeReplica.Description(
+                        new PartitionEntry(state.contentId(), snapshot.getStatistics()),
+                        state.loadVersion()))
+            .orElse(DescribeReplica.Description.ABSENT);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.cohash.node.replication;
 
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
 import java.util.List;
@@ -68,6 +69,8 @@ public interface ReplicaStorage {
 
   /** Scans one version of a replica for its statistics; empty if the node lacks it. */
   Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId);
+
+  DescribeReplica.Description describeReplica(int partitionIndex);
 
   void dropPartitions(Set<Integer> partitionIndexes);
 

@@ -9,6 +9,7 @@ import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MeasureFamilies;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
@@ -52,6 +53,7 @@ public final class ReplicationService implements AutoCloseable {
   private final ReplicaSource source;
   private final CoalescedTask<Void> refresh = new CoalescedTask<>(this::fetchAssignment);
   private final Runnable diskCloser;
+  private final long processId;
 
   private volatile long processedVersion = -1;
 
@@ -72,6 +74,7 @@ public final class ReplicationService implements AutoCloseable {
     this.context = context;
     this.coordinatorAddresses = List.copyOf(coordinatorAddresses);
     this.diskCloser = diskCloser;
+    processId = context.random().nextLong(1, Long.MAX_VALUE);
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
     reconciler = new Reconciler(context, this::refreshAndApply, this::recordServableVersion);
     source = new ReplicaSource(context.storage());
@@ -85,6 +88,12 @@ public final class ReplicationService implements AutoCloseable {
     transport.registerRequestHandler(
         MeasureFamilies.class,
         request -> context.disk().runRead(() -> source.measureFamilies(request)));
+    transport.registerRequestHandler(
+        DescribeReplica.class,
+        request ->
+            context
+                .disk()
+                .runRead(() -> context.storage().describeReplica(request.partitionIndex())));
     readiness.thenRunAsync(this::refreshAndApply, context.getEventLoop());
     context.getEventLoop().scheduleRepeatedly(IDLE_INTERVAL, this::checkIdle);
   }
@@ -203,6 +212,7 @@ public final class ReplicationService implements AutoCloseable {
     AssignmentRequest request =
         new AssignmentRequest(
             new NodeInfo(context.nodeId(), address.host(), address.port()),
+            processId,
             reconciler.getAssignment().version(),
             minRevision,
             minLoadVersion,

@@ -4,9 +4,10 @@ import dev.cohash.rpc.Request;
 import dev.cohash.rpc.cluster.NodeInfo;
 
 /**
- * Registers a node, if it is new or has moved, and asks a coordinator for its assignment. A node of
- * another cluster, or one that was decommissioned, is refused with 55000.
+ * Registers a node, if it is new or has restarted, and asks a coordinator for its assignment. A
+ * node of another cluster, or one that was decommissioned, is refused with 55000.
  *
+ * @param processId random and positive, chosen when the node starts
  * @param version the newest on which the node has acted
  * @param minRevision a coordinator without this revision first catches up with its quorum
  * @param minLoadVersion likewise
@@ -15,6 +16,7 @@ import dev.cohash.rpc.cluster.NodeInfo;
  */
 public record AssignmentRequest(
     NodeInfo node,
+    long processId,
     MetadataVersion version,
     long minRevision,
     long minLoadVersion,

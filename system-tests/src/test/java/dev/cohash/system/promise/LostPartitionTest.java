@@ -73,18 +73,19 @@ class LostPartitionTest {
   }
 
   @Test
-  void discardsOutdatedBackupsOfBothReplicas() throws IOException, SQLException {
+  void keepsTheRowsOfOutdatedBackupsOfBothReplicas() throws IOException, SQLException {
     try (TestCluster cluster = TestCluster.start(directory, 2, 2);
         Connection connection = cluster.openConnection()) {
-      createTables(connection, "off");
-      loadRows(connection, 100);
+      createTables(connection, "200");
+      loadRows(connection, 1_000);
+      long backupRowCount = countRows(connection);
       for (int nodeId = 0; nodeId < 2; nodeId++) {
         cluster.stopNode(nodeId);
         copyDirectory(directory.resolve("node-" + nodeId), directory.resolve("backup-" + nodeId));
         cluster.startNode(nodeId);
         cluster.awaitReplication();
       }
-      loadRows(connection, 200);
+      loadRows(connection, 2_000);
       Map<String, String> expected = queryRows(connection, TOTAL_QUERY).getFirst();
       await().atMost(TIMEOUT).until(() -> countStagedFiles(0) + countStagedFiles(1) == 0);
       List.of(0, 1).forEach(cluster::stopNode);
@@ -100,10 +101,56 @@ class LostPartitionTest {
 
       execute(connection, "DISCARD LOST PARTITIONS 0, 1");
       cluster.awaitReplication();
-      assertThat(countRows(connection)).isZero();
-      loadRows(connection, 200);
+      assertThat(countRows(connection)).isEqualTo(backupRowCount);
+      assertThat(queryRows(connection, TOTAL_QUERY).getFirst()).containsEntry("count", "1000");
+      loadRows(connection, 2_000);
       execute(connection, "ACCEPT PARTITIONS 0, 1");
       assertTotal(connection, expected);
+    }
+  }
+
+  /** The only copies of a batch are on two substitutes, which lose their disks. */
+  @Test
+  void keepsEarlierBatchesWhenEveryCopyOfALaterOneIsDestroyed() throws IOException, SQLException {
+    try (TestCluster cluster = TestCluster.start(directory, 4, 8);
+        Connection connection = cluster.openConnection()) {
+      execute(connection, "CREATE TABLE events (id bigint) DISTRIBUTED BY (id)");
+      execute(connection, "INSERT INTO events SELECT generate_series(1, 1000)");
+      cluster.awaitReplication();
+      List.of(0, 1).forEach(cluster::stopNode);
+      String lostList = listPartitions(connection, "unavailable");
+      String discard = "DISCARD LOST PARTITIONS " + lostList;
+      execute(connection, "INSERT INTO events SELECT generate_series(1001, 2000)");
+      cluster.stopNode(2);
+      cluster.stopNode(3);
+      List.of(0, 1).forEach(cluster::startNode);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  queryColumn(connection, "SELECT reachable FROM cohash.nodes")
+                      .equals(List.of("t", "t", "f", "f")));
+      assertSqlState("55000", () -> execute(connection, discard));
+
+      for (int nodeId : List.of(2, 3)) {
+        MoreFiles.deleteDirectoryContents(directory.resolve("node-" + nodeId).resolve("staged"));
+        cluster.startNode(nodeId);
+      }
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptionsInstanceOf(SQLException.class)
+          .untilAsserted(() -> execute(connection, discard));
+      execute(connection, "ACCEPT PARTITIONS " + lostList);
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          queryRows(connection, "SELECT count(*) FROM events WHERE id <= 1000")
+                              .getFirst())
+                      .containsEntry("_answer", "exact")
+                      .containsEntry("count", "1000"));
     }
   }
 
