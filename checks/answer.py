@@ -14,6 +14,7 @@ LABEL_COLUMNS = [
     "_partitions_included",
     "_partitions_total",
     "_load_version",
+    "_percent_included",
 ]
 
 

@@ -34,6 +34,11 @@ def find_label_failure(answer):
             != expected
         ):
             return f"the row {row} contradicts the notice {label}"
+        percent = row.get("_percent_included")
+        if percent is not None and (
+            percent > 100 * label.included_count // label.total_count or (label.is_exact() and percent != 100)
+        ):
+            return f"_percent_included is {percent}, which contradicts the notice {label}"
     if len({row.get("_groups_possibly_missing") for row in answer.named_rows}) > 1:
         return "_groups_possibly_missing differs between rows"
     return None

@@ -2,7 +2,9 @@
 
 from dataclasses import dataclass
 
-LABEL = "_answer _status _groups_possibly_missing _partitions_included _partitions_total _load_version"
+LABEL = (
+    "_answer _status _groups_possibly_missing _partitions_included _partitions_total _load_version _percent_included"
+)
 EXACT = "SET cohash.answer_mode = exact"
 
 

@@ -1,5 +1,6 @@
 package dev.cohash.estimation;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.query.MissingReason;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -8,20 +9,29 @@ import java.util.stream.Stream;
 /**
  * States how much of the data an answer reflects.
  *
- * @param includedPartitionCount the partitions that every round counted
- * @param missingPartitionCounts the other partitions, each under one reason; no count is zero
+ * @param includedPartitionCount the partitions with a counted bucket, in the fragment with the
+ *     fewest
+ * @param countedBucketCount the buckets of all partitions, in the fragment that counted the fewest
+ * @param missingPartitionCounts the partitions of which that fragment lacks a bucket, each under
+ *     one reason; no count is zero
  * @param groupsPossiblyMissing false only if the true result provably has no further rows
  */
 public record AnswerLabel(
     int includedPartitionCount,
     int totalPartitionCount,
+    int countedBucketCount,
     Map<MissingReason, Integer> missingPartitionCounts,
     long loadVersion,
     VersionStatus versionStatus,
     boolean groupsPossiblyMissing) {
 
   public boolean isExact() {
-    return versionStatus.isComplete() && includedPartitionCount == totalPartitionCount;
+    return versionStatus.isComplete() && getIncludedPercent() == 100;
+  }
+
+  /** Returns the share of all buckets that were counted, rounded down. */
+  public int getIncludedPercent() {
+    return (int) (100L * countedBucketCount / ((long) totalPartitionCount * Buckets.COUNT));
   }
 
   /** Returns the value of the {@code _answer} column. */
@@ -37,9 +47,12 @@ public record AnswerLabel(
     if (isExact()) {
       return notice;
     }
-    return "%s (%s); intervals are at 95%% confidence%s"
+    return "%s (%s); %d%% of the data is included; intervals are at 95%% confidence%s"
         .formatted(
-            notice, formatReasons(), groupsPossiblyMissing ? "; groups are possibly missing" : "");
+            notice,
+            formatReasons(),
+            getIncludedPercent(),
+            groupsPossiblyMissing ? "; groups are possibly missing" : "");
   }
 
   /** Returns why the answer is not exact, such as "3 down, 1 late". */

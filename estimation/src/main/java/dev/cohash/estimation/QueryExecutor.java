@@ -1,5 +1,6 @@
 package dev.cohash.estimation;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -10,6 +11,7 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.TextVector;
@@ -139,20 +141,25 @@ public final class QueryExecutor {
   }
 
   /**
-   * The label describes the fragment that included the fewest partitions. Each fragment is
-   * estimated from its own partitions, so it does not matter how many of them the fragments have in
-   * common.
+   * The label describes the fragment that counted the fewest buckets. Each fragment is estimated
+   * from its own partitions, so it does not matter how many of them the fragments have in common.
    */
   private AnswerLabel createLabel(List<RoundResult> rounds, boolean groupsPossiblyMissing) {
     int partitionCount = environment.catalog().partitionCount();
-    Optional<RoundStatistics> smallest =
+    List<RoundStatistics> partitioned =
         rounds.stream()
             .filter(RoundResult::isPartitioned)
             .map(QueryExecutor::summarizeRound)
-            .min(Comparator.comparingInt(RoundStatistics::includedPartitionCount));
+            .toList();
+    Optional<RoundStatistics> smallest =
+        partitioned.stream().min(Comparator.comparingInt(RoundStatistics::countedBucketCount));
     return new AnswerLabel(
-        smallest.map(RoundStatistics::includedPartitionCount).orElse(partitionCount),
+        partitioned.stream()
+            .mapToInt(RoundStatistics::includedPartitionCount)
+            .min()
+            .orElse(partitionCount),
         partitionCount,
+        smallest.map(RoundStatistics::countedBucketCount).orElse(partitionCount * Buckets.COUNT),
         smallest.map(RoundStatistics::missingPartitionCounts).orElse(Map.of()),
         environment.manifest().loadVersion(),
         environment.versionStatus(),
@@ -172,6 +179,7 @@ public final class QueryExecutor {
             case PARTITIONS_INCLUDED -> (long) label.includedPartitionCount();
             case PARTITIONS_TOTAL -> (long) label.totalPartitionCount();
             case LOAD_VERSION -> label.loadVersion();
+            case PERCENT_INCLUDED -> (long) label.getIncludedPercent();
           };
       vectors.add(
           constant == null
@@ -200,6 +208,7 @@ public final class QueryExecutor {
         round.roundNumber(),
         round.elapsedTime(),
         round.isPartitioned() ? result.includedPartitions().cardinality() : 0,
+        result.units().stream().mapToInt(SamplingUnit::bucketCount).sum(),
         missingCounts,
         result.executionCount(),
         result.hedgeCount(),

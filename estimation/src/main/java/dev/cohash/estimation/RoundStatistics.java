@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param roundNumber starts at 1; fragments with the same number are independent of each other
  * @param includedPartitionCount 0 for a fragment that reads only replicated tables
+ * @param countedBucketCount over all partitions
  * @param executionCount partition executions requested, including hedges and retries
  * @param rowCount the rows of the merged result
  */
@@ -16,6 +17,7 @@ public record RoundStatistics(
     int roundNumber,
     Duration elapsedTime,
     int includedPartitionCount,
+    int countedBucketCount,
     Map<MissingReason, Integer> missingPartitionCounts,
     int executionCount,
     int hedgeCount,

@@ -20,7 +20,8 @@ final class AnswerShapeTest {
           "_groups_possibly_missing",
           "_partitions_included",
           "_partitions_total",
-          "_load_version");
+          "_load_version",
+          "_percent_included");
 
   @Test
   void addsBoundsForNumericAndTemporalAggregates() {

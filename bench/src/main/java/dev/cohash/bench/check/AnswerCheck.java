@@ -126,6 +126,13 @@ public final class AnswerCheck {
           "P1: exact with %d of %d partitions"
               .formatted(answer.includedPartitionCount(), answer.totalPartitionCount()));
     }
+    if (answer.exact()
+        && !table.rows().isEmpty()
+        && table.columnNames().contains("_percent_included")
+        && !"100".equals(table.getValue(0, "_percent_included"))) {
+      violations.add(
+          "P1: exact with %s%% of the buckets".formatted(table.getValue(0, "_percent_included")));
+    }
     if (!answer.exact() && table.rows().isEmpty()) {
       violations.add("P1: an approximate answer has no row to carry its label");
     }

@@ -19,6 +19,22 @@ public record LabeledAnswer(
       Pattern.compile(
           "(?<kind>exact|approximate) answer: (?<included>\\d+) of (?<total>\\d+) partitions at load version (?<version>\\d+)");
 
+  private static final Pattern INCLUDED_PERCENT =
+      Pattern.compile("(\\d+)% of the data is included");
+
+  /**
+   * Returns the share of all buckets that were counted, to within a percent if a partition was read
+   * in part.
+   */
+  public double getIncludedShare() {
+    Matcher percent = INCLUDED_PERCENT.matcher(notice);
+    return percent.find()
+            && Integer.parseInt(percent.group(1))
+                < 100L * includedPartitionCount / totalPartitionCount
+        ? Integer.parseInt(percent.group(1)) / 100.0
+        : (double) includedPartitionCount / totalPartitionCount;
+  }
+
   public static LabeledAnswer runQuery(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       ResultTable table = ResultTable.readResult(statement.executeQuery(sql));

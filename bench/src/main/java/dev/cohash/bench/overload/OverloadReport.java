@@ -30,9 +30,7 @@ final class OverloadReport {
   /** Returns 0 for a query that failed. */
   static double getIncludedShare(QueryRecord record) {
     LabeledAnswer answer = record.answer();
-    return answer == null
-        ? 0
-        : (double) answer.includedPartitionCount() / answer.totalPartitionCount();
+    return answer == null ? 0 : answer.getIncludedShare();
   }
 
   void addPhase(String name, List<QueryRecord> records) {

@@ -145,7 +145,10 @@ public final class PeakReport {
     table.addRow(
         "Partitions included, mean",
         formatPercent(
-            answers.stream().mapToLong(LabeledAnswer::includedPartitionCount).sum(),
+            Math.round(
+                answers.stream()
+                    .mapToDouble(answer -> answer.getIncludedShare() * answer.totalPartitionCount())
+                    .sum()),
             answers.stream().mapToLong(LabeledAnswer::totalPartitionCount).sum()));
     table.addRow("Executions per partition", String.format(Locale.ROOT, "%.4f", executionRatio));
     table.addRow("Queries with a healthy replica of every partition", healthy.size());

@@ -21,7 +21,8 @@ public enum ColumnRole {
   GROUPS_POSSIBLY_MISSING(DataType.BOOLEAN),
   PARTITIONS_INCLUDED(DataType.INTEGER),
   PARTITIONS_TOTAL(DataType.INTEGER),
-  LOAD_VERSION(DataType.BIGINT);
+  LOAD_VERSION(DataType.BIGINT),
+  PERCENT_INCLUDED(DataType.INTEGER);
 
   @SuppressWarnings("ImmutableEnumChecker") // DataType is an immutable record.
   private final @Nullable DataType labelType;

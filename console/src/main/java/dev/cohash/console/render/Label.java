@@ -3,6 +3,7 @@ package dev.cohash.console.render;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +20,14 @@ public record Label(
     int partitionsIncluded,
     int partitionsTotal,
     long loadVersion,
+    int percentIncluded,
     @Nullable String reasons,
     boolean groupsPossiblyMissing) {
   private static final Pattern NOTICE =
       Pattern.compile(
           "(?<answer>exact|approximate) answer: (?<included>\\d+) of (?<total>\\d+) partitions"
-              + " at load version (?<version>\\d+)(?: \\((?<reasons>[^)]*)\\))?(?<rest>.*)");
+              + " at load version (?<version>\\d+)(?: \\((?<reasons>[^)]*)\\))?"
+              + "(?:; (?<percent>\\d+)% of the data is included)?(?<rest>.*)");
 
   /** Returns the label among the notices of one statement, or null if it has none. */
   public static @Nullable Label findLabel(List<String> notices) {
@@ -38,6 +41,7 @@ public record Label(
                     Integer.parseInt(match.group("included")),
                     Integer.parseInt(match.group("total")),
                     Long.parseLong(match.group("version")),
+                    Integer.parseInt(Objects.requireNonNullElse(match.group("percent"), "100")),
                     match.group("reasons"),
                     match.group("rest").contains("possibly missing")))
         .findFirst()
@@ -49,7 +53,8 @@ public record Label(
   public String formatSummary() {
     return String.format(
         Locale.ROOT,
-        "%,d of %,d partitions%s · load version %d",
+        "%s%,d of %,d partitions%s · load version %d",
+        readsPartitionsInPart() ? percentIncluded + "% of the data, from " : "",
         partitionsIncluded,
         partitionsTotal,
         reasons == null
@@ -71,5 +76,9 @@ public record Label(
 
   public boolean isExact() {
     return answer.equals("exact");
+  }
+
+  private boolean readsPartitionsInPart() {
+    return percentIncluded < 100L * partitionsIncluded / partitionsTotal;
   }
 }

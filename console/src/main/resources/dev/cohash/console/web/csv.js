@@ -25,6 +25,7 @@ function formatCsv({ columns, rows, label, compact }) {
           "partitions_included",
           "partitions_total",
           "load_version",
+          "percent_included",
         ]
       : [];
   const addedValues = addedColumns.map((name) => String(label[name]));

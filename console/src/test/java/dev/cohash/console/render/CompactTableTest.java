@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 
 class CompactTableTest {
   private static final String LABEL_NAMES =
-      " _answer _status _groups_possibly_missing _partitions_included _partitions_total _load_version";
-  private static final Label EXACT = new Label("exact", 8, 8, 1, null, false);
-  private static final Label APPROXIMATE = new Label("approximate", 4, 8, 1, "4 down", true);
+      " _answer _status _groups_possibly_missing _partitions_included _partitions_total _load_version _percent_included";
+  private static final Label EXACT = new Label("exact", 8, 8, 1, 100, null, false);
+  private static final Label APPROXIMATE = new Label("approximate", 4, 8, 1, 50, "4 down", true);
 
   @Test
   void foldsBoundsOfColumnsThatShareAName() {
@@ -72,13 +72,23 @@ class CompactTableTest {
   void keepsEveryColumnWithoutTheLabelNotice() {
     CompactTable table = createTable(null, "n n_low n_high", "present", "10", "8", "12");
 
-    assertThat(table.columns()).hasSize(9);
+    assertThat(table.columns()).hasSize(10);
+  }
+
+  @Test
+  void summaryStatesTheShareOfPartitionsThatWereReadInPart() {
+    String notice =
+        "approximate answer: 8 of 8 partitions at load version 1 (2 late); 81% of the data is included; intervals are at 95% confidence";
+
+    assertThat(Label.findLabel(List.of(notice)).formatSummary())
+        .isEqualTo("81% of the data, from 8 of 8 partitions (2 late) · load version 1");
+    assertThat(APPROXIMATE.formatSummary()).startsWith("4 of 8 partitions");
   }
 
   private static CompactTable createTable(
       Label label, String names, String status, String... values) {
     List<String> row = new ArrayList<>(Arrays.asList(values));
-    row.addAll(List.of("approximate", status, "t", "4", "8", "1"));
+    row.addAll(List.of("approximate", status, "t", "4", "8", "1", "50"));
     List<TextResult.Column> columns =
         Stream.of((names + LABEL_NAMES).split(" ", -1))
             .map(name -> new TextResult.Column(name, true))

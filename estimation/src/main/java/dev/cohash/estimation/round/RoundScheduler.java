@@ -1,9 +1,11 @@
 package dev.cohash.estimation.round;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Expression;
@@ -22,6 +24,7 @@ import dev.cohash.estimation.bounds.Certainty;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.RangeEvaluator;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -145,7 +148,7 @@ public final class RoundScheduler {
       return new SiteResult(
           relation,
           !site.isPartitioned()
-              || result.includedPartitions().cardinality() == scope.catalog().partitionCount());
+              || result.getCompletePartitions().cardinality() == scope.catalog().partitionCount());
     }
     // The nodes have applied 95% intervals, from which nothing is proven.
     return new SiteResult(
@@ -167,7 +170,13 @@ public final class RoundScheduler {
       return;
     }
     int partitionCount = scope.catalog().partitionCount();
-    int includedCount = result.includedPartitions().cardinality();
+    checkState(
+        Arrays.stream(result.getBucketCounts(partitionCount))
+            .allMatch(count -> count <= Buckets.COUNT),
+        "a fragment counted a bucket twice");
+    int includedCount =
+        (scope.needsEstimates() ? result.includedPartitions() : result.getCompletePartitions())
+            .cardinality();
     int requiredCount =
         scope.needsEstimates()
             ? Math.ceilDiv(partitionCount * MIN_INCLUDED_PERCENT, 100)

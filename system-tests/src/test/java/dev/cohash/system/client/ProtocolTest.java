@@ -132,7 +132,8 @@ class ProtocolTest {
                   "_groups_possibly_missing",
                   "_partitions_included",
                   "_partitions_total",
-                  "_load_version"));
+                  "_load_version",
+                  "_percent_included"));
       assertThat(statement.executeQuery("SELECT n FROM numbers WHERE n < 0").next()).isFalse();
       assertThat(statement.getWarnings().getMessage())
           .startsWith("exact answer: 16 of 16 partitions");

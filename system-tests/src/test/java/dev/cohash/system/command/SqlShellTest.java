@@ -65,8 +65,8 @@ class SqlShellTest {
 
     assertThat(result.output().lines())
         .containsExactly(
-            "a,b,count,count_low,count_high,_answer,_status,_groups_possibly_missing,_partitions_included,_partitions_total,_load_version",
-            "\"\",,4000,4000,4000,exact,present,f,200,200,1");
+            "a,b,count,count_low,count_high,_answer,_status,_groups_possibly_missing,_partitions_included,_partitions_total,_load_version,_percent_included",
+            "\"\",,4000,4000,4000,exact,present,f,200,200,1,100");
   }
 
   @Test

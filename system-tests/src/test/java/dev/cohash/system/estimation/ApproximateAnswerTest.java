@@ -84,7 +84,7 @@ final class ApproximateAnswerTest {
   void exactAnswerHasEqualBoundsAndItsLabel() {
     assertThat(warehouse.runQuery("SELECT count(*) FROM orders", Map.of()).table().rows())
         .containsExactly(
-            List.of("10401", "10401", "10401", "exact", "present", "f", "200", "200", "1"));
+            List.of("10401", "10401", "10401", "exact", "present", "f", "200", "200", "1", "100"));
   }
 
   @Test
@@ -290,7 +290,8 @@ final class ApproximateAnswerTest {
   void emptyApproximateAnswerCarriesItsLabel() {
     assertThat(runQuery("SELECT order_id, amount FROM orders WHERE amount = 50").rows())
         .containsExactly(
-            Arrays.asList(null, null, "approximate", "possibly_missing", "t", "199", "200", "1"));
+            Arrays.asList(
+                null, null, "approximate", "possibly_missing", "t", "199", "200", "1", "99"));
   }
 
   @Test
