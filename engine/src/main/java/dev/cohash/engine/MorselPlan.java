@@ -130,7 +130,7 @@ record MorselPlan(
         if (!(shared.getTable(scan.tableId()).distribution()
                 instanceof Distribution.Colocated(ForeignKey parentKey)
             && parentKey.referencedTableId() == tableId
-            && partition.getTable(scan.tableId()).isSortedByParent())) {
+            && partition.getTable(scan.tableId()).isSortedByParentInBuckets())) {
           return null;
         }
         childTableIds.add(scan.tableId());

@@ -21,7 +21,7 @@ public final class Unit {
   Unit(PartitionSnapshot partition, UnitSource source) {
     this.partition = partition;
     this.source = source;
-    isComplete = true;
+    isComplete = !partition.isBucketed();
     bucketIndexes = isComplete ? new int[] {ALL_BUCKETS} : new int[Buckets.COUNT];
     takenCount = isComplete ? 1 : 0;
   }

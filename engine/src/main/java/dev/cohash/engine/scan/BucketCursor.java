@@ -43,12 +43,21 @@ public final class BucketCursor implements LoopCursor {
 
   /** Returns the first ordinal of the bucket in a segment. */
   public int getStart(TableSnapshot table, int segmentIndex) {
-    return table.getSegmentStart(segmentIndex);
+    return coversAllBuckets()
+        ? table.getSegmentStart(segmentIndex)
+        : table.getBucketStart(segmentIndex, bucketIndex);
   }
 
   /** Returns the ordinal after the last one of the bucket in a segment. */
   public int getEnd(TableSnapshot table, int segmentIndex) {
-    return table.getSegmentStart(segmentIndex + 1);
+    return coversAllBuckets()
+        ? table.getSegmentStart(segmentIndex + 1)
+        : table.getBucketStart(segmentIndex, bucketIndex + 1);
+  }
+
+  /** Returns whether parent ordinals ascend within the bucket's range of each segment. */
+  boolean isSortedByParent(TableSnapshot table) {
+    return coversAllBuckets() ? table.isSortedByParent() : table.isSortedByParentInBuckets();
   }
 
   /** Returns the rows of {@code table} in the bucket, deleted ones included. */

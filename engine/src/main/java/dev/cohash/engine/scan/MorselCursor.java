@@ -41,7 +41,7 @@ public final class MorselCursor implements LoopCursor {
     isDivisible = true;
     for (int childTableId : childTableIds) {
       TableSnapshot child = partition.getPartition().getTable(childTableId);
-      isDivisible &= child.getOrdinalCount() == 0 || child.isSortedByParent();
+      isDivisible &= child.getOrdinalCount() == 0 || bucket.isSortedByParent(child);
     }
     end = UNBOUNDED_START;
     segmentIndex = 0;
