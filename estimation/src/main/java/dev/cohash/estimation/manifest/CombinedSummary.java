@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
 
 /** Combines the statistics of some partitions, each when it is first read. Thread-safe. */
 final class CombinedSummary implements PartitionSummary {
-  private record RowCounts(long total, long maxFamily) {}
+  private record RowCounts(long total, long maxPerRootKey) {}
 
   private final IntFunction<TableStatistics[]> tables;
   private final int[] partitions;
@@ -26,7 +26,7 @@ final class CombinedSummary implements PartitionSummary {
   @Override
   public long getRowCount(int tableId, Extent extent) {
     RowCounts counts = rowCounts.computeIfAbsent(tableId, this::combineRowCounts);
-    return extent == Extent.FAMILY ? counts.maxFamily() : counts.total();
+    return extent == Extent.ROOT_KEY ? counts.maxPerRootKey() : counts.total();
   }
 
   @Override
@@ -37,15 +37,15 @@ final class CombinedSummary implements PartitionSummary {
   private RowCounts combineRowCounts(int tableId) {
     TableStatistics[] statistics = tables.apply(tableId);
     long total = 0;
-    long maxFamily = 0;
+    long maxPerRootKey = 0;
     for (int partition : partitions) {
       TableStatistics table = statistics[partition];
       if (table.rowCount() > 0) {
         total += table.rowCount();
-        maxFamily = Math.max(maxFamily, table.maxFamilyRowCount());
+        maxPerRootKey = Math.max(maxPerRootKey, table.maxFamilyRowCount());
       }
     }
-    return new RowCounts(total, maxFamily);
+    return new RowCounts(total, maxPerRootKey);
   }
 
   private ColumnStatistics combineColumn(ColumnReference reference) {

@@ -3,7 +3,7 @@ package dev.cohash.estimation.manifest;
 /** The rows that a bound covers. */
 public enum Extent {
   /** The rows under any one root key. */
-  FAMILY,
+  ROOT_KEY,
   /** All rows of the partitions. */
   TOTAL
 }

@@ -6,7 +6,7 @@ import java.util.function.IntFunction;
 
 /** The statistics of each table in some set of partitions. */
 public interface PartitionSummary {
-  /** Returns the row count of a table, or an upper bound of that of its largest family. */
+  /** Returns the row count of a table, or an upper bound of that under one root key. */
   long getRowCount(int tableId, Extent extent);
 
   ColumnStatistics getColumn(int tableId, int columnIndex);
@@ -17,7 +17,7 @@ public interface PartitionSummary {
       @Override
       public long getRowCount(int tableId, Extent extent) {
         TableStatistics table = tables.apply(tableId);
-        return extent == Extent.FAMILY ? table.maxFamilyRowCount() : table.rowCount();
+        return extent == Extent.ROOT_KEY ? table.maxFamilyRowCount() : table.rowCount();
       }
 
       @Override

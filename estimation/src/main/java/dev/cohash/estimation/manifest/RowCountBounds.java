@@ -60,7 +60,8 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
               : repetitions
                   * Math.max(
                       1,
-                      getMaxRowCount(isLeft ? join.right() : join.left(), summary, Extent.FAMILY));
+                      getMaxRowCount(
+                          isLeft ? join.right() : join.left(), summary, Extent.ROOT_KEY));
         }
         return node instanceof PlanNode.Expand expand
             ? repetitions * expand.projections().size()
@@ -86,8 +87,8 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
   }
 
   /**
-   * Returns the tables whose families decide the row count of {@code node}: its grain table, and
-   * both sides of each join that pairs many rows of a family with many.
+   * Returns the tables whose root keys decide the row count of {@code node}: its grain table, and
+   * both sides of each join that pairs many rows of a root key with many.
    */
   Set<Integer> findSizeTables(PlanNode node) {
     Set<Integer> tableIds = new HashSet<>(Set.of(getGrainTable(node)));
@@ -95,8 +96,8 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
     return tableIds;
   }
 
-  /** Returns whether {@code join} may match many rows of a family with many. */
-  boolean pairsRows(PlanNode.Join join) {
+  /** Returns whether {@code join} may match many rows of a root key with many. */
+  private boolean pairsRows(PlanNode.Join join) {
     return isPartitioned(join.left())
         && isPartitioned(join.right())
         && !filtersLeft(join)
@@ -153,7 +154,7 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
     if (!isPartitioned(join.left())) {
       return rightCount == 0 ? 0 : leftCount * rightCount;
     }
-    return leftCount * Math.max(1, getMaxRowCount(join.right(), summary, Extent.FAMILY))
+    return leftCount * Math.max(1, getMaxRowCount(join.right(), summary, Extent.ROOT_KEY))
         + unmatchedRightCount;
   }
 

@@ -25,6 +25,8 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.RangeEvaluator;
 import dev.cohash.estimation.bounds.ValueEncoding;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,9 @@ import java.util.stream.IntStream;
  * thread-safe.
  */
 public final class RowSource {
+  /** The manifest adds doubles, so its sums have up to this relative error. */
+  private static final double SUM_ROUNDING_ERROR = 1e-9;
+
   private final PlanNode plan;
   private final Catalog catalog;
   private final Manifest manifest;
@@ -145,11 +150,6 @@ public final class RowSource {
     return Covariate.createRowCount(rowCounts.getGrainTable(plan));
   }
 
-  /** See {@link ManifestProfile#getFamilyInflation}. */
-  public double getFamilyInflation() {
-    return profile.getFamilyInflation(rowCounts.getGrainTable(plan));
-  }
-
   /** Returns the manifest sum of the column that {@code argument} is, or else the row count. */
   public Covariate getSumCovariate(Expression argument) {
     if (Expressions.stripLosslessCasts(facts.inlineProjections(argument))
@@ -165,8 +165,41 @@ public final class RowSource {
     return getRowCovariate();
   }
 
-  public FamilyAnalysis analyzeFamilies() {
-    return new FamilyAnalysis(this, plan, rowCounts);
+  /** Returns the partitions that are outliers by their row counts or by {@code arguments}. */
+  public BitSet findOutliers(Collection<? extends Expression> arguments) {
+    return new OutlierAnalysis(facts, rowCounts, profile).findOutliers(plan, arguments);
+  }
+
+  /**
+   * Returns the result of a SUM or COUNT over all partitions if the manifest records it, which it
+   * does for a column of an unfiltered table. Otherwise the range is unbounded.
+   */
+  public Range findRecordedTotal(AggregateCall call) {
+    PlanNode node = plan;
+    while (node instanceof PlanNode.Project project) {
+      node = project.input();
+    }
+    if (!(node instanceof PlanNode.Scan scan) || call.distinct() || call.filter() != null) {
+      return Range.UNBOUNDED;
+    }
+    double rowCount =
+        (double) profile.getOverallSummary().getRowCount(scan.tableId(), Extent.TOTAL);
+    if (call.arguments().isEmpty()) {
+      return new Range(rowCount, rowCount);
+    }
+    if (!(Expressions.stripLosslessCasts(facts.inlineProjections(call.arguments().getFirst()))
+            instanceof Variable variable
+        && variable.type().kind().isNumber())) {
+      return Range.UNBOUNDED;
+    }
+    ColumnStatistics column = getColumnStatistics(scan, variable, profile.getOverallSummary());
+    if (call.function() == AggregateFunction.COUNT) {
+      return new Range(rowCount, rowCount).addOffset((double) -column.nullCount());
+    }
+    // Deleted rows stay within the column's bounds, so this covers their rounding errors too.
+    double error =
+        SUM_ROUNDING_ERROR * rowCount * new Range(column.min(), column.max()).getMagnitude();
+    return new Range(-error, error).addOffset(column.sum());
   }
 
   /** Returns the range of the non-NULL values of {@code expression}. */
@@ -238,7 +271,7 @@ public final class RowSource {
       PartitionSummary summary) {
     Extent extent =
         rowCounts.properties().getProperties(input).getLocality(keys) instanceof Locality.Confined
-            ? Extent.FAMILY
+            ? Extent.ROOT_KEY
             : Extent.TOTAL;
     return switch (function) {
       case "COUNT", "ROW_NUMBER", "RANK", "DENSE_RANK", "NTILE" ->
@@ -313,9 +346,9 @@ public final class RowSource {
             Math.min(
                 column.sum() + 2 * multiplyBounds(Math.max(0, -column.min()), rowCount),
                 2 * multiplyBounds(Math.max(0, column.max()), rowCount) - column.sum());
-        // The manifest adds doubles, so its sums are not exact.
         double padded =
-            (extent == Extent.FAMILY ? column.maxFamilyAbsoluteSum() : total) * (1 + 1e-9);
+            (extent == Extent.ROOT_KEY ? column.maxFamilyAbsoluteSum() : total)
+                * (1 + SUM_ROUNDING_ERROR);
         yield Double.isNaN(padded) ? otherwise : padded;
       }
       case PlanNode.Aggregate aggregate -> {

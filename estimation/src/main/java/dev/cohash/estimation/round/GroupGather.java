@@ -76,9 +76,18 @@ final class GroupGather implements GatherTask {
             ? MomentDesign.designMoments(source, aggregate, totals, scope.query())
             : null;
     decomposition = new AggregateDecomposition(plain, this::isLocal, design, scope.variables());
-    fragment =
+    Fragment undivided =
         scope.createFragment(
             decomposition.getFragmentPlan(), decomposition.createMergePlan(), plan.inputs());
+    fragment =
+        new Fragment(
+            undivided.plan(),
+            undivided.mergePlan(),
+            undivided.tables(),
+            undivided.inputs(),
+            design == null
+                ? 1
+                : MomentDesign.getMinUnitsPerPartition(scope.catalog().partitionCount()));
   }
 
   @Override
@@ -92,7 +101,7 @@ final class GroupGather implements GatherTask {
       Batch mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries) {
     boolean isMissingPartitions =
-        result.includedPartitions().cardinality() < scope.catalog().partitionCount();
+        result.getCompletePartitions().cardinality() < scope.catalog().partitionCount();
     PartitionSample sample =
         design != null && isMissingPartitions
             ? new PartitionSample(source, result, design.outliers())
@@ -133,7 +142,7 @@ final class GroupGather implements GatherTask {
   }
 
   /**
-   * Returns the partitions with enormous values. Their totals are never scaled, so including them
+   * Returns the partitions with outlying values. Their totals are never scaled, so including them
    * on purpose biases nothing and removes their allowance (journal/enormous-rows.md).
    */
   BitSet getPreferredPartitions() {
@@ -141,8 +150,7 @@ final class GroupGather implements GatherTask {
       return new BitSet();
     }
     // A partition with a heavy key would be the one that an overloaded query waits for.
-    BitSet partitions = (BitSet) design.outliers().all().clone();
-    partitions.andNot(design.outliers().oversizedOnly());
+    BitSet partitions = (BitSet) design.outliers().clone();
     partitions.andNot(source.getProfile().getDistribution(design.rowCovariate()).outliers());
     return partitions;
   }

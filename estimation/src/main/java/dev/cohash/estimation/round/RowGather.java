@@ -56,13 +56,12 @@ final class RowGather implements GatherTask {
             .replaceNode(new PlanNode.Values(fragment.plan().getOutputs(), mergedRows))
             .replaceOrder(List.of());
     if (!site.isPartitioned()
-        || result.includedPartitions().cardinality() == scope.catalog().partitionCount()) {
+        || result.getCompletePartitions().cardinality() == scope.catalog().partitionCount()) {
       return _ -> seen;
     }
     RowSource source = plan.createSource(site, scope);
     List<Variable> outputs = site.gather().getOutputs();
-    PartitionSample sample =
-        new PartitionSample(source, result, source.analyzeFamilies().findRowOutliers(outputs));
+    PartitionSample sample = new PartitionSample(source, result, source.findOutliers(outputs));
     boolean foundOnlyPartition =
         mergedRows.rowCount() > 0
             && source.getProperties().getLocality(List.of()) instanceof Locality.Confined;

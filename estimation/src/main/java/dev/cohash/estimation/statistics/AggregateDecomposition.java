@@ -19,6 +19,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.Reduction;
+import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -160,7 +161,7 @@ public final class AggregateDecomposition {
               column.mergeFunction(),
               List.of(column.partial()),
               false,
-              isEqual(setIndex, createBigint(0)),
+              isGroupRow(),
               List.of()));
     }
     return Plans.appendAssignments(
@@ -171,9 +172,14 @@ public final class AggregateDecomposition {
     return aggregate;
   }
 
-  /** Returns the number of partitions in which a group, or a value of a set, was seen. */
+  /** Returns the number of sampling units in which a group, or a value of a set, was seen. */
   Variable getSupport() {
     return support;
+  }
+
+  /** Returns the predicate that holds in one row of {@link #readRows} per group. */
+  Expression isGroupRow() {
+    return isEqual(setIndex, createBigint(0));
   }
 
   /** Returns the number of rows that have a value of a set. */
@@ -334,9 +340,15 @@ public final class AggregateDecomposition {
     for (AggregateCall call : partitionCalls) {
       if (getMergeFunction(call.function()) == AggregateFunction.SUM
           && (!call.output().equals(rowCount) || aggregate.calls().contains(call))) {
+        // The row count of a value set measures clusters, which a manifest size would explain away.
+        Covariate covariate =
+            valueSets.values().stream().anyMatch(set -> call.output().equals(set.rowCount()))
+                ? Covariate.BUCKETS
+                : design.getCovariate(call.output());
         measures.put(
             call.output(),
-            moments.addMeasure(call, requireNonNull(partitionValues.get(call.output()))));
+            moments.addMeasure(
+                call, requireNonNull(partitionValues.get(call.output())), covariate));
       }
     }
     products.putAll(moments.addProducts());

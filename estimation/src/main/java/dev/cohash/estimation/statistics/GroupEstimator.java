@@ -19,6 +19,7 @@ import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.manifest.Covariate;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,9 +28,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,14 @@ import org.jspecify.annotations.Nullable;
 public final class GroupEstimator {
   /** Exceeds the relative error of a total that was converted to a double. */
   private static final double ROUNDING_ERROR = 1e-9;
+
+  /**
+   * One SUM or COUNT.
+   *
+   * @param recordedRange its result according to the manifest, which is usually unbounded
+   */
+  private record Total(
+      Measure measure, SampledTotal sampled, Range recordedRange, IntFunction<Range> intervals) {}
 
   private final AggregateDecomposition decomposition;
   private final PartitionSample sample;
@@ -55,7 +66,8 @@ public final class GroupEstimator {
 
   private final boolean isUnseen;
   private final EstimateColumns columns;
-  private final Map<Variable, TotalEstimator> totals = new HashMap<>();
+  private final boolean isSummedAgain;
+  private final Map<Variable, Total> totals = new HashMap<>();
 
   /**
    * @param origins returns a call over the plan of {@code sample} that has the values of a call
@@ -71,9 +83,8 @@ public final class GroupEstimator {
     this.decomposition = decomposition;
     this.sample = sample;
     this.origins = origins;
-
-    ScoreInterval requested = ScoreInterval.createInterval(context);
-    interval = requested != null && isSummedAgain ? requested.allowForRareHits() : requested;
+    this.isSummedAgain = isSummedAgain;
+    interval = ScoreInterval.createInterval(context);
     valueSets = new ValueSetEstimator(decomposition, sample, origins, context);
     formulas = new KnownFormulas(decomposition.getAggregate(), sample.getSource());
     groups = valueSets.readGroups(mergedRows);
@@ -83,13 +94,13 @@ public final class GroupEstimator {
     findLocalGroups();
   }
 
-  /** Returns the number of groups that were seen in exactly one partition. */
+  /** Returns the number of groups that were seen in exactly one unit. */
   int countSingletons() {
     return (int) Arrays.stream(supports).filter(support -> support == 1).count();
   }
 
-  Optional<TotalEstimator> findTotal(Variable output) {
-    return Optional.ofNullable(totals.get(output));
+  Optional<SampledTotal> findTotal(Variable output) {
+    return Optional.ofNullable(totals.get(output)).map(Total::sampled);
   }
 
   public BoundedPlan estimateGroups(Set<Expression> smoothExpressions) {
@@ -138,21 +149,63 @@ public final class GroupEstimator {
 
   private void estimateTotal(AggregateCall call, Measure measure) {
     AggregateCall origin = origins.apply(call);
-    TotalEstimator total =
-        new TotalEstimator(
-            measure, MeasureProfile.computeProfile(origin, sample), groups, supports, sample);
-    totals.put(call.output(), total);
+    TotalBounds bounds = TotalBounds.getBounds(origin, sample);
+    SampledTotal total = new SampledTotal(measure, measure.covariate(), bounds, groups, sample);
+    Range recorded =
+        decomposition.getAggregate().keys().isEmpty()
+            ? sample.getSource().findRecordedTotal(origin)
+            : Range.UNBOUNDED;
+    IntFunction<Range> hardRanges =
+        group -> clampRange(recorded, bounds.getHardRange().addOffset(total.getSeenTotal(group)));
+    IntToDoubleFunction estimates =
+        group -> {
+          double estimate = findMidpoint(recorded).orElse(total.getEstimate(group));
+          return Double.isFinite(estimate)
+              ? clampValue(estimate, hardRanges.apply(group))
+              : total.getSeenTotal(group);
+        };
+    IntFunction<Range> sampled =
+        createIntervals(
+            new FunctionEstimator(
+                new SmoothFunction(call.output()), List.of(total), new double[1][0][], sample));
+    IntFunction<Range> intervals =
+        group -> {
+          if (findMidpoint(recorded).isPresent()) {
+            return hardRanges.apply(group);
+          }
+          return supports[group] == 0
+              ? total.getUnseenRange(interval)
+              : clampRange(sampled.apply(group), hardRanges.apply(group));
+        };
+    totals.put(call.output(), new Total(measure, total, recorded, intervals));
     Vector seen = groups.getVector(call.output());
     boolean mayGainValue =
         origin.function() == AggregateFunction.COUNT || !getMissingRange(origin).isEmpty();
     addCall(
         call,
         new CallEstimate(
-            total::getEstimate,
-            group ->
-                seen.isNull(group) && !mayGainValue
-                    ? Range.EMPTY
-                    : total.computeInterval(group, interval)));
+            estimates,
+            group -> seen.isNull(group) && !mayGainValue ? Range.EMPTY : intervals.apply(group)));
+  }
+
+  private IntFunction<Range> createIntervals(FunctionEstimator estimator) {
+    return interval == null
+        ? _ -> Range.UNBOUNDED
+        : estimator.createIntervals(interval, supports, isSummedAgain);
+  }
+
+  private static OptionalDouble findMidpoint(Range range) {
+    double midpoint = (range.low() + range.high()) / 2;
+    return Double.isFinite(midpoint) ? OptionalDouble.of(midpoint) : OptionalDouble.empty();
+  }
+
+  private static double clampValue(double value, Range limits) {
+    return Math.max(limits.low(), Math.min(value, limits.high()));
+  }
+
+  /** Unlike an intersection, the result is not empty. */
+  private static Range clampRange(Range range, Range limits) {
+    return new Range(clampValue(range.low(), limits), clampValue(range.high(), limits));
   }
 
   /**
@@ -167,13 +220,13 @@ public final class GroupEstimator {
     Range missing = isFlag ? new Range(0, 1) : getMissingRange(origin);
     double sign = call.function() == AggregateFunction.MAX ? 1 : -1;
     double limit = missing.scaleRange(sign).high();
-    double missingShare = sample.getRowRatio() / (1 + sample.getRowRatio());
+    double missingShare = sample.getRowWeights().getMissingShare();
     boolean isUnlikelyMissing =
         !isFlag
             && interval != null
             && interval.isRare(missingShare)
             && sample.isRepresentative()
-            && !sample.hasCutOffPartitions()
+            && sample.getCutOffCount() == 0
             && limit
                 <= sample
                     .getSource()
@@ -246,26 +299,40 @@ public final class GroupEstimator {
           .filter(groups.getVector(inputs.get(index))::isNull)
           .forEach(hasNoEstimate::set);
     }
-    SmoothEstimator estimator =
-        new SmoothEstimator(
-            function,
-            inputs.stream().map(input -> requireNonNull(totals.get(input))).toList(),
-            products,
-            sample);
+    List<Total> operands = inputs.stream().map(input -> requireNonNull(totals.get(input))).toList();
+    FunctionEstimator estimator =
+        new FunctionEstimator(
+            function, operands.stream().map(this::scaleByRowCount).toList(), products, sample);
+    double[] recordedTotals =
+        operands.stream()
+            .flatMapToDouble(total -> findMidpoint(total.recordedRange()).stream())
+            .toArray();
+    // The bounds of recorded totals are then the only ones.
+    boolean isRecorded = recordedTotals.length == inputs.size();
+    Range valueRange = formulas.findRange(expression);
     double[] estimates = new double[groups.getGroupCount()];
     boolean[] areNull = new boolean[estimates.length];
     for (int group = 0; group < estimates.length; group++) {
-      estimates[group] = estimator.computeEstimate(group);
-      areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimates[group]);
+      double estimate =
+          isRecorded ? function.evaluateAt(recordedTotals) : estimator.computeEstimate(group);
+      estimates[group] = clampValue(estimate, valueRange);
+      areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimate);
     }
-    Range valueRange = formulas.findRange(expression);
+    IntFunction<Range> sampled = createIntervals(estimator);
     IntFunction<Range> ranges =
         group ->
-            areNull[group] || interval == null
+            areNull[group] || isRecorded
                 ? valueRange
-                : estimator.computeInterval(group, interval).intersectRange(valueRange);
+                : clampRange(sampled.apply(group), valueRange);
     columns.addBoundedColumn(
         expression, DataType.DOUBLE, new DoubleVector(estimates, areNull), ranges, isUnseen);
+  }
+
+  private SampledTotal scaleByRowCount(Total total) {
+    Covariate rows = sample.getSource().getRowCovariate();
+    return total.measure().covariate().equals(rows)
+        ? total.sampled()
+        : new SampledTotal(total.measure(), rows, total.sampled().getBounds(), groups, sample);
   }
 
   /**
@@ -273,7 +340,7 @@ public final class GroupEstimator {
    * so a divisor of this form stays away from zero.
    */
   private void boundSquaredDeviations(Expression expression, KnownFormulas.Comoment comoment) {
-    TotalEstimator count = requireNonNull(totals.get(comoment.count().output()));
+    Total count = requireNonNull(totals.get(comoment.count().output()));
     double[] counts = groups.readSums(comoment.count().output());
     double[] squares = groups.readSums(comoment.products().output());
     double[] sums = groups.readSums(comoment.first().output());
@@ -284,7 +351,7 @@ public final class GroupEstimator {
               squares[group] * (1 - ROUNDING_ERROR)
                   - sums[group] * sums[group] / Math.max(1, seenCount);
           double minCount =
-              localGroups.get(group) ? seenCount : count.computeInterval(group, interval).low();
+              localGroups.get(group) ? seenCount : count.intervals().apply(group).low();
           return new Range(Math.max(0, deviations * minCount), Double.POSITIVE_INFINITY);
         };
     boolean[] areNull = new boolean[sums.length];

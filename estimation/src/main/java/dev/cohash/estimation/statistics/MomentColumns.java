@@ -32,13 +32,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
-/** Builds the aggregates that reduce the per-partition values of totals to their moments. */
+/** Builds the aggregates that reduce the per-unit values of totals to their moments. */
 final class MomentColumns {
   /** Squares of doubles outside this range would raise an overflow or underflow error. */
   private static final double MAX_MAGNITUDE = 1e100;
 
-  /** Receives each column, which is {@code function(term)} over the partitions. */
+  /** Receives each column, which is {@code function(term)} over the sampling units. */
   interface ColumnSink {
     void addColumn(Variable output, AggregateFunction function, Expression term);
   }
@@ -51,24 +52,33 @@ final class MomentColumns {
   private final List<Assignment> assignments = new ArrayList<>();
   private final Map<Covariate, Variable> covariates = new HashMap<>();
 
-  /** For each total, its value in a partition as a double; NULL in an outlier partition. */
+  /** For each total, its value in a unit as a double; NULL in an outlier partition. */
   private final Map<Variable, Variable> scaledValues = new HashMap<>();
 
   MomentColumns(MomentDesign design, VariableAllocator variables, ColumnSink sink) {
     this.design = design;
     this.variables = variables;
     this.sink = sink;
-    isOutlier = design.outliers().all().isEmpty() ? Literal.FALSE : createOutlierTest();
+    isOutlier = design.outliers().isEmpty() ? Literal.FALSE : createOutlierTest();
   }
 
-  /** Adds the moments of {@code call}, whose result in one partition is {@code partitionValue}. */
-  Measure addMeasure(AggregateCall call, Variable partitionValue) {
+  /** Adds the moments of {@code call}, whose result in one unit is {@code partitionValue}. */
+  Measure addMeasure(AggregateCall call, Variable partitionValue, Covariate covariate) {
     Expression encoded = encodeSafely(partitionValue);
     Variable value = variables.createVariable("y", DataType.DOUBLE);
     assignments.add(new Assignment(value, keepWhere(negatePredicate(isOutlier), encoded)));
     scaledValues.put(call.output(), value);
-    Covariate covariate = design.getCovariate(call.output());
-    Variable size = covariates.computeIfAbsent(covariate, this::addAttribute);
+    Map<Covariate, Variable> covariateProducts = new HashMap<>();
+    Function<Covariate, Variable> addProduct =
+        size ->
+            addMoment(
+                "xy",
+                AggregateFunction.SUM,
+                createProduct(covariates.computeIfAbsent(size, this::addAttribute), value));
+    covariateProducts.computeIfAbsent(covariate, addProduct);
+    if (design.isLinearized(call.output())) {
+      covariateProducts.computeIfAbsent(design.rowCovariate(), addProduct);
+    }
     Expression magnitude =
         call.function() == AggregateFunction.COUNT
             ? value
@@ -77,9 +87,9 @@ final class MomentColumns {
         call.output(),
         covariate,
         addMoment("yy", AggregateFunction.SUM, createProduct(value, value)),
-        addMoment("xy", AggregateFunction.SUM, createProduct(size, value)),
+        covariateProducts,
         addMoment("max_y", AggregateFunction.MAX, magnitude),
-        design.outliers().all().isEmpty()
+        design.outliers().isEmpty()
             ? null
             : addMoment("outlier_y", AggregateFunction.SUM, keepWhere(isOutlier, encoded)));
   }
@@ -113,7 +123,7 @@ final class MomentColumns {
     Variable index = variables.createVariable("partition", DataType.INTEGER);
     attributes.add(new PartitionAttribute.PartitionIndex(index));
     List<Expression> operands = new ArrayList<>(List.of(index));
-    design.outliers().all().stream()
+    design.outliers().stream()
         .forEach(partition -> operands.add(new Literal(DataType.INTEGER, (long) partition)));
     return new Call(DataType.BOOLEAN, ScalarFunction.IN, operands);
   }

@@ -6,13 +6,11 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
 import dev.cohash.estimation.manifest.Covariate;
-import dev.cohash.estimation.manifest.OutlierPartitions;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,14 +19,18 @@ import java.util.stream.Collectors;
 /**
  * The choices, made before a round runs, that decide which moments the nodes compute.
  *
- * @param covariates for the totals that do not use {@code rowCovariate}
+ * @param rowCovariate scales all totals of a smooth expression, so that their errors cancel
+ * @param covariates for the totals that by themselves do not use {@code rowCovariate}
  * @param smoothExpressions need the products of each pair of their totals
+ * @param outliers the partitions whose totals are counted but not scaled
  */
 public record MomentDesign(
     Covariate rowCovariate,
     Map<Variable, Covariate> covariates,
     Set<Expression> smoothExpressions,
-    OutlierPartitions outliers) {
+    BitSet outliers) {
+  /** With this many units, Student's quantile is within 5% of the normal one. */
+  private static final int MIN_UNIT_COUNT = 32;
 
   /**
    * Chooses the moments of {@code aggregate}.
@@ -41,30 +43,29 @@ public record MomentDesign(
     Set<Expression> smoothExpressions =
         SmoothFunction.findSmoothExpressions(
             query, totals.stream().map(AggregateCall::output).collect(Collectors.toSet()));
-    Set<Variable> linearized = new HashSet<>();
-    smoothExpressions.forEach(expression -> Expressions.collectVariables(expression, linearized));
     Map<Variable, Covariate> covariates = new HashMap<>();
     List<Expression> summands = new ArrayList<>();
     for (AggregateCall call : totals) {
       if (call.function() == AggregateFunction.SUM) {
         summands.add(call.arguments().getFirst());
-        // The totals of a ratio share a scale factor, so that the ratio of a constant is that
-        // constant.
-        if (!linearized.contains(call.output())) {
-          covariates.put(call.output(), source.getSumCovariate(summands.getLast()));
-        }
+        covariates.put(call.output(), source.getSumCovariate(summands.getLast()));
       }
     }
     return new MomentDesign(
-        source.getRowCovariate(),
-        covariates,
-        smoothExpressions,
-        source
-            .analyzeFamilies()
-            .findGroupOutliers(summands, Plans.getReferencedVariables(aggregate)));
+        source.getRowCovariate(), covariates, smoothExpressions, source.findOutliers(summands));
+  }
+
+  /** Returns the number of units into which each of {@code partitionCount} should be divided. */
+  public static int getMinUnitsPerPartition(int partitionCount) {
+    return Math.ceilDiv(MIN_UNIT_COUNT, partitionCount);
   }
 
   Covariate getCovariate(Variable total) {
     return covariates.getOrDefault(total, rowCovariate);
+  }
+
+  boolean isLinearized(Variable total) {
+    return smoothExpressions.stream()
+        .anyMatch(expression -> Expressions.getVariables(expression).contains(total));
   }
 }

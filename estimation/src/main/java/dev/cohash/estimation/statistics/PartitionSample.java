@@ -1,14 +1,15 @@
 package dev.cohash.estimation.statistics;
 
-import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.ManifestProfile;
 import dev.cohash.estimation.manifest.NamedPartitions;
-import dev.cohash.estimation.manifest.OutlierPartitions;
+import dev.cohash.estimation.manifest.PartitionRanking;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.BitSet;
@@ -18,86 +19,62 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Classifies the partitions of one round by how their rows enter an estimate. */
+/**
+ * Describes what one round counted and what it lacks. A partly read partition is missing for every
+ * proof, because nothing tells which of its buckets were counted. Not thread-safe.
+ */
 public final class PartitionSample {
-  /** With a larger share of cut-off partitions, the included ones say nothing about them. */
+  /** With more cut-off partitions per counted one, the counted ones say nothing about them. */
   private static final double MAX_CUT_OFF_SHARE = 0.02;
 
-  /** A family this many times the typical largest one is heavy by its rows, not by their values. */
-  private static final double HEAVY_KEY_FACTOR = 5;
-
-  /**
-   * The sums of one covariate.
-   *
-   * @param sum with {@code squares}, over the included partitions that are not outliers
-   * @param ratio the covariate of the partitions that are missing at random, relative to {@code
-   *     sum}
-   * @param cutOffRatio the same for the partitions that were cut off
-   * @param heavyKeys describes the part of {@code ratio} that is due to heavy keys that spread over
-   *     groups
-   */
-  record Weights(
-      int partitionCount,
-      double sum,
-      double squares,
-      double ratio,
-      double cutOffRatio,
-      HeavyKeyShares heavyKeys) {
-
-    /** Returns the probability that a given family is missing at random. */
-    double getMissingShare() {
-      return ratio / (1 + ratio);
-    }
-  }
-
   private final RowSource source;
+  private final List<SamplingUnit> units;
+  private final int[] bucketCounts;
   private final BitSet outliers;
-  private final BitSet oversizedOnly;
-  private final BitSet largeFamilies;
-  private final boolean groupsFamilies;
-  private final BitSet regular;
   private final BitSet missing = new BitSet();
   private final BitSet cutOff;
-  private final int cutOffCount;
-
-  /** The missing outliers whose heavy keys spread over the groups. */
-  private final BitSet heavyKeys = new BitSet();
-
+  private final boolean representsCutOffPartitions;
   private final int @Nullable [] namedKeyCounts;
   private final PartitionSummary missingSummary;
   private final PartitionSummary includedSummary;
   private final PartitionSummary cutOffSummary;
   private final PartitionSummary ordinaryMissingSummary;
-  private final Map<Covariate, Weights> weights = new HashMap<>();
-  private final Weights rowWeights;
+  private final PartitionRanking ordinaryMissingRanking;
+  private final Map<Covariate, UnitWeights> weights = new HashMap<>();
+  private final Map<Object, TotalBounds> bounds = new HashMap<>();
+  private final UnitWeights rowWeights;
 
-  public PartitionSample(
-      RowSource source, FragmentResult result, OutlierPartitions outlierPartitions) {
+  /**
+   * @param outliers the partitions whose rows are counted, but do not represent the missing ones
+   */
+  public PartitionSample(RowSource source, FragmentResult result, BitSet outliers) {
     this.source = source;
-    outliers = outlierPartitions.all();
-    oversizedOnly = outlierPartitions.oversizedOnly();
-    largeFamilies = outlierPartitions.largeFamilies();
-    groupsFamilies = outlierPartitions.groupsFamilies();
-    Manifest manifest = source.getManifest();
+    this.outliers = outliers;
+    units = result.units();
+    bucketCounts = result.getBucketCounts(source.getManifest().partitions().size());
     namedKeyCounts = NamedPartitions.countNamedKeys(source).orElse(null);
-    for (int partition = 0; partition < manifest.partitions().size(); partition++) {
+    for (int partition = 0; partition < bucketCounts.length; partition++) {
       boolean isRelevant = namedKeyCounts == null || namedKeyCounts[partition] > 0;
-      missing.set(partition, isRelevant && !result.includedPartitions().get(partition));
+      missing.set(partition, isRelevant && bucketCounts[partition] < Buckets.COUNT);
     }
-    regular = subtractSets(result.includedPartitions(), outliers);
+    // Buckets are read in a random order, so the rest of a partly read partition is random too.
+    BitSet included = result.includedPartitions();
     cutOff =
-        (BitSet)
-            result.missingPartitions().getOrDefault(MissingReason.CUT_OFF, new BitSet()).clone();
+        subtractSets(
+            result.missingPartitions().getOrDefault(MissingReason.CUT_OFF, new BitSet()), included);
     cutOff.and(missing);
-    cutOffCount = cutOff.cardinality();
-    if (!groupsFamilies) {
-      outliers.stream().filter(missing::get).filter(this::hasHeavyKey).forEach(heavyKeys::set);
-    }
-    missingSummary = source.getProfile().summarizePartitions(missing);
-    includedSummary = source.getProfile().summarizePartitions(result.includedPartitions());
-    cutOffSummary = source.getProfile().summarizePartitions(cutOff);
-    ordinaryMissingSummary =
-        source.getProfile().summarizePartitions(subtractSets(missing, outliers));
+    // A partition that is large enough to be divided into units is nearly like any other.
+    representsCutOffPartitions =
+        cutOff.cardinality() <= MAX_CUT_OFF_SHARE * units.size()
+            || (!units.isEmpty()
+                && units.stream().allMatch(unit -> unit.bucketCount() < Buckets.COUNT));
+    ManifestProfile profile = source.getProfile();
+    missingSummary = profile.summarizePartitions(missing);
+    includedSummary = profile.summarizePartitions(included);
+    cutOffSummary = profile.summarizePartitions(cutOff);
+    BitSet ordinaryMissing = subtractSets(missing, outliers);
+    ordinaryMissingSummary = profile.summarizePartitions(ordinaryMissing);
+    ordinaryMissingRanking = profile.rankPartitions(ordinaryMissing);
     rowWeights = getWeights(source.getRowCovariate());
   }
 
@@ -110,34 +87,26 @@ public final class PartitionSample {
     return missing.isEmpty() || source.getMaxRowCount(missingSummary, Extent.TOTAL) == 0;
   }
 
-  /** Returns whether the included partitions say anything about the missing ones. */
+  /** Returns whether the counted units say anything about the missing ones. */
   boolean isRepresentative() {
     return namedKeyCounts == null && rowWeights.sum() > 0;
   }
 
-  boolean groupsFamilies() {
-    return groupsFamilies;
-  }
-
-  boolean hasCutOffPartitions() {
-    return cutOffCount > 0;
-  }
-
+  /** Returns the number of partitions that were running at the deadline and returned nothing. */
   int getCutOffCount() {
-    return cutOffCount;
+    return cutOff.cardinality();
   }
 
-  /**
-   * Returns whether so few partitions were cut off that they resemble the largest included ones.
-   */
-  boolean hasFewCutOffPartitions() {
-    return cutOffCount <= MAX_CUT_OFF_SHARE * rowWeights.partitionCount();
+  /** Returns whether the cut-off partitions, if any, resemble the largest counted ones. */
+  boolean representsCutOffPartitions() {
+    return representsCutOffPartitions;
   }
 
   PartitionSummary getMissingSummary() {
     return missingSummary;
   }
 
+  /** Summarizes the partitions with at least one counted bucket. */
   PartitionSummary getIncludedSummary() {
     return includedSummary;
   }
@@ -146,47 +115,35 @@ public final class PartitionSample {
     return cutOffSummary;
   }
 
-  /** Summarizes the missing partitions that are not outliers. */
-  PartitionSummary getOrdinaryMissingSummary() {
-    return ordinaryMissingSummary;
+  PartitionSummary getTypicalSummary() {
+    return source.getProfile().getTypicalSummary(source.getRowCovariate());
   }
 
-  Weights getRowWeights() {
-    return rowWeights;
+  /** Returns the statistics of {@code rank} among the missing partitions that are not outliers. */
+  PartitionSummary getRankedMissingSummary(int rank) {
+    // The first rank is the only one that most answers need, and it needs no sorting.
+    return rank == 1 ? ordinaryMissingSummary : ordinaryMissingRanking.getSummary(rank);
   }
 
-  /** Returns the rows of the largest family in {@code summary}, per row of a typical partition. */
-  double getFamilyShare(PartitionSummary summary) {
-    Covariate rows = source.getRowCovariate();
-    return (double) summary.getRowCount(rows.tableId(), Extent.FAMILY)
-        / Math.max(1, source.getProfile().getDistribution(rows).typicalValue());
-  }
-
-  /** Returns the rows that are missing per seen row. */
-  double getRowRatio() {
-    return rowWeights.ratio() + rowWeights.cutOffRatio();
-  }
-
-  /** Returns the statistics of each missing outlier partition that may add to any one group. */
+  /** Returns the statistics of each outlier partition with a missing bucket. */
   List<PartitionSummary> getMissingOutliers() {
-    return subtractSets(outliers, heavyKeys).stream()
+    return outliers.stream()
         .filter(missing::get)
-        .mapToObj(this::getSummary)
+        .mapToObj(source.getProfile()::getSummary)
         .toList();
   }
 
-  /**
-   * Returns the statistics of the missing ordinary partitions whose family may dominate a group.
-   */
-  List<PartitionSummary> getMissingLargeFamilies() {
-    return groupsFamilies
-        ? largeFamilies.stream().filter(missing::get).mapToObj(this::getSummary).toList()
-        : List.of();
+  UnitWeights getRowWeights() {
+    return rowWeights;
   }
 
-  /** Returns the statistics of the other missing outliers, whose rows spread over the groups. */
-  List<PartitionSummary> getMissingHeavyKeys() {
-    return heavyKeys.stream().mapToObj(this::getSummary).toList();
+  UnitWeights getWeights(Covariate covariate) {
+    return weights.computeIfAbsent(covariate, this::computeWeights);
+  }
+
+  /** Returns the bounds of the quantity {@code key}, given its range in any rows. */
+  TotalBounds getBounds(Object key, BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
+    return bounds.computeIfAbsent(key, _ -> new TotalBounds(this, rangeOfRows));
   }
 
   /**
@@ -199,93 +156,37 @@ public final class PartitionSample {
     }
     int keyCount = missing.stream().map(partition -> namedKeyCounts[partition]).sum();
     return total.intersectRange(
-        rangeOfRows.apply(missingSummary, Extent.FAMILY).scaleRange(keyCount));
+        rangeOfRows.apply(missingSummary, Extent.ROOT_KEY).scaleRange(keyCount));
   }
 
-  Weights getWeights(Covariate covariate) {
-    return weights.computeIfAbsent(covariate, this::computeWeights);
-  }
-
-  private Weights computeWeights(Covariate covariate) {
-    ManifestProfile.Distribution distribution = source.getProfile().getDistribution(covariate);
-    double[] values = distribution.values();
+  private UnitWeights computeWeights(Covariate covariate) {
+    double[] values = source.getProfile().getDistribution(covariate).values();
+    int unitCount = 0;
     double sum = 0;
     double squares = 0;
-    double randomSum = 0;
-    double cutOffSum = 0;
-    for (int partition = 0; partition < values.length; partition++) {
-      // Only the ordinary rows of an outlier partition resemble the included ones.
-      double value = outliers.get(partition) ? distribution.typicalValue() : values[partition];
-      if (regular.get(partition)) {
+    for (SamplingUnit unit : units) {
+      if (!outliers.get(unit.partitionIndex())) {
+        double value = values[unit.partitionIndex()] * unit.bucketCount() / Buckets.COUNT;
+        unitCount++;
         sum += value;
         squares += value * value;
-      } else if (cutOff.get(partition)) {
-        cutOffSum += value;
-      } else if (missing.get(partition)) {
-        randomSum += value;
       }
     }
     if (sum <= 0 || namedKeyCounts != null) {
-      return new Weights(regular.cardinality(), sum, squares, 0, 0, HeavyKeyShares.NONE);
+      return new UnitWeights(unitCount, sum, squares, 0, 0);
     }
-    HeavyKeyShares shares = measureHeavyKeys(distribution, sum);
-    return new Weights(
-        regular.cardinality(),
+    return new UnitWeights(
+        unitCount,
         sum,
         squares,
-        randomSum / sum + shares.getExpectedRatio(),
-        cutOffSum / sum,
-        shares);
+        sumMissing(values, missing) / sum,
+        sumMissing(values, cutOff) / sum);
   }
 
-  private HeavyKeyShares measureHeavyKeys(ManifestProfile.Distribution distribution, double sum) {
-    HeavyKeyShares.Excess heavy = HeavyKeyShares.Excess.NONE;
-    HeavyKeyShares.Excess oversized = HeavyKeyShares.Excess.NONE;
-    int includedCount = 0;
-    double includedExcess = 0;
-    for (int partition : outliers.stream().toArray()) {
-      double excess =
-          Math.max(0, distribution.values()[partition] - distribution.typicalValue()) / sum;
-      if (!missing.get(partition)) {
-        includedCount++;
-        includedExcess += excess;
-      } else if (heavyKeys.get(partition)) {
-        double maxContribution = excess * getPairingFactor(getSummary(partition));
-        if (oversizedOnly.get(partition)) {
-          oversized = oversized.addPartition(excess, maxContribution);
-        } else {
-          heavy = heavy.addPartition(excess, maxContribution);
-        }
-      }
-    }
-    return new HeavyKeyShares(
-        heavy, oversized, includedCount * distribution.typicalValue() / sum, includedExcess);
-  }
-
-  /**
-   * Returns how many times more matches each row of the largest family of {@code outlier} may have
-   * than in a typical partition. It is 1 unless a join pairs many rows of a family with many.
-   */
-  private double getPairingFactor(PartitionSummary outlier) {
-    double factor = countMatches(outlier) / countMatches(source.getProfile().getTypicalSummary());
-    return factor > 1 && Double.isFinite(factor) ? factor : 1;
-  }
-
-  private double countMatches(PartitionSummary summary) {
-    return source.getMaxRowCount(summary, Extent.FAMILY)
-        / (double) summary.getRowCount(source.getRowCovariate().tableId(), Extent.FAMILY);
-  }
-
-  /** Returns whether an outlier partition is one by its rows, and not only by their values. */
-  private boolean hasHeavyKey(int partition) {
-    return oversizedOnly.get(partition)
-        || source.getMaxRowCount(getSummary(partition), Extent.FAMILY)
-            > HEAVY_KEY_FACTOR
-                * source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY);
-  }
-
-  private PartitionSummary getSummary(int partition) {
-    return source.getProfile().getSummary(partition);
+  private double sumMissing(double[] values, BitSet partitions) {
+    return partitions.stream()
+        .mapToDouble(index -> values[index] * (Buckets.COUNT - bucketCounts[index]) / Buckets.COUNT)
+        .sum();
   }
 
   private static BitSet subtractSets(BitSet set, BitSet removed) {

@@ -128,8 +128,8 @@ public final class SmoothFunction {
     return values[step];
   }
 
-  /** Evaluates every step at {@code point}, which has one value per input. */
-  void evaluateAt(double[] point) {
+  /** Evaluates every step at {@code point}, which has one value per input; returns the last. */
+  double evaluateAt(double[] point) {
     for (int index = 0; index < values.length; index++) {
       Step step = steps.get(index);
       if (step.function() == null) {
@@ -151,6 +151,7 @@ public final class SmoothFunction {
             default -> -left;
           };
     }
+    return values[getResultStep()];
   }
 
   /** Writes the derivatives of {@code resultStep} at the last point, by reverse accumulation. */

@@ -30,7 +30,7 @@ public final class UnseenRowEstimator {
     this.sample = sample;
     this.source = sample.getSource();
     this.interval =
-        sample.isRepresentative() && sample.hasFewCutOffPartitions()
+        sample.isRepresentative() && sample.representsCutOffPartitions()
             ? ScoreInterval.createInterval(context)
             : null;
   }
@@ -38,10 +38,10 @@ public final class UnseenRowEstimator {
   /** Describes the missing rows of a Gather that returned {@code seenCount} rows. */
   public UnseenRows describeRows(List<Variable> outputs, int seenCount) {
     // Rows can be no more clustered than they are numerous.
-    double clusterSize = Math.min(getFamilySize(), Math.max(1, seenCount / 4.0));
+    double clusterSize = Math.min(getRowsPerRootKey(), Math.max(1, seenCount / 4.0));
     double outlierCount =
         sample.getMissingOutliers().stream()
-            .mapToDouble(outlier -> source.getMaxRowCount(outlier, Extent.FAMILY))
+            .mapToDouble(outlier -> source.getMaxRowCount(outlier, Extent.ROOT_KEY))
             .sum();
     return new UnseenRows(
         describeValues(outputs),
@@ -49,11 +49,8 @@ public final class UnseenRowEstimator {
         null);
   }
 
-  private double getFamilySize() {
-    return Math.max(
-        1,
-        source.getMaxRowCount(source.getProfile().getTypicalSummary(), Extent.FAMILY)
-            / source.getFamilyInflation());
+  private double getRowsPerRootKey() {
+    return Math.max(1, source.getMaxRowCount(sample.getTypicalSummary(), Extent.ROOT_KEY));
   }
 
   /**
@@ -77,10 +74,7 @@ public final class UnseenRowEstimator {
         range =
             seen.findTotal(call.output())
                 .map(total -> total.getUnseenRange(interval))
-                .orElseGet(
-                    () ->
-                        MeasureProfile.computeProfile(call, sample)
-                            .getUnseenRange(sample, interval));
+                .orElseGet(() -> boundUnseenTotal(TotalBounds.getBounds(call, sample)));
         if (isCount && !skipsRows) {
           range = new Range(1, Math.max(1, range.high()));
         }
@@ -92,11 +86,21 @@ public final class UnseenRowEstimator {
     smoothExpressions.forEach(expression -> ranges.put(expression, formulas.findRange(expression)));
     smoothExpressions.forEach(expression -> ranges.remove(expression, Range.UNBOUNDED));
     double clusterSize =
-        1 + (double) singletonCount / Math.max(1, sample.getRowWeights().partitionCount());
+        1 + (double) singletonCount / Math.max(1, sample.getRowWeights().unitCount());
     return new UnseenRows(
         ranges,
         estimateFrequency(singletonCount, clusterSize, sample.getMissingOutliers().size(), false),
         null);
+  }
+
+  /** Bounds a total of an unseen group without the evidence of the seen groups. */
+  private Range boundUnseenTotal(TotalBounds bounds) {
+    return interval == null
+        ? bounds.getHardRange()
+        : new UnseenAllowance(bounds, sample.getRowWeights(), 1, new double[0], interval)
+            .getLargestAmount()
+            .spanRange(bounds.sumLargestContributions(1))
+            .intersectRange(bounds.getHardRange());
   }
 
   private Map<Expression, Range> describeValues(List<Variable> variables) {
@@ -119,7 +123,7 @@ public final class UnseenRowEstimator {
     if (interval == null) {
       return UnseenRows.Frequency.createLimited(hardCount);
     }
-    double ratio = sample.getRowRatio();
+    double ratio = sample.getRowWeights().ratio();
     double unusualCount = outlierCount + sample.getCutOffCount();
     double maxCount = interval.computeCountLimit(singletonCount, ratio, clusterSize) + unusualCount;
     return new UnseenRows.Frequency(
@@ -127,7 +131,7 @@ public final class UnseenRowEstimator {
             singletonCount * ratio,
             ratio,
             unusualCount,
-            isSample ? clusterSize : getFamilySize(),
+            isSample ? clusterSize : getRowsPerRootKey(),
             isSample)
         .limitCount(hardCount);
   }

@@ -1,9 +1,13 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.expression.Expressions.createBigint;
+import static dev.cohash.common.expression.Expressions.createCoalesce;
 import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static java.util.Objects.requireNonNull;
@@ -21,6 +25,7 @@ import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.QuantileBounder;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,16 +37,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Estimates the calls that read a value set: percentiles and DISTINCT across partitions. */
 final class ValueSetEstimator {
-  /** A cut-off partition is assumed to hold at most this many times its share of the rows. */
-  private static final double CUT_OFF_FACTOR = 3;
-
   private final AggregateDecomposition decomposition;
   private final PartitionSample sample;
   private final Function<AggregateCall, AggregateCall> origins;
   private final BoundingContext context;
   private final @Nullable ScoreInterval interval;
 
-  /** For a distinct count, the values seen in one and in two partitions; else the two bounds. */
+  /** For a distinct count, the values seen in one and in two units; else the two bounds. */
   private final Map<Variable, List<Variable>> helperColumns = new HashMap<>();
 
   ValueSetEstimator(
@@ -54,7 +56,8 @@ final class ValueSetEstimator {
     this.origins = origins;
     this.context = context;
     ScoreInterval requested = ScoreInterval.createInterval(context);
-    this.interval = sample.isRepresentative() && sample.hasFewCutOffPartitions() ? requested : null;
+    this.interval =
+        sample.isRepresentative() && sample.representsCutOffPartitions() ? requested : null;
   }
 
   /** Returns one row per group, with the columns that {@link #estimateCall} needs. */
@@ -67,7 +70,8 @@ final class ValueSetEstimator {
       if (set != null && call.function() == AggregateFunction.COUNT) {
         helpers = List.of(countValuesWithSupport(set, 1), countValuesWithSupport(set, 2));
       } else if (set != null && QuantileBounder.findFraction(call).isPresent()) {
-        QuantileBounder bounder = new QuantileBounder(call, describeMissingRows(call), context);
+        QuantileBounder bounder =
+            new QuantileBounder(call, describeMissingRows(call, mergedRows), context);
         Variable value = context.createVariable("value", DataType.DOUBLE);
         Measure rowMeasure = getRowMeasure(set);
         // The rows of an included outlier are not scaled, so they weigh too much among the seen
@@ -77,13 +81,13 @@ final class ValueSetEstimator {
                 ? ZERO
                 : createProduct(
                     decomposition.getPartial(rowMeasure.outlierTotal()),
-                    createDouble(sample.getRowRatio() / (1 + sample.getRowRatio()) / 2));
+                    createDouble(sample.getRowWeights().getMissingShare() / 2));
         QuantileBounder.Ranks ranks =
             bounder.createRanks(
                 decomposition.getAggregate().keys(),
                 value,
                 decomposition.getValueWeight(),
-                decomposition.getPartial(rowMeasure.squares()),
+                createClusterSquares(rowMeasure),
                 weightError);
         rows =
             ranks.appendTo(
@@ -108,7 +112,7 @@ final class ValueSetEstimator {
       return estimateDistinctCount(call, groups, supports);
     }
     if (call.function() == AggregateFunction.SUM) {
-      Range hardRange = MeasureProfile.computeProfile(origins.apply(call), sample).hardRange();
+      Range hardRange = TotalBounds.getBounds(origins.apply(call), sample).getHardRange();
       return new CallEstimate(
           group -> seen[group],
           group -> hardRange.addOffset(Double.isNaN(seen[group]) ? 0 : seen[group]));
@@ -156,29 +160,66 @@ final class ValueSetEstimator {
         .getRange(origins.apply(call).arguments().getFirst(), sample.getMissingSummary());
   }
 
-  private QuantileBounder.MissingRows describeMissingRows(AggregateCall call) {
-    MeasureProfile rows =
-        MeasureProfile.computeProfile(
+  /**
+   * Returns the sum of the squared row counts of the counted root keys of a group. A hash spreads
+   * the keys at random, so that sum is the variance of the row count between units.
+   */
+  private Expression createClusterSquares(Measure rowMeasure) {
+    UnitWeights weights = sample.getWeights(Covariate.BUCKETS);
+    Expression squares = decomposition.getPartial(rowMeasure.squares());
+    if (!weights.hasResiduals()) {
+      return squares;
+    }
+    Expression total = ValueEncoding.encodeExpression(decomposition.getPartial(rowMeasure.total()));
+    if (rowMeasure.outlierTotal() != null) {
+      total =
+          createDifference(
+              total, createCoalesce(decomposition.getPartial(rowMeasure.outlierTotal()), ZERO));
+    }
+    Expression products =
+        decomposition.getPartial(
+            requireNonNull(rowMeasure.covariateProducts().get(Covariate.BUCKETS)));
+    Expression slope = createQuotient(total, createDouble(weights.sum()));
+    Expression explained =
+        createProduct(
+            slope,
+            createDifference(
+                createProduct(products, createDouble(2)),
+                createProduct(slope, createDouble(weights.squares()))));
+    return createGreatest(
+        total,
+        createProduct(
+            createDifference(squares, explained), createDouble(weights.getBiasCorrection())));
+  }
+
+  private QuantileBounder.MissingRows describeMissingRows(AggregateCall call, Batch mergedRows) {
+    TotalBounds rows =
+        TotalBounds.getBounds(
             AggregateCall.createCall(call.output(), AggregateFunction.COUNT), sample);
     if (interval == null) {
       return new QuantileBounder.MissingRows(
-          0, 0, 1, rows.hardRange().high(), 0, getMissingRange(call));
+          0, 0, 1, rows.getHardRange().high(), 0, getMissingRange(call));
     }
-    PartitionSample.Weights weights = sample.getRowWeights();
+    UnitWeights weights = sample.getRowWeights();
+    long groupCount =
+        context.countRows(decomposition.readRows(mergedRows), decomposition.isGroupRow());
+    Range unseenRows =
+        new UnseenAllowance(rows, weights, (int) groupCount, new double[0], interval)
+            .getLargestAmount();
     // A seen row stands for this many, so each further row moves a rank among them that much less.
-    double expansion = 1 + weights.ratio() - weights.heavyKeys().getExpectedRatio();
+    double expansion = 1 + weights.ratio();
     return new QuantileBounder.MissingRows(
         weights.ratio(),
-        interval.getQuantile(weights.partitionCount() - 1),
+        interval.getQuantile(weights.getDegrees()),
         1,
-        rows.outlierRange().high() / expansion,
-        (CUT_OFF_FACTOR * weights.cutOffRatio() + weights.heavyKeys().getMaxRatio(1)) / expansion,
+        unseenRows.high() / expansion,
+        0,
         getMissingRange(call));
   }
 
   /**
-   * The missing partitions add at most as many new values, per row, as there are values that only
-   * one included partition has (Good and Toulmin), and at least Chao's estimate.
+   * The missing units add at most as many new values, per row, as there are values that only one
+   * counted unit has (Good and Toulmin), and at least Chao's estimate.
    */
   private CallEstimate estimateDistinctCount(
       AggregateCall call, GroupColumns groups, double[] supports) {
@@ -187,50 +228,46 @@ final class ValueSetEstimator {
     double[] seen = groups.readSums(call.output());
     double[] singletons = groups.readSums(helpers.getFirst());
     double[] doubletons = groups.readSums(helpers.getLast());
-    double[] rowCounts = groups.readSums(rowMeasure.total());
-    double[] rowSquares = groups.readSums(rowMeasure.squares());
     AggregateCall origin = origins.apply(call);
-    MeasureProfile profile = MeasureProfile.computeProfile(origin, sample);
+    TotalBounds bounds = TotalBounds.getBounds(origin, sample);
+    SampledTotal rows = new SampledTotal(rowMeasure, Covariate.BUCKETS, bounds, groups, sample);
+    UnseenAllowance allowance = interval == null ? null : rows.createAllowance(interval);
     double domainSize = sample.getSource().getDomainSize(origin.arguments().getFirst());
-    PartitionSample.Weights weights = sample.getWeights(rowMeasure.covariate());
+    double ratio = sample.getRowWeights().ratio();
     IntToDoubleFunction maxUnseen =
-        group -> Math.clamp(domainSize - seen[group], 0, profile.hardRange().high());
+        group -> Math.clamp(domainSize - seen[group], 0, bounds.getHardRange().high());
     IntToDoubleFunction estimates =
         group ->
             seen[group]
                 + Math.min(
                     maxUnseen.applyAsDouble(group),
-                    estimateUnseenValues(
-                        singletons[group], doubletons[group], sample.getRowRatio()));
+                    estimateUnseenValues(singletons[group], doubletons[group], ratio));
     IntFunction<Range> ranges =
         group -> {
           Range hard = new Range(0, maxUnseen.applyAsDouble(group));
-          if (interval == null || seen[group] == 0) {
-            return profile
-                .getUnseenRange(sample, interval)
-                .intersectRange(hard)
-                .addOffset(seen[group]);
+          if (interval == null || allowance == null || seen[group] == 0) {
+            return rows.getUnseenRange(interval).intersectRange(hard).addOffset(seen[group]);
           }
           // New values arrive in clusters, as far as rows do and as far as a row has a new value.
-          double novelty = singletons[group] / rowCounts[group];
-          double prior =
-              Math.min(profile.typicalFamily().high(), domainSize)
-                  / (supports[group] * supports[group]);
+          double rowCount = rows.getSeenTotal(group);
+          double novelty = singletons[group] / rowCount;
           double clusterSize =
-              1 + novelty * Math.max(0, Math.max(rowSquares[group] / rowCounts[group], prior) - 1);
-          double ratio =
-              weights.ratio()
-                  + CUT_OFF_FACTOR * weights.cutOffRatio()
-                  + weights.heavyKeys().getMaxRatio(1);
+              1 + novelty * Math.max(0, rows.getResidualSquares(group) / rowCount - 1);
+          double limit = interval.computeCountLimit(singletons[group], ratio, clusterSize);
+          double mean = Math.min(limit, singletons[group] * ratio);
           double high =
-              interval.computeCountLimit(singletons[group], ratio, clusterSize)
-                  + profile.outlierRange().high();
+              mean
+                  + interval
+                      .allowForUnseen(new Range(0, limit - mean), allowance::getAmount)
+                      .high();
           double scale = interval.getQuantile(supports[group] - 1) * Math.sqrt(clusterSize);
+          // The singletons of the largest seen contributor may have no counterpart that is missing.
+          double repeatable = Math.max(0, singletons[group] - rows.getPeak(group));
           double expected =
               estimateUnseenValues(
-                  Math.max(0, singletons[group] - scale * Math.sqrt(singletons[group])),
+                  Math.max(0, repeatable - scale * Math.sqrt(repeatable)),
                   doubletons[group] + scale * Math.sqrt(doubletons[group]) + scale * scale,
-                  weights.ratio());
+                  ratio);
           double low = Math.clamp(expected - scale * Math.sqrt(expected), 0, hard.high());
           double estimate = estimates.applyAsDouble(group) - seen[group];
           return new Range(Math.min(low, estimate), Math.max(high, estimate + 1e-3))

@@ -1,6 +1,6 @@
 /**
- * Estimates aggregates from the partitions that answered. The partition is the sampling unit, and
- * journal/estimator.md derives and measures each term of the intervals.
+ * Estimates aggregates from the sampling units that were counted, which are partitions or sets of
+ * their buckets. docs/accuracy.md derives each term of the intervals.
  */
 @NullMarked
 package dev.cohash.estimation.statistics;

@@ -1,0 +1,51 @@
+package dev.cohash.estimation.manifest;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the partitions with an outlying root key or value in anything that a plan adds up. */
+record OutlierAnalysis(PlanFacts facts, RowCountBounds rowCounts, ManifestProfile profile) {
+
+  BitSet findOutliers(PlanNode plan, Collection<? extends Expression> arguments) {
+    Set<Covariate> covariates = new HashSet<>();
+    rowCounts.findSizeTables(plan).forEach(id -> covariates.add(Covariate.createRowCount(id)));
+    arguments.forEach(argument -> collectCovariates(argument, covariates));
+    BitSet outliers = new BitSet();
+    covariates.forEach(covariate -> outliers.or(profile.getDistribution(covariate).outliers()));
+    return outliers;
+  }
+
+  private void collectCovariates(Expression expression, Set<Covariate> covariates) {
+    for (Variable variable : Expressions.getVariables(facts.inlineProjections(expression))) {
+      PlanNode node = facts.getDefiningNode(variable);
+      int index = node.getOutputs().indexOf(variable);
+      List<Expression> operands =
+          switch (node) {
+            case PlanNode.Scan scan -> {
+              if (variable.type().kind().isNumber()
+                  && !rowCounts.catalog().getTable(scan.tableId()).isReplicated()) {
+                covariates.add(
+                    new Covariate(scan.tableId(), PlanFacts.getColumnIndex(scan, variable)));
+              }
+              yield List.of();
+            }
+            case PlanNode.Aggregate aggregate
+                when rowCounts.properties().getProperties(node).isPartitioned() -> {
+              covariates.add(Covariate.createRowCount(rowCounts.getGrainTable(aggregate.input())));
+              yield aggregate.calls().get(index - aggregate.keys().size()).arguments();
+            }
+            case PlanNode.Window window ->
+                window.calls().get(index - window.input().getOutputs().size()).arguments();
+            default -> PlanFacts.getBranchValues(node, index);
+          };
+      operands.forEach(operand -> collectCovariates(operand, covariates));
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package dev.cohash.estimation.statistics;
+
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * Estimates a smooth function of totals, or one total. The error of the estimate is that of a
+ * linear combination: of the totals, weighted by the function's derivatives, and of the covariate,
+ * weighted by minus the slope of their sum. Not thread-safe.
+ */
+final class FunctionEstimator {
+  /** The standard deviations by which a cut-off partition may exceed the mean. */
+  private static final double CUT_OFF_DEVIATIONS = 4;
+
+  /** The relative error that evaluating the function in doubles may cause. */
+  private static final double ROUNDING_ERROR = 1e-11;
+
+  private final SmoothFunction function;
+  private final List<SampledTotal> totals;
+  private final double[][][] products;
+  private final PartitionSample sample;
+  private final UnitWeights weights;
+  private final double[] point;
+
+  /** One per total, and then one for the covariate. */
+  private final double[] coefficients;
+
+  /** The sum of the scaled totals, and of the squared residuals, under {@link #coefficients}. */
+  private double combinedTotal;
+
+  private double residualSquares;
+
+  /**
+   * @param totals one per input of {@code function}, all with the same covariate
+   * @param products for inputs i &lt; j, at [j][i], the sums of the products of their values
+   */
+  FunctionEstimator(
+      SmoothFunction function,
+      List<SampledTotal> totals,
+      double[][][] products,
+      PartitionSample sample) {
+    this.function = function;
+    this.totals = totals;
+    this.products = products;
+    this.sample = sample;
+    weights = sample.getWeights(totals.getFirst().getCovariate());
+    point = new double[totals.size()];
+    coefficients = new double[totals.size() + 1];
+  }
+
+  /** Returns the value at the estimated totals, which are neither rounded nor clamped. */
+  double computeEstimate(int group) {
+    for (int index = 0; index < point.length; index++) {
+      point[index] = totals.get(index).getEstimate(group);
+    }
+    return function.evaluateAt(point);
+  }
+
+  /**
+   * Returns the interval of each group, which is unbounded where the function is far from linear.
+   *
+   * @param supports for each group, the number of units in which it was seen
+   * @param isSummedAgain whether the bounds of several groups will be added up
+   */
+  IntFunction<Range> createIntervals(
+      ScoreInterval interval, double[] supports, boolean isSummedAgain) {
+    if (!sample.isRepresentative() || weights.sum() <= 0) {
+      return _ -> Range.UNBOUNDED;
+    }
+    TotalBounds covariate = TotalBounds.getBounds(totals.getFirst().getCovariate(), sample);
+    List<UnseenAllowance> allowances = new ArrayList<>();
+    totals.forEach(total -> allowances.add(total.createAllowance(interval)));
+    allowances.add(
+        new UnseenAllowance(
+            covariate, sample.getRowWeights(), supports.length, new double[0], interval));
+    Range covariateStep = covariate.sumLargestContributions(1);
+    return group -> {
+      double seenValue = computeSeenValue(group);
+      double estimate = computeEstimate(group);
+      double leverage = computeLeverage(group, interval);
+      if (!Double.isFinite(leverage)) {
+        return Range.UNBOUNDED;
+      }
+      linearizeStep(group, function.getResultStep());
+      // What is rare in each group is not rare in their sum.
+      boolean isLikelyComplete =
+          !isSummedAgain && interval.isRare(estimateMissingContributors(supports[group]));
+      Range margins =
+          isLikelyComplete
+              ? Range.ZERO.spanRange(new Range(seenValue - estimate, seenValue - estimate))
+              : computeSamplingMargins(group, covariateStep, interval);
+      Range widened =
+          interval.allowForUnseen(
+              margins, level -> combineRanges(index -> allowances.get(index).getAmount(level)));
+      // Only the hard bounds may have no width.
+      double resolution =
+          Math.max(ValueEncoding.getMinimumMargin(estimate), ROUNDING_ERROR * Math.abs(estimate));
+      return widened
+          .addRange(computeCutOffMargins())
+          .scaleRange(leverage)
+          .addRange(new Range(-resolution, resolution))
+          .addOffset(estimate);
+    };
+  }
+
+  private double computeSeenValue(int group) {
+    for (int index = 0; index < point.length; index++) {
+      point[index] = totals.get(index).getSeenTotal(group);
+    }
+    return function.evaluateAt(point);
+  }
+
+  /** Inverts the occupancy of the units, since a unit may hold several contributors. */
+  private double estimateMissingContributors(double support) {
+    double occupancy = Math.min(1, support / weights.unitCount());
+    double ratio = Math.max(weights.ratio(), sample.getRowWeights().ratio());
+    return (1 - weights.unitCount() * Math.log1p(-occupancy)) * ratio;
+  }
+
+  /**
+   * Returns the factor by which the error of a quotient grows if a divisor is smaller than its
+   * estimate (Fieller), or infinity if a divisor may have either sign.
+   */
+  private double computeLeverage(int group, ScoreInterval interval) {
+    double leverage = 1;
+    for (int divisor : function.getDivisorSteps()) {
+      linearizeStep(group, divisor);
+      double relativeMargin =
+          interval.computeMargin(weights.ratio(), residualSquares, weights.getDegrees(), 0, 0)
+              / Math.abs(function.getValue(divisor));
+      if (relativeMargin >= 1 && (function.containsDifference(divisor) || hasSignedInput())) {
+        return Double.POSITIVE_INFINITY;
+      }
+      leverage = Math.max(leverage, 1 + relativeMargin);
+    }
+    return leverage;
+  }
+
+  /** Returns whether a total of the last linearized step has contributions of both signs. */
+  private boolean hasSignedInput() {
+    for (int index = 0; index < point.length; index++) {
+      Range hardRange = totals.get(index).getBounds().getHardRange();
+      if (coefficients[index] != 0 && hardRange.low() < 0 && hardRange.high() > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Sets the coefficients and their sums for {@code step}, at the last evaluated point. */
+  private void linearizeStep(int group, int step) {
+    function.computeGradient(step, coefficients);
+    double squares = 0;
+    double crossProducts = 0;
+    double covariateProducts = 0;
+    combinedTotal = 0;
+    for (int index = 0; index < point.length; index++) {
+      SampledTotal input = totals.get(index);
+      double coefficient = coefficients[index];
+      combinedTotal += coefficient * input.getScaledTotal(group);
+      covariateProducts += coefficient * input.getCovariateProducts(group);
+      squares += coefficient * coefficient * input.getSquares(group);
+      for (int other = 0; other < index; other++) {
+        crossProducts += 2 * coefficient * coefficients[other] * products[index][other][group];
+      }
+    }
+    coefficients[point.length] = -combinedTotal / weights.sum();
+    residualSquares =
+        weights.computeResidualSquares(
+            combinedTotal, Math.max(squares + crossProducts, Math.ulp(squares)), covariateProducts);
+  }
+
+  private Range computeSamplingMargins(int group, Range covariateStep, ScoreInterval interval) {
+    Range skew =
+        combineRanges(
+            index -> index < point.length ? totals.get(index).getSkewRange(group) : Range.ZERO);
+    Range step =
+        combineRanges(
+            index -> index < point.length ? totals.get(index).getStepRange(group) : covariateStep);
+    double ratio = weights.ratio();
+    double degrees = weights.getDegrees();
+    return new Range(
+        -interval.computeMargin(ratio, residualSquares, degrees, -skew.low(), -step.low()),
+        interval.computeMargin(ratio, residualSquares, degrees, skew.high(), step.high()));
+  }
+
+  /** A partition may have been cut off because it holds the most matching rows. */
+  private Range computeCutOffMargins() {
+    if (sample.representsCutOffPartitions()) {
+      double margin =
+          CUT_OFF_DEVIATIONS
+              * Math.sqrt(sample.getCutOffCount() * weights.cutOffRatio() * residualSquares);
+      return sample.getCutOffCount() == 0 ? Range.ZERO : new Range(-margin, margin);
+    }
+    return combineRanges(
+            index ->
+                index < point.length ? totals.get(index).getBounds().getCutOffRange() : Range.ZERO)
+        .addOffset(-weights.cutOffRatio() * combinedTotal)
+        .spanRange(Range.ZERO);
+  }
+
+  /** Returns the range of the linear combination, given the range of each of its terms. */
+  private Range combineRanges(IntFunction<Range> ranges) {
+    Range sum = Range.ZERO;
+    for (int index = 0; index < coefficients.length; index++) {
+      sum = sum.addRange(ranges.apply(index).scaleRange(coefficients[index]));
+    }
+    return sum;
+  }
+}

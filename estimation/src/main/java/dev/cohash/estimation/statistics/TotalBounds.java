@@ -1,0 +1,106 @@
+package dev.cohash.estimation.statistics;
+
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.manifest.Covariate;
+import dev.cohash.estimation.manifest.Extent;
+import dev.cohash.estimation.manifest.PartitionSummary;
+import dev.cohash.estimation.manifest.RowSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/**
+ * What the manifest says about one total in the missing partitions. A <em>contribution</em> is the
+ * part of a total that is due to the rows under one root key. Not thread-safe.
+ */
+final class TotalBounds {
+  private final PartitionSample sample;
+  private final BiFunction<PartitionSummary, Extent, Range> rangeOfRows;
+  private final Range hardRange;
+  private final Range cutOffRange;
+  private final Range unrepresentedRange;
+  private final Map<Integer, Range> contributionsByRank = new HashMap<>();
+
+  TotalBounds(PartitionSample sample, BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
+    this.sample = sample;
+    this.rangeOfRows = rangeOfRows;
+    hardRange = sample.getHardRange(rangeOfRows);
+    boolean hasCutOff = sample.getCutOffCount() > 0;
+    cutOffRange =
+        hasCutOff ? rangeOfRows.apply(sample.getCutOffSummary(), Extent.TOTAL) : Range.ZERO;
+    Range cutOffContributions =
+        hasCutOff && sample.representsCutOffPartitions()
+            ? rangeOfRows
+                .apply(sample.getCutOffSummary(), Extent.ROOT_KEY)
+                .scaleRange(sample.getCutOffCount())
+            : Range.ZERO;
+    unrepresentedRange =
+        sample.getMissingOutliers().stream()
+            .map(this::boundOutlier)
+            .reduce(cutOffContributions, Range::addRange);
+  }
+
+  /** Returns the bounds of a SUM or COUNT over the plan of {@code sample}. */
+  static TotalBounds getBounds(AggregateCall call, PartitionSample sample) {
+    RowSource source = sample.getSource();
+    boolean isCount = call.function() == AggregateFunction.COUNT;
+    return sample.getBounds(
+        call,
+        (summary, extent) ->
+            isCount && call.distinct()
+                ? new Range(
+                    0, source.getMaxDistinctCount(call.arguments().getFirst(), summary, extent))
+                : source.getSumRange(isCount ? ONE : call.arguments().getFirst(), summary, extent));
+  }
+
+  static TotalBounds getBounds(Covariate covariate, PartitionSample sample) {
+    return sample.getBounds(covariate, covariate::getRange);
+  }
+
+  /** Returns what everything that is missing may add. */
+  Range getHardRange() {
+    return hardRange;
+  }
+
+  /** Returns what the cut-off partitions may add. */
+  Range getCutOffRange() {
+    return cutOffRange;
+  }
+
+  /**
+   * Returns the sum of the contributions that are known to be missing and that no sample
+   * represents: the largest of each outlier partition and of each cut-off one.
+   */
+  Range getUnrepresentedRange() {
+    return unrepresentedRange;
+  }
+
+  /** Returns the sum of the {@code count} largest other missing contributions. */
+  Range sumLargestContributions(int count) {
+    Range sum = Range.ZERO;
+    // A rank that is a power of two stands for the ranks up to the next one.
+    for (int rank = 1; rank <= count; rank *= 2) {
+      Range contribution =
+          contributionsByRank.computeIfAbsent(
+              rank, key -> rangeOfRows.apply(sample.getRankedMissingSummary(key), Extent.ROOT_KEY));
+      sum = sum.addRange(contribution.scaleRange(Math.min(rank, count - rank + 1)));
+    }
+    return sum.intersectRange(hardRange);
+  }
+
+  /** A partition may hold several outlying root keys, which only its total reveals. */
+  private Range boundOutlier(PartitionSummary outlier) {
+    Range largest = rangeOfRows.apply(outlier, Extent.ROOT_KEY);
+    Range total = rangeOfRows.apply(outlier, Extent.TOTAL);
+    if (total.low() < 0 && total.high() > 0) {
+      return largest;
+    }
+    double ordinary = rangeOfRows.apply(sample.getTypicalSummary(), Extent.TOTAL).getMagnitude();
+    return largest.spanRange(
+        new Range(Math.min(0, total.low() + ordinary), Math.max(0, total.high() - ordinary)));
+  }
+}
