@@ -54,7 +54,8 @@ final class CsvSource implements RowSource {
   }
 
   @Override
-  public void readRows(Table layout, RowListener listener, Consumer<SqlException> errorListener) {
+  public void readRows(Table layout, RowListener listener, Consumer<SqlException> errorListener)
+      throws IOException {
     @Nullable String[] fields = new String[layout.columns().size()];
     CopyParser.parseCsvFile(
         reader,

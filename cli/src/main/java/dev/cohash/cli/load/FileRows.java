@@ -147,14 +147,7 @@ final class FileRows {
   }
 
   private static @Nullable String removePadding(@Nullable String field) {
-    if (field == null || field.isBlank()) {
-      return null;
-    }
-    if (!field.equals(field.strip()) && field.strip().startsWith("\"")) {
-      throw BadRows.createFormatError(
-          "a space precedes the opening quote", "Remove the spaces around the delimiters.");
-    }
-    return field.strip();
+    return field == null || field.isBlank() ? null : field.strip();
   }
 
   private Column findColumn(String name, List<Column> earlierColumns) {

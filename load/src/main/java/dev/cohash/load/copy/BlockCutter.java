@@ -24,7 +24,7 @@ final class BlockCutter {
 
   private final InputStream input;
   private final boolean isCsv;
-  private final char delimiter;
+  private final LineBreakChecker lineBreaks = new LineBreakChecker();
   private final int maxRecordCount;
 
   /** The quote of CSV, or the backslash of the text format. */
@@ -39,9 +39,11 @@ final class BlockCutter {
   /** The line breaks inside the quotes of the record that {@link #findRecordEnd} last scanned. */
   private int quotedLineCount;
 
-  BlockCutter(InputStream input, CopyOptions options, char delimiter, int maxRecordCount) {
+  /** Whether that record ends with a line break, and not with the input. */
+  private boolean hasLineBreak;
+
+  BlockCutter(InputStream input, CopyOptions options, int maxRecordCount) {
     this.input = input;
-    this.delimiter = delimiter;
     this.maxRecordCount = maxRecordCount;
     isCsv = options.format() == CopyOptions.Format.CSV;
     escape = (byte) (isCsv ? options.quote() : '\\');
@@ -57,9 +59,18 @@ final class BlockCutter {
       if (recordEnd == INCOMPLETE && recordCount == 0) {
         fillBuffer();
         position = start;
-      } else if (recordEnd == INCOMPLETE || recordEnd == position || isEndMarker(position)) {
+      } else if (recordEnd == INCOMPLETE) {
+        break;
+      } else if (recordEnd == position || isEndMarker(position)) {
+        lineBreaks.checkLastBreak();
         break;
       } else {
+        if (!isLineBreak(buffer[position])) {
+          lineBreaks.checkLastBreak();
+        }
+        if (hasLineBreak) {
+          lineBreaks.recordBreak(buffer[recordEnd - 1], lineNumber + quotedLineCount);
+        }
         position = recordEnd;
         lineNumber += 1 + quotedLineCount;
         recordCount++;
@@ -75,6 +86,7 @@ final class BlockCutter {
     byte[] bytes = buffer;
     int limit = end;
     quotedLineCount = 0;
+    hasLineBreak = true;
     for (int position = recordStart; position < limit; position++) {
       byte value = bytes[position];
       if (value > '\r' && value != escape) {
@@ -82,26 +94,24 @@ final class BlockCutter {
       }
       if (value == '\n') {
         return position + 1;
-      } else if (value == '\r' && position + 1 < limit) {
-        return position + (bytes[position + 1] == '\n' ? 2 : 1);
+      } else if (value == '\r' && (position + 1 < limit || isInputFinished)) {
+        return position + (position + 1 < limit && bytes[position + 1] == '\n' ? 2 : 1);
       } else if (value == escape && !isCsv) {
         position++;
-      } else if (value == escape && (position == recordStart || bytes[position - 1] == delimiter)) {
+      } else if (value == escape) {
         position = findClosingQuote(position + 1);
       }
     }
+    hasLineBreak = false;
     return isInputFinished ? limit : INCOMPLETE;
   }
 
-  /** Returns the end of the buffer if the field is not closed in it. */
+  /** Returns the end of the buffer if the quoted section is not closed in it. */
   private int findClosingQuote(int fieldStart) {
     for (int position = fieldStart; position < end; position++) {
       byte value = buffer[position];
       if (value == escape) {
-        if (position + 1 == end || buffer[position + 1] != escape) {
-          return position;
-        }
-        position++;
+        return position;
       } else if (value == '\r' || (value == '\n' && buffer[position - 1] != '\r')) {
         quotedLineCount++;
       }
@@ -114,7 +124,11 @@ final class BlockCutter {
     return markerEnd <= end
         && buffer[recordStart] == CopyParser.END_MARKER.charAt(0)
         && buffer[recordStart + 1] == CopyParser.END_MARKER.charAt(1)
-        && (markerEnd == end || buffer[markerEnd] == '\n' || buffer[markerEnd] == '\r');
+        && (markerEnd == end || isLineBreak(buffer[markerEnd]));
+  }
+
+  private static boolean isLineBreak(byte value) {
+    return value == '\n' || value == '\r';
   }
 
   private void fillBuffer() throws IOException {

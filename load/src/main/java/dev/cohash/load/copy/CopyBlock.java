@@ -10,10 +10,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
-import java.io.UncheckedIOException;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Objects;
 
 /** Whole records of the input of COPY FROM. Blocks may be parsed concurrently. */
 public final class CopyBlock {
@@ -45,6 +43,7 @@ public final class CopyBlock {
         new RecordBuffer(
             layout.table(),
             layout.columnIndexes(),
+            true,
             converter::appendRows,
             error -> {
               throw error;
@@ -55,15 +54,18 @@ public final class CopyBlock {
     try {
       switch (options.format()) {
         case CSV ->
-            new CsvSplitter(options, layout.header(), records, block.firstLineNumber())
+            new CsvSplitter(
+                    options,
+                    CsvSplitter.Dialect.POSTGRESQL,
+                    layout.header(),
+                    records,
+                    block.firstLineNumber())
                 .splitRecords(reader);
         case TEXT ->
             new TextSplitter(
                     options.nullString(), layout.header(), records, block.firstLineNumber())
                 .splitRecords(reader);
       }
-    } catch (UncheckedIOException e) {
-      throw CopyParser.createEncodingError(layout.table(), Objects.requireNonNull(e.getCause()));
     } catch (IOException e) {
       throw CopyParser.createEncodingError(layout.table(), e);
     }

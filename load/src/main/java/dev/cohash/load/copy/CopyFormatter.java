@@ -51,6 +51,11 @@ public final class CopyFormatter {
     boolean csv = options.format() == CopyOptions.Format.CSV;
     boolean needsQuotes = text.equals(options.nullString()) || text.equals(CopyParser.END_MARKER);
     StringBuilder escaped = new StringBuilder();
+    // At the start of the input, COPY FROM would drop it as a byte order mark.
+    if (!text.isEmpty() && text.charAt(0) == CopyParser.BYTE_ORDER_MARK) {
+      needsQuotes = true;
+      escaped.append(csv ? "" : "\\");
+    }
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       int escapeIndex = TextSplitter.ESCAPED_CHARACTERS.indexOf(character);

@@ -27,7 +27,7 @@ public final class CopyParser {
   /** A line with only this text ends the data; psql sends it after data in a script. */
   static final String END_MARKER = "\\.";
 
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
+  static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final byte[] BYTE_ORDER_MARK_BYTES =
       String.valueOf(BYTE_ORDER_MARK).getBytes(UTF_8);
 
@@ -72,7 +72,6 @@ public final class CopyParser {
             new SequenceInputStream(
                 new ByteArrayInputStream(prefix, start, prefix.length - start), input),
             options,
-            header.delimiter(),
             Math.ceilDiv(MAX_BLOCK_VALUE_COUNT, table.columns().size()));
     CopyBlock.Layout layout = new CopyBlock.Layout(table, columnIndexes, options, header);
     for (BlockCutter.Block block = cutter.readBlock(); block != null; block = cutter.readBlock()) {
@@ -92,9 +91,11 @@ public final class CopyParser {
       Table layout,
       String nullString,
       Consumer<FieldChunk> chunkConsumer,
-      Consumer<SqlException> errorListener) {
+      Consumer<SqlException> errorListener)
+      throws IOException {
     List<Integer> columnIndexes = IntStream.range(0, layout.columns().size()).boxed().toList();
-    RecordBuffer records = new RecordBuffer(layout, columnIndexes, chunkConsumer, errorListener);
+    RecordBuffer records =
+        new RecordBuffer(layout, columnIndexes, false, chunkConsumer, errorListener);
     CopyOptions options =
         new CopyOptions(
             CopyOptions.Format.CSV,
@@ -105,7 +106,8 @@ public final class CopyParser {
             '"',
             Set.of(),
             Set.of());
-    new CsvSplitter(options, header, records, 1).splitRecords(reader);
+    new CsvSplitter(options, CsvSplitter.Dialect.SPREADSHEET, header, records, 1)
+        .splitRecords(reader);
     records.flushChunk();
   }
 

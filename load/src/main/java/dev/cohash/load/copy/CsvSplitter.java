@@ -1,135 +1,232 @@
 package dev.cohash.load.copy;
 
-import de.siegmar.fastcsv.reader.CsvCallbackHandler;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import de.siegmar.fastcsv.reader.RecordType;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.CopyOptions;
+import java.io.IOException;
 import java.io.Reader;
+import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
-/** Splits CSV into fields. As in PostgreSQL, the NULL string is NULL only without quotes. */
-final class CsvSplitter extends CsvCallbackHandler<Boolean> {
-  /** FastCSV counts lines from the start of the block. */
-  private static final Pattern RELATIVE_LINE =
-      Pattern.compile(" \\(record starting at line \\d+\\)");
+/**
+ * Splits CSV into fields. As in PostgreSQL, a quoted section may start anywhere in a field, and the
+ * NULL string is NULL only without quotes. CSV libraries follow RFC 4180, which has neither rule.
+ */
+final class CsvSplitter {
+  /** What a quote means after other text of its field, as in {@code 5" pipe}. */
+  enum Dialect {
+    /** It starts a quoted section, which must end on the same line so that no rows are merged. */
+    POSTGRESQL,
+    /** It is text, and only spaces may follow a quoted section. */
+    SPREADSHEET
+  }
 
   private final CopyOptions options;
+  private final Dialect dialect;
   private final FileHeader header;
   private final RecordBuffer records;
-  private final long firstLineNumber;
+  private final LineBreakChecker lineBreaks = new LineBreakChecker();
   private final boolean[] forceNull;
   private final boolean[] forceNotNull;
-  private long lineNumber;
+  private char[] field = new char[64];
+  private int fieldLength;
+  private boolean isFieldQuoted;
+  private boolean isInQuotes;
+  private boolean isQuoteAfterText;
 
-  CsvSplitter(CopyOptions options, FileHeader header, RecordBuffer records, long firstLineNumber) {
+  /** Whether the previous character ended a quoted section. */
+  private boolean isAfterQuotes;
+
+  private boolean isAfterCarriageReturn;
+  private long lineNumber;
+  private long recordLineNumber;
+  private int fieldCount;
+
+  CsvSplitter(
+      CopyOptions options,
+      Dialect dialect,
+      FileHeader header,
+      RecordBuffer records,
+      long firstLineNumber) {
     List<String> columnNames = records.getColumnNames();
-    this.firstLineNumber = firstLineNumber;
     this.options = options;
+    this.dialect = dialect;
     this.header = header;
     this.records = records;
-    this.forceNull = new boolean[columnNames.size()];
-    this.forceNotNull = new boolean[columnNames.size()];
+    lineNumber = firstLineNumber;
+    recordLineNumber = firstLineNumber;
+    forceNull = new boolean[columnNames.size()];
+    forceNotNull = new boolean[columnNames.size()];
     for (int index = 0; index < columnNames.size(); index++) {
       forceNull[index] = options.forceNullColumns().contains(columnNames.get(index));
       forceNotNull[index] = options.forceNotNullColumns().contains(columnNames.get(index));
     }
   }
 
-  void splitRecords(Reader reader) {
-    CsvReader<Boolean> csv =
-        CsvReader.builder()
-            .fieldSeparator(header.delimiter())
-            .quoteCharacter(options.quote())
-            .skipEmptyLines(false)
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .allowUnclosedQuote(false)
-            .maxBufferSize(CopyParser.MAX_FIELD_CHARS)
-            .build(this, reader);
-    try {
-      var _ = csv.iterator().hasNext(); // Runs to the end of the input.
-    } catch (CsvParseException e) {
-      Throwable cause = e.getCause() == null ? e : e.getCause();
-      if (cause instanceof RuntimeException failure && !(cause instanceof CsvParseException)) {
-        throw failure;
+  void splitRecords(Reader reader) throws IOException {
+    char[] buffer = new char[1 << 14];
+    char delimiter = header.delimiter();
+    char quote = options.quote();
+    for (int length; (length = reader.read(buffer)) >= 0; ) {
+      int textStart = 0;
+      for (int index = 0; index < length; index++) {
+        char character = buffer[index];
+        if (character == delimiter
+            || character == quote
+            || character == '\n'
+            || character == '\r') {
+          appendText(buffer, textStart, index);
+          textStart = index + 1;
+          if (!readSyntaxCharacter(character)) {
+            appendData(buffer, index, textStart);
+          }
+          isAfterCarriageReturn = character == '\r';
+        }
       }
-      // FastCSV distinguishes its failures only by message.
-      if (String.valueOf(cause.getMessage()).contains("maximum buffer size")) {
-        throw CopyParser.createFieldLengthError(lineNumber);
+      appendText(buffer, textStart, length);
+    }
+    if (isInQuotes) {
+      throw createFormatError("a quote is never closed");
+    }
+    if (!isRecordEmpty()) {
+      finishRecord();
+    }
+    checkLineBreak();
+  }
+
+  /** Handles a delimiter, quote or line break, and returns false if it is part of the value. */
+  private boolean readSyntaxCharacter(char character) {
+    boolean followsQuotes = isAfterQuotes;
+    isAfterQuotes = false;
+    if (character == options.quote()) {
+      return readQuote(followsQuotes);
+    }
+    if (character == header.delimiter()) {
+      if (!isInQuotes) {
+        finishField();
       }
-      throw new SqlException(
-          SqlState.BAD_COPY_FILE_FORMAT,
-          "malformed CSV in the record at line %d: %s"
-              .formatted(
-                  lineNumber,
-                  RELATIVE_LINE.matcher(String.valueOf(cause.getMessage())).replaceAll("")),
-          null,
-          e);
+      return !isInQuotes;
+    }
+    if (isInQuotes && isQuoteAfterText) {
+      throw createFormatError("a quote inside a value is not closed on its line");
+    }
+    boolean startsLine = character == '\r' || !isAfterCarriageReturn;
+    lineNumber += startsLine ? 1 : 0;
+    if (isInQuotes) {
+      return false;
+    }
+    if (startsLine) {
+      finishRecord();
+    }
+    lineBreaks.recordBreak(character, lineNumber - 1);
+    return true;
+  }
+
+  private boolean readQuote(boolean followsQuotes) {
+    if (isInQuotes || followsQuotes) {
+      isAfterQuotes = isInQuotes;
+      isInQuotes = !isInQuotes;
+      return !followsQuotes; // The second of two quotes is data.
+    }
+    isQuoteAfterText = isFieldQuoted || !isBlank(field, 0, fieldLength);
+    if (isQuoteAfterText && dialect == Dialect.SPREADSHEET) {
+      checkUnquotedText();
+      return false;
+    }
+    isInQuotes = true;
+    isFieldQuoted = true;
+    return true;
+  }
+
+  private void appendText(char[] buffer, int start, int end) {
+    if (start < end) {
+      if (isFieldQuoted && !isInQuotes && !isBlank(buffer, start, end)) {
+        checkUnquotedText();
+      }
+      isAfterQuotes = false;
+      isAfterCarriageReturn = false;
+      appendData(buffer, start, end);
     }
   }
 
-  @Override
-  protected void beginRecord(long startingLineNumber) {
-    lineNumber = firstLineNumber - 1 + startingLineNumber;
-  }
-
-  @Override
-  protected void addField(char[] buffer, int offset, int length, boolean quoted) {
-    if (lineNumber <= header.lineCount()) {
-      return;
+  private void checkUnquotedText() {
+    if (isFieldQuoted && dialect == Dialect.SPREADSHEET) {
+      throw createFormatError("text follows a closing quote");
     }
-    int fieldIndex = records.getFieldCount();
-    boolean nullable =
-        fieldIndex < forceNull.length
-            && (quoted ? forceNull[fieldIndex] : !forceNotNull[fieldIndex]);
-    boolean isNull = nullable && matchesText(buffer, offset, length, options.nullString());
-    boolean isBlank =
-        !quoted
-            && (length == 0
-                || (Character.isWhitespace(buffer[offset])
-                    && new String(buffer, offset, length).isBlank()));
-    records.addField(buffer, offset, length, isNull, isBlank);
   }
 
-  private static boolean matchesText(char[] buffer, int offset, int length, String text) {
-    return length == text.length()
-        && (length == 0
-            || (buffer[offset] == text.charAt(0)
-                && text.equals(new String(buffer, offset, length))));
-  }
-
-  @Override
-  protected void setEmpty() {
-    addField(new char[0], 0, 0, false);
-  }
-
-  @Override
-  protected void setComment(char[] buffer, int offset, int length) {
-    throw new IllegalStateException("comments are disabled");
-  }
-
-  /** Returns null, which makes the reader continue, for every record. */
-  @Override
-  protected @Nullable Boolean buildRecord() {
-    if (lineNumber > header.lineCount()) {
-      records.finishRecord(lineNumber);
+  private void appendData(char[] buffer, int start, int end) {
+    int newLength = fieldLength + end - start;
+    if (newLength > CopyParser.MAX_FIELD_CHARS) {
+      throw CopyParser.createFieldLengthError(recordLineNumber);
     }
-    return null;
+    if (newLength > field.length) {
+      field = Arrays.copyOf(field, 2 * newLength);
+    }
+    System.arraycopy(buffer, start, field, fieldLength, end - start);
+    fieldLength = newLength;
   }
 
-  @Override
-  protected RecordType getRecordType() {
-    return RecordType.DATA;
+  private boolean isRecordEmpty() {
+    return fieldCount == 0 && fieldLength == 0 && !isFieldQuoted;
   }
 
-  @Override
-  protected int getFieldCount() {
-    return records.getFieldCount();
+  private void finishField() {
+    if (recordLineNumber > header.lineCount()) {
+      boolean nullable =
+          fieldCount < forceNull.length
+              && (isFieldQuoted ? forceNull[fieldCount] : !forceNotNull[fieldCount]);
+      records.addField(
+          field,
+          0,
+          fieldLength,
+          nullable && matchesNullString(),
+          !isFieldQuoted && isBlank(field, 0, fieldLength));
+    }
+    fieldCount++;
+    fieldLength = 0;
+    isFieldQuoted = false;
+  }
+
+  private void finishRecord() {
+    if (!isRecordEmpty()) {
+      checkLineBreak();
+    }
+    finishField();
+    if (recordLineNumber > header.lineCount()) {
+      records.finishRecord(recordLineNumber);
+    }
+    fieldCount = 0;
+    recordLineNumber = lineNumber;
+  }
+
+  /** COPY splits one block at a time, so its line breaks are checked by {@link BlockCutter}. */
+  private void checkLineBreak() {
+    if (dialect == Dialect.SPREADSHEET) {
+      lineBreaks.checkLastBreak();
+    }
+  }
+
+  private boolean matchesNullString() {
+    String text = options.nullString();
+    return fieldLength == text.length()
+        && (fieldLength == 0
+            || (field[0] == text.charAt(0) && text.equals(new String(field, 0, fieldLength))));
+  }
+
+  private static boolean isBlank(char[] buffer, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (!Character.isWhitespace(buffer[index])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private SqlException createFormatError(String problem) {
+    return new SqlException(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "malformed CSV in the record at line %d: %s".formatted(recordLineNumber, problem),
+        "Put quotes around a value that contains a quote, and write the inner one twice.");
   }
 }

@@ -1,5 +1,6 @@
 package dev.cohash.load.copy;
 
+import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -18,6 +19,7 @@ final class RecordBuffer {
   private final Table table;
   private final List<Integer> columnIndexes;
   private final boolean hasRequiredColumn;
+  private final boolean keepsBlankText;
   private final Consumer<FieldChunk> chunkConsumer;
   private final Consumer<SqlException> errorListener;
 
@@ -29,15 +31,21 @@ final class RecordBuffer {
   private int fieldCount;
   private int nonEmptyFieldCount;
   private boolean hasExtraData;
+  private boolean hasInvalidBlankField;
   private int recordStart;
 
+  /**
+   * With {@code keepsBlankText}, a record of only empty strings and spaces is a row if it can be.
+   */
   RecordBuffer(
       Table table,
       List<Integer> columnIndexes,
+      boolean keepsBlankText,
       Consumer<FieldChunk> chunkConsumer,
       Consumer<SqlException> errorListener) {
     this.errorListener = errorListener;
     this.table = table;
+    this.keepsBlankText = keepsBlankText;
     this.columnIndexes = columnIndexes;
     this.hasRequiredColumn =
         columnIndexes.stream().anyMatch(index -> !table.columns().get(index).nullable());
@@ -69,6 +77,10 @@ final class RecordBuffer {
       System.arraycopy(buffer, offset, text, charCount, length);
       charCount += length;
       fieldEnds[rowCount * columnIndexes.size() + fieldCount] = isNull ? ~charCount : charCount;
+      if (blank) {
+        Column column = table.columns().get(columnIndexes.get(fieldCount));
+        hasInvalidBlankField |= isNull ? !column.nullable() : !column.type().kind().isText();
+      }
     }
     nonEmptyFieldCount += blank ? 0 : 1;
     fieldCount++;
@@ -76,8 +88,9 @@ final class RecordBuffer {
 
   /** Ends the current record. One without any text is skipped, unless it is a valid row. */
   void finishRecord(long lineNumber) {
+    boolean isValidIfBlank = !hasRequiredColumn || (keepsBlankText && !hasInvalidBlankField);
     boolean skipped =
-        nonEmptyFieldCount == 0 && (hasRequiredColumn || fieldCount != columnIndexes.size());
+        nonEmptyFieldCount == 0 && (!isValidIfBlank || fieldCount != columnIndexes.size());
     if (!skipped && fieldCount != columnIndexes.size()) {
       SqlException error = createFieldCountError(lineNumber);
       flushChunk();
@@ -90,6 +103,7 @@ final class RecordBuffer {
     fieldCount = 0;
     nonEmptyFieldCount = 0;
     hasExtraData = false;
+    hasInvalidBlankField = false;
     if (rowCount * columnIndexes.size() >= MAX_CHUNK_FIELDS || charCount >= MAX_CHUNK_CHARS) {
       flushChunk();
     } else if (rowCount == lineNumbers.length) {

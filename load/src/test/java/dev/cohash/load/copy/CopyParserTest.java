@@ -16,6 +16,7 @@ import dev.cohash.common.load.CopyOptions.Format;
 import dev.cohash.common.load.CopyOptions.Header;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,20 +111,82 @@ class CopyParserTest {
               .mapToObj(tokens::get)
               .collect(Collectors.joining());
       BlockCutter cutter =
-          new BlockCutter(
-              new ByteArrayInputStream(text.getBytes(UTF_8)), options, options.delimiter(), 1);
+          new BlockCutter(new ByteArrayInputStream(text.getBytes(UTF_8)), options, 1);
       List<String> actual = new ArrayList<>();
-      for (BlockCutter.Block block = cutter.readBlock();
-          block != null && !actual.contains("malformed");
-          block = cutter.readBlock()) {
-        List<String> records =
-            splitRecords(new String(block.bytes(), UTF_8), block.firstLineNumber(), options);
-        assertThat(records).as(text).hasSizeLessThanOrEqualTo(1);
-        actual.addAll(records);
+      List<String> expected = splitRecords(text, 1, options);
+      try {
+        for (BlockCutter.Block block;
+            !actual.contains("malformed") && (block = cutter.readBlock()) != null; ) {
+          List<String> records =
+              splitRecords(new String(block.bytes(), UTF_8), block.firstLineNumber(), options);
+          assertThat(records).as(text).hasSizeLessThanOrEqualTo(1);
+          actual.addAll(records);
+        }
+      } catch (SqlException e) {
+        // The cutter stops at mixed line breaks.
+        assertThat(text).contains("\r", "\n");
+        expected = expected.subList(0, actual.size());
       }
 
-      assertThat(actual).as(text).isEqualTo(splitRecords(text, 1, options));
+      assertThat(actual).as(text).isEqualTo(expected);
     }
+  }
+
+  /** The expected values are those of PostgreSQL 15. */
+  @Test
+  void readsQuotesAnywhereInAField() throws IOException {
+    String text = "1, \"a\"\n2,a\"b,c\"d\n3,\"a\" \n4,\"a\"\"\"b\n5,a\"\"b\n6, \"a\nb\"\n";
+
+    assertThat(parseRows(text.getBytes(UTF_8), createOptions(Format.CSV, Header.ABSENT)))
+        .extracting(List::getLast)
+        .containsExactly(" a", "ab,cd", "a ", "a\"b", "ab", " a\nb");
+    assertRejected(
+        "product_id,name\n1,5\" pipe\n2,6\" pipe\n",
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "line 2: a quote inside a value is not closed on its line");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1,a\n2,b\r3,c\n", "1,a\r2,b\n", "1,a\r\n2,b\r3,c\r\n", "1,a\r2,b\n3,c\r"})
+  void refusesALineBreakThatWouldSplitARow(String text) {
+    for (Format format : Format.values()) {
+      CopyOptions options = createOptions(format, Header.ABSENT);
+      assertThatThrownBy(
+              () -> parseRows(text.replace(',', options.delimiter()).getBytes(UTF_8), options))
+          .hasMessageContaining("line 2 has an unquoted");
+    }
+    assertThatThrownBy(() -> parseFile(text)).hasMessageContaining("line 2 has an unquoted");
+  }
+
+  @Test
+  void readsTheQuotesOfAFileAsASpreadsheetDoes() throws IOException {
+    assertThat(parseFile("1,5\" pipe\r\r\n2,6\" pipe\n3, \"a,b\"\r\n"))
+        .containsExactly("5\" pipe", "6\" pipe", " a,b");
+    assertThatThrownBy(() -> parseFile("1,\"a\"b\n"))
+        .hasMessageContaining("text follows a closing quote");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Format.class)
+  void readsBackBlankTextAndByteOrderMarks(Format format) throws IOException {
+    Table table =
+        new Table(
+            1,
+            "tags",
+            List.of(new Column("tag", DataType.TEXT, false)),
+            List.of(0),
+            List.of(),
+            new Distribution.Replicated());
+    List<List<Object>> rows = List.of(List.of("\uFEFFa"), List.of(""), List.of(" "));
+    CopyOptions options = createOptions(format, Header.ABSENT);
+
+    String text =
+        new CopyFormatter(options, ZoneOffset.UTC)
+            .formatLines(List.of("tag"), Batch.fromRows(table.getColumnTypes(), rows))
+            .collect(Collectors.joining());
+
+    assertThat(parseRows(table, text.getBytes(UTF_8), options)).isEqualTo(rows);
   }
 
   @Test
@@ -176,6 +240,7 @@ class CopyParserTest {
         new RecordBuffer(
             TABLE,
             List.of(0, 1),
+            true,
             chunk -> {
               for (int rowIndex = 0; rowIndex < chunk.lineNumbers().length; rowIndex++) {
                 descriptions.add(
@@ -192,7 +257,8 @@ class CopyParserTest {
     try {
       switch (options.format()) {
         case CSV ->
-            new CsvSplitter(options, header, records, firstLineNumber)
+            new CsvSplitter(
+                    options, CsvSplitter.Dialect.POSTGRESQL, header, records, firstLineNumber)
                 .splitRecords(new StringReader(text));
         case TEXT ->
             new TextSplitter(options.nullString(), header, records, firstLineNumber)
@@ -223,13 +289,33 @@ class CopyParserTest {
         : new CopyOptions(format, header, '\t', "\\N", '"', '"', Set.of(), Set.of());
   }
 
+  /** Returns the last field of each record. */
+  private static List<String> parseFile(String text) throws IOException {
+    List<String> names = new ArrayList<>();
+    CopyParser.parseCsvFile(
+        new BufferedReader(new StringReader(text)),
+        new FileHeader(0, ','),
+        TABLE,
+        "",
+        chunk ->
+            IntStream.range(0, chunk.lineNumbers().length)
+                .forEach(index -> names.add(chunk.getField(index, 1))),
+        error -> names.add(error.getMessage()));
+    return names;
+  }
+
   private static List<List<Object>> parseRows(byte[] bytes, CopyOptions options)
+      throws IOException {
+    return parseRows(TABLE, bytes, options);
+  }
+
+  private static List<List<Object>> parseRows(Table table, byte[] bytes, CopyOptions options)
       throws IOException {
     List<List<Object>> rows = new ArrayList<>();
     CopyParser.cutInput(
         new ByteArrayInputStream(bytes),
-        TABLE,
-        List.of(0, 1),
+        table,
+        IntStream.range(0, table.columns().size()).boxed().toList(),
         options,
         block ->
             rows.addAll(block.parseRows(ZoneOffset.UTC, DateOrder.UNSPECIFIED).rows().toRows()));
