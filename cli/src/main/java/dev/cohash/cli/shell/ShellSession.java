@@ -21,6 +21,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** Runs statements and backslash commands on one connection, and prints their results. */
 final class ShellSession implements AutoCloseable {
@@ -89,6 +91,19 @@ final class ShellSession implements AutoCloseable {
       }
     }
     return true;
+  }
+
+  /**
+   * Reports a transaction that is still open, which closing rolls back, and returns whether there
+   * is none.
+   */
+  boolean checkTransactionEnded() throws SQLException {
+    if (connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE) {
+      return true;
+    }
+    printer.printMessage(
+        "ERROR 25001: the input ended without COMMIT, so its transaction was rolled back");
+    return false;
   }
 
   boolean hasQuit() {

@@ -3,6 +3,8 @@ package dev.cohash.cli.shell;
 import dev.cohash.cli.client.ConnectionOptions;
 import dev.cohash.cli.client.TerminalText;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,13 +79,21 @@ public final class SqlCommand implements Callable<Integer> {
           return ExitCode.SOFTWARE;
         }
       }
-      return ExitCode.OK;
+      return session.checkTransactionEnded() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }
 
   private List<String> readScripts() throws IOException {
     if (scripts.isEmpty()) {
-      return List.of(new String(System.in.readAllBytes(), StandardCharsets.UTF_8));
+      try {
+        return List.of(
+            StandardCharsets.UTF_8
+                .newDecoder()
+                .decode(ByteBuffer.wrap(System.in.readAllBytes()))
+                .toString());
+      } catch (CharacterCodingException e) {
+        throw new IOException("the standard input is not valid UTF-8", e);
+      }
     }
     List<String> texts = new ArrayList<>();
     for (Script script : scripts) {

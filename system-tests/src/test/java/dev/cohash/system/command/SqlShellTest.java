@@ -54,7 +54,7 @@ class SqlShellTest {
     assertThat(
             runSql("-c", "SET cohash.sample_percent = 50", "-c", SalesFixture.REVENUE_QUERY)
                 .output())
-        .containsPattern("north +[\\d,]+ ± [\\d,]+\n")
+        .containsPattern("north +[\\d,]+ (± [\\d,]+|\\([\\d,]+ to [\\d,]+\\))\n")
         .contains("Approximate: 100 of 200 partitions (100 not sampled)");
   }
 
@@ -90,6 +90,14 @@ class SqlShellTest {
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.output()).contains("numeric(10,2)").doesNotContain("later");
     assertThat(result.errorOutput()).contains("ERROR 22012: division by zero");
+  }
+
+  @Test
+  void failsAScriptThatEndsInsideATransaction() {
+    CommandResult result = runSql("-c", "BEGIN; INSERT INTO sales VALUES (0, 'north', 1)");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("ended without COMMIT");
   }
 
   @Test
