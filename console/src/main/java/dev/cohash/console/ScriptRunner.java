@@ -13,6 +13,7 @@ import dev.cohash.pgwire.StatementResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +44,12 @@ final class ScriptRunner implements AutoCloseable {
     this.encoder = encoder;
   }
 
-  Response runScript(String sql, List<@Nullable String> parameters) {
+  /**
+   * The settings in {@code fixedSettingNames} keep their startup values whatever {@code sql} sets.
+   */
+  Response runScript(String sql, List<@Nullable String> parameters, Set<String> fixedSettingNames) {
     try {
-      runStatements(sql, parameters);
+      runStatements(sql, parameters, fixedSettingNames);
       return createResponse(200, null);
     } catch (RuntimeException | StackOverflowError e) {
       session.abortTransaction();
@@ -65,7 +69,8 @@ final class ScriptRunner implements AutoCloseable {
     session.close();
   }
 
-  private void runStatements(String sql, List<@Nullable String> parameters) {
+  private void runStatements(
+      String sql, List<@Nullable String> parameters, Set<String> fixedSettingNames) {
     long receiptNanos = startNanos;
     for (ClientStatement statement : session.parseStatements(sql, List.of())) {
       List<@Nullable Object> values =
@@ -76,6 +81,12 @@ final class ScriptRunner implements AutoCloseable {
       StatementResult result = statement.execute(values, receiptNanos);
       results.add(encoder.encodeResult(result, takeNotices(), session.getTimeZone()));
       receiptNanos = System.nanoTime();
+      for (String name : fixedSettingNames) { // Opening the session has validated the names.
+        session
+            .parseStatements("RESET " + name, List.of())
+            .getFirst()
+            .execute(List.of(), receiptNanos);
+      }
     }
     if (session.getTransactionStatus() != ClientSession.TransactionStatus.IDLE) {
       throw new SqlException(

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -23,6 +24,7 @@ final class SqlEndpoint {
       @Nullable String sql,
       @Nullable List<@Nullable String> parameters,
       @Nullable Map<String, @Nullable String> settings,
+      @Nullable Boolean fixedSettings,
       @Nullable Integer rowLimit,
       @Nullable Boolean compact,
       @Nullable String requestId) {}
@@ -82,7 +84,11 @@ final class SqlEndpoint {
       }
       try {
         return runner.runScript(
-            body.sql(), body.parameters() == null ? List.of() : body.parameters());
+            body.sql(),
+            body.parameters() == null ? List.of() : body.parameters(),
+            Boolean.TRUE.equals(body.fixedSettings()) && body.settings() != null
+                ? body.settings().keySet()
+                : Set.of());
       } finally {
         runningRequests.remove(key);
       }

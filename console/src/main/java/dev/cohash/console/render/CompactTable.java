@@ -51,12 +51,18 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
       foldBounds(columns, result);
     }
     int statusIndex = labelStart + LABEL_ROLES.indexOf(ColumnRole.STATUS);
+    // One notation for a whole column is easier to read than the shortest for each cell.
+    List<Boolean> skewedColumns =
+        IntStream.range(0, columns.size())
+            .mapToObj(index -> isSkewed(result, index, columns.get(index).lowIndex()))
+            .toList();
     List<Row> rows =
         result.rows().stream()
             .map(
                 values ->
                     formatRow(
                         columns,
+                        skewedColumns,
                         values,
                         labeled ? String.valueOf(values.get(statusIndex)) : PRESENT))
             .toList();
@@ -139,7 +145,20 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
     return lower == null || upper == null || lower.compareTo(upper) <= 0;
   }
 
-  private static Row formatRow(List<Column> columns, List<@Nullable String> values, String status) {
+  private static boolean isSkewed(TextResult result, int valueIndex, @Nullable Integer lowIndex) {
+    return lowIndex != null
+        && result.rows().stream()
+            .anyMatch(
+                row ->
+                    IntervalFormat.isSkewed(
+                        row.get(valueIndex), row.get(lowIndex), row.get(lowIndex + 1)));
+  }
+
+  private static Row formatRow(
+      List<Column> columns,
+      List<Boolean> skewedColumns,
+      List<@Nullable String> values,
+      String status) {
     List<@Nullable String> cells = new ArrayList<>();
     for (int index = 0; index < columns.size(); index++) {
       Integer lowIndex = columns.get(index).lowIndex();
@@ -148,7 +167,7 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
           lowIndex == null
               ? value
               : IntervalFormat.formatInterval(
-                  value, values.get(lowIndex), values.get(lowIndex + 1));
+                  value, values.get(lowIndex), values.get(lowIndex + 1), skewedColumns.get(index));
       // In a possibly missing row, a NULL estimate means unknown.
       boolean unknown = cell == null && lowIndex != null && status.equals("possibly_missing");
       cells.add(unknown ? "?" : cell);

@@ -15,16 +15,36 @@ final class IntervalFormat {
   private static final int ERROR_DIGITS = 2;
 
   /** Beyond this ratio of an interval's two sides, one error would misstate the shorter side. */
-  private static final BigDecimal MAX_ASYMMETRY = BigDecimal.TEN;
+  private static final BigDecimal MAX_ASYMMETRY = BigDecimal.TWO;
 
   /** A floating-point value with more zeros than this keeps its exponent. */
   private static final int MAX_SCALE = 40;
 
   private IntervalFormat() {}
 
-  /** Takes PostgreSQL's text format. A null bound is open; the result is null if all three are. */
-  static @Nullable String formatInterval(
+  /** Returns whether the interval is closed, and {@code value ± error} would misstate it. */
+  static boolean isSkewed(
       @Nullable String valueText, @Nullable String lowText, @Nullable String highText) {
+    BigDecimal value = parseNumber(valueText);
+    BigDecimal low = parseNumber(lowText);
+    BigDecimal high = parseNumber(highText);
+    return value != null
+        && low != null
+        && high != null
+        && low.compareTo(high) < 0
+        && formatError(value, low, high) == null;
+  }
+
+  /**
+   * Takes PostgreSQL's text format. A null bound is open; the result is null if all three are.
+   *
+   * @param showsEnds whether to write both ends even of a symmetric interval
+   */
+  static @Nullable String formatInterval(
+      @Nullable String valueText,
+      @Nullable String lowText,
+      @Nullable String highText,
+      boolean showsEnds) {
     if (Objects.equals(valueText, lowText) && Objects.equals(valueText, highText)) {
       return valueText == null ? null : formatText(valueText);
     }
@@ -37,16 +57,11 @@ final class IntervalFormat {
     if (low == null || high == null || low.compareTo(high) >= 0) {
       return formatRange(formatText(valueText), formatText(lowText), formatText(highText));
     }
-    BigDecimal width = high.subtract(low);
-    if (value != null) {
-      BigDecimal longerSide = value.subtract(low).max(high.subtract(value));
-      if (longerSide.compareTo(width.subtract(longerSide).multiply(MAX_ASYMMETRY)) <= 0) {
-        int scale = chooseScale(longerSide, width.scale());
-        BigDecimal center = value.setScale(scale, RoundingMode.HALF_EVEN);
-        BigDecimal error = center.subtract(low).max(high.subtract(center));
-        return formatNumber(center) + " ± " + formatNumber(error.setScale(scale, RoundingMode.UP));
-      }
+    String symmetricText = value == null || showsEnds ? null : formatError(value, low, high);
+    if (symmetricText != null) {
+      return symmetricText;
     }
+    BigDecimal width = high.subtract(low);
     // One wide side must not erase the digits of a small value.
     BigDecimal smallest =
         Stream.of(value, low, high)
@@ -58,6 +73,23 @@ final class IntervalFormat {
         value == null ? null : formatNumber(value.setScale(scale, RoundingMode.HALF_EVEN)),
         formatNumber(low.setScale(scale, RoundingMode.FLOOR)),
         formatNumber(high.setScale(scale, RoundingMode.CEILING)));
+  }
+
+  /**
+   * Returns null if the sides differ too much, or the text would allow a sign that is ruled out.
+   */
+  private static @Nullable String formatError(BigDecimal value, BigDecimal low, BigDecimal high) {
+    BigDecimal width = high.subtract(low);
+    BigDecimal longerSide = value.subtract(low).max(high.subtract(value));
+    int scale = chooseScale(longerSide, width.scale());
+    BigDecimal center = value.setScale(scale, RoundingMode.HALF_EVEN);
+    BigDecimal error =
+        center.subtract(low).max(high.subtract(center)).setScale(scale, RoundingMode.UP);
+    boolean isAccurate =
+        longerSide.compareTo(width.subtract(longerSide).multiply(MAX_ASYMMETRY)) <= 0
+            && center.subtract(error).signum() == low.signum()
+            && center.add(error).signum() == high.signum();
+    return isAccurate ? formatNumber(center) + " ± " + formatNumber(error) : null;
   }
 
   /** Returns null for NULL, a date, NaN or an infinity. */

@@ -3,8 +3,8 @@
 import { queryTables } from "./api.js";
 import {
   createBadge,
+  createBanner,
   createElement,
-  createErrorCard,
   createTable,
   formatCount,
   getElement,
@@ -18,8 +18,10 @@ const QUERIES = [
     UNION ALL (SELECT * FROM cohash.batches WHERE load_version > 0 ORDER BY load_version DESC LIMIT 20)) b
     ORDER BY load_version DESC, started_at DESC`,
   "SELECT * FROM cohash.queries ORDER BY elapsed_ms DESC LIMIT 20",
+  "SELECT count(*) AS count FROM cohash.lost_partitions WHERE state = 'incomplete'",
 ];
 const MAX_LISTED_NODE_COUNT = 200;
+const MAX_NAMED_NODE_COUNT = 20;
 const STATE_TONES = {
   exact: "good",
   committed: "good",
@@ -93,6 +95,52 @@ function createTableCard(id, title, note, columns, rows) {
   return createCard(id, title, [createElement("span", { className: "muted" }, note)], content);
 }
 
+/** Returns the tone, title and cause of what a query gets now. */
+function predictAnswers(cluster, incompleteCount) {
+  const total = Number(cluster.partition_count);
+  const unavailable = Number(cluster.unavailable_partition_count);
+  const loss = `${formatCount(unavailable)} of ${formatCount(total)} partitions have no reachable replica.`;
+  if (total - unavailable < total / 100) {
+    return ["bad", "Queries are refused", `${loss} An answer needs 1% of them.`];
+  }
+  const causes = [
+    unavailable > 0 && loss,
+    incompleteCount > 0 && `${formatCount(incompleteCount)} partitions have lost rows.`,
+    cluster.quorum_available !== "t" && "This coordinator has no quorum, so it also refuses loads.",
+  ].filter(Boolean);
+  if (causes.length) {
+    return [
+      "warning",
+      "Answers are approximate",
+      `${causes.join(" ")} Queries that must be exact are refused.`,
+    ];
+  }
+  const weakCount = total - cluster.healthy_partition_count;
+  const margin = weakCount
+    ? `, but ${formatCount(weakCount)} have fewer than their full count`
+    : "";
+  return ["good", "Answers are exact", `Every partition has a reachable replica${margin}.`];
+}
+
+function createSummary(tone, title, cause, details) {
+  const banner = createBanner(tone, title, cause, details);
+  return createElement("section", { id: "summary", className: "card", role: "status" }, banner);
+}
+
+function describeUnreachableNodes(nodes) {
+  const names = nodes
+    .filter((node) => node.reachable !== "t")
+    .map((node) => `${node.node_id} (${node.host})`);
+  const rest =
+    names.length > MAX_NAMED_NODE_COUNT
+      ? `, and ${formatCount(names.length - MAX_NAMED_NODE_COUNT)} more`
+      : "";
+  return (
+    names.length > 0 &&
+    `Unreachable nodes: ${names.slice(0, MAX_NAMED_NODE_COUNT).join(", ")}${rest}.`
+  );
+}
+
 function createTiles(cluster, nodes) {
   const upCount = nodes.filter((node) => node.reachable === "t").length;
   const { partition_count: total, healthy_partition_count: healthy } = cluster;
@@ -151,15 +199,25 @@ export async function refreshCluster() {
   const { tables, error } = await queryTables(QUERIES);
   const page = getElement("cluster-page");
   if (error) {
-    page.replaceChildren(createErrorCard(error));
+    page.replaceChildren(
+      createSummary("bad", "The state of the cluster is unknown", error.message, [error.hint]),
+    );
     return;
   }
-  const [[cluster], nodes, partitions, batches, queries] = tables;
+  const [[cluster], nodes, partitions, batches, queries, [incomplete]] = tables;
   const listedNodes = nodes.slice(0, MAX_LISTED_NODE_COUNT);
-  const nodeNote = `${listedNodes.length} of ${formatCount(nodes.length)}, the least healthy first`;
+  const nodeNote =
+    listedNodes.length < nodes.length
+      ? `the ${listedNodes.length} least healthy`
+      : "the least healthy first";
   const scrollOffsets = [...page.children].map((card) => card.lastChild.scrollTop);
   page.replaceChildren(
+    createSummary(...predictAnswers(cluster, Number(incomplete.count)), [
+      describeUnreachableNodes(nodes),
+      `As of ${new Date().toLocaleTimeString()}. A query that reaches its deadline can still be approximate.`,
+    ]),
     createTiles(cluster, nodes),
+    createTableCard("nodes", "Nodes", nodeNote, NODE_COLUMNS, listedNodes),
     createPartitionMap(partitions, nodes),
     createTableCard(
       "slow-queries",
@@ -169,7 +227,6 @@ export async function refreshCluster() {
       queries,
     ),
     createTableCard("loads", "Loads", "failures, then the latest", BATCH_COLUMNS, batches),
-    createTableCard("nodes", "Nodes", nodeNote, NODE_COLUMNS, listedNodes),
   );
   scrollOffsets.forEach((offset, index) => (page.children[index].lastChild.scrollTop = offset));
 }

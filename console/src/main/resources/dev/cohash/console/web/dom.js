@@ -19,6 +19,8 @@ export function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
+export const createNote = (text) => createElement("p", { className: "note" }, text);
+
 /** `tone` is "good", "warning", "bad" or empty. */
 export const createBadge = (text, tone = "") =>
   createElement("span", { className: `badge ${tone}` }, text);

@@ -22,6 +22,9 @@ const MAX_HIGHLIGHTED_CHARS = 50000;
 const textArea = getElement("sql");
 const highlight = getElement("highlight");
 
+/** Such text is never stored in the browser. */
+export const mayContainPassword = (text) => /password/i.test(text);
+
 function alignHighlight() {
   highlight.scrollTo(textArea.scrollLeft, textArea.scrollTop);
 }
@@ -35,8 +38,10 @@ function highlightText() {
   // The line breaks let the copy scroll as far as the text area, which may have a scroll bar.
   highlight.replaceChildren(...nodes, text.slice(MAX_HIGHLIGHTED_CHARS), "\n\n\n");
   alignHighlight();
-  sessionStorage.setItem("draft", text);
+  sessionStorage.setItem("draft", mayContainPassword(text) ? "" : text);
 }
+
+export const getText = () => textArea.value;
 
 export function setText(text) {
   textArea.value = text;

@@ -21,6 +21,12 @@ function showPage() {
   }
 }
 
+function refreshVisibleCluster() {
+  if (getUser() && isClusterPage() && !document.hidden) {
+    refreshCluster();
+  }
+}
+
 function showApplication() {
   const user = getUser();
   getElement("login").hidden = Boolean(user);
@@ -46,9 +52,6 @@ getElement("logout").addEventListener("click", async () => {
 });
 loginEvents.addEventListener("expired", () => location.reload());
 addEventListener("hashchange", showPage);
-setInterval(() => {
-  if (getUser() && isClusterPage() && !document.hidden) {
-    refreshCluster();
-  }
-}, CLUSTER_REFRESH_MILLIS);
+setInterval(refreshVisibleCluster, CLUSTER_REFRESH_MILLIS);
+document.addEventListener("visibilitychange", refreshVisibleCluster);
 showApplication();

@@ -2,7 +2,7 @@
 
 import { cancelRequest, runSql } from "./api.js";
 import { createElement, createErrorCard, formatCount, getElement } from "./dom.js";
-import { getTextToRun, setText } from "./editor.js";
+import { getText, getTextToRun, mayContainPassword, setText } from "./editor.js";
 import { createResultCard } from "./result.js";
 import { refreshSchema } from "./schema.js";
 
@@ -12,6 +12,7 @@ const MAX_HISTORY_ENTRY_CHARS = 50000;
 const EXACT_SETTINGS = {
   "cohash.answer_mode": "exact",
   "cohash.sample_percent": "100",
+  "cohash.max_error": "off",
   "cohash.deadline": "10min",
 };
 /** A script with any other command would repeat its writes if it ran again. */
@@ -29,7 +30,7 @@ function showHistory() {
 }
 
 function addToHistory(sql) {
-  if (sql.length <= MAX_HISTORY_ENTRY_CHARS) {
+  if (sql && sql.length <= MAX_HISTORY_ENTRY_CHARS && !mayContainPassword(sql)) {
     const history = [...new Set([sql, ...readHistory()])].slice(0, MAX_HISTORY_LENGTH);
     sessionStorage.setItem("history", JSON.stringify(history));
     showHistory();
@@ -51,7 +52,8 @@ function readSettings() {
   return Object.fromEntries(Object.entries(settings).filter(([, value]) => value));
 }
 
-async function runScript(sql, settings) {
+/** With `estimatedResults`, the run replaces those, and a SET in `sql` cannot change `settings`. */
+async function runScript(sql, settings, estimatedResults) {
   if (runningRequestId || !sql) {
     return;
   }
@@ -60,6 +62,7 @@ async function runScript(sql, settings) {
   const request = {
     sql,
     settings,
+    fixed_settings: Boolean(estimatedResults),
     row_limit: ROW_LIMIT,
     compact: true,
     request_id: runningRequestId,
@@ -68,16 +71,21 @@ async function runScript(sql, settings) {
   setRunningRequest(null);
 
   const isRepeatable = !error && results.every(({ command }) => REPEATABLE_COMMAND.test(command));
-  const runExactly = isRepeatable ? () => runScript(sql, EXACT_SETTINGS) : null;
+  const runExactly = isRepeatable ? () => runScript(sql, EXACT_SETTINGS, results) : null;
   const notes = [...notices];
   if (error && results.some(({ command }) => /^(INSERT|DELETE)/.test(command))) {
     notes.push("Rows that were not committed before the error were discarded.");
+  }
+  if (error && !error.sqlstate) {
+    notes.push("The statements may have run. Check before you repeat a write.");
   }
   if (!error) {
     notes.push(`Finished in ${formatCount(elapsedMillis)} ms`);
   }
   getElement("results").replaceChildren(
-    ...results.map((result) => createResultCard(result, runExactly)),
+    ...results.map((result, index) =>
+      createResultCard(result, runExactly, estimatedResults?.[index]),
+    ),
     ...(error ? [createErrorCard(error)] : []),
     ...notes.map((note) => createElement("div", { className: "muted" }, note)),
   );
@@ -93,15 +101,26 @@ export function restoreQueryPage() {
   showHistory();
 }
 
-getElement("run").addEventListener("click", runEditorText);
+// A statement can finish between the clicks of a double click, or the repeats of a held key.
+getElement("run").addEventListener(
+  "click",
+  ({ detail: clickCount }) => clickCount < 2 && runEditorText(),
+);
 getElement("cancel").addEventListener("click", () => cancelRequest(runningRequestId));
 getElement("sql").addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
     event.preventDefault();
-    runEditorText();
+    if (!event.repeat) {
+      runEditorText();
+    }
   }
 });
 getElement("history").addEventListener("change", ({ target }) => {
-  setText(target.value);
+  const sql = target.value;
   target.value = "";
+  const draft = getText().trim();
+  if (!readHistory().includes(draft)) {
+    addToHistory(draft);
+  }
+  setText(sql);
 });

@@ -1,8 +1,15 @@
 // Shows one statement's result. The server has already formatted the cells, in `result.compact`.
 
-import { createChart } from "./chart.js";
+import { createChart, listMeasureIndexes } from "./chart.js";
 import { downloadCsv } from "./csv.js";
-import { createBadge, createBanner, createElement, createTable, formatCount } from "./dom.js";
+import {
+  createBadge,
+  createBanner,
+  createElement,
+  createNote,
+  createTable,
+  formatCount,
+} from "./dom.js";
 
 const STATUSES = {
   uncertain: {
@@ -17,8 +24,6 @@ const STATUSES = {
       "Possibly missing rows may belong in the true result. Their values are unknown, not zero.",
   },
 };
-
-const createNote = (text) => createElement("p", { className: "note" }, text);
 
 function createLabelBanner(result, runExactly) {
   const { label } = result;
@@ -74,10 +79,13 @@ function createRowsTable({ compact, rows }) {
       ...cells.map((text, index) =>
         createCell(compact.columns[index], text, rows[rowIndex], index),
       ),
-      hasStatus && createElement("td", {}, badge),
+      hasStatus && createElement("td", { className: "status" }, badge),
     );
   });
-  return createTable(hasStatus ? [...headers, { name: "" }] : headers, tableRows);
+  return createTable(
+    hasStatus ? [...headers, { name: "", className: "status" }] : headers,
+    tableRows,
+  );
 }
 
 function describeTruncation({ compact, row_count: rowCount, truncated }) {
@@ -87,12 +95,34 @@ function describeTruncation({ compact, row_count: rowCount, truncated }) {
     : `${shown} The export has all of them.`;
 }
 
-/** `runExactly` is null if the script must not run again. */
-export function createResultCard(result, runExactly) {
+/** Gives exact values the thousands separators that the server gives to values with bounds. */
+function groupDigits({ rows }, columnIndexes) {
+  for (const { cells } of rows) {
+    for (const index of columnIndexes) {
+      cells[index] =
+        cells[index]?.replace(/^-?\d+(?=\.|$)/, (digits) =>
+          digits.replace(/\B(?=(\d{3})+$)/g, ","),
+        ) ?? null;
+    }
+  }
+}
+
+/**
+ * `runExactly` is null if the script must not run again. An exact result has no bounds that identify
+ * its measures, so they are those of the `estimatedResult` that it replaces, if there is one.
+ */
+export function createResultCard(result, runExactly, estimatedResult) {
   const card = createElement("section", { className: "card result" });
   if (!result.compact) {
     card.append(createBanner("", result.command, "", result.notices));
     return card;
+  }
+  const hasEstimate = estimatedResult?.compact?.has_label_columns;
+  const measureIndexes = listMeasureIndexes(
+    (hasEstimate ? estimatedResult : result).compact,
+  ).filter((index) => index < result.compact.columns.length);
+  if (hasEstimate) {
+    groupDigits(result.compact, measureIndexes);
   }
   card.append(
     createLabelBanner(result, runExactly),
@@ -100,7 +130,7 @@ export function createResultCard(result, runExactly) {
       "div",
       { className: "result-body" },
       createRowsTable(result),
-      createChart(result),
+      createChart(result, measureIndexes),
     ),
     ...Object.entries(STATUSES)
       .filter(([name]) => result.compact.rows.some(({ status }) => status === name))

@@ -24,6 +24,8 @@ class IntervalFormatTest {
           1e+20      | 9e+19      | 1.1e+20    | 100,000,000,000,000,000,000 ± 10,000,000,000,000,000,000
           1e-300     | 0          | 2e-300     | 1e-300 (0 to 2e-300)
           936.55     | 936.55     | 5635.20    | 937 (936 to 5,636)
+          39455      | 25304      | 149171     | 39,500 (25,300 to 149,200)
+          100        | 10         | 250        | 100 (10 to 250)
           7          | 7          |            | ≥ 7
           7          | 5          |            | 7 (≥ 5)
           7          |            | 9          | 7 (≤ 9)
@@ -36,7 +38,7 @@ class IntervalFormatTest {
           2024-01-03 | 2024-01-01 | 2024-01-03 | 2024-01-03 (2024-01-01 to 2024-01-03)
           """)
   void formatsInterval(String value, String low, String high, String expected) {
-    assertThat(IntervalFormat.formatInterval(value, low, high)).isEqualTo(expected);
+    assertThat(IntervalFormat.formatInterval(value, low, high, false)).isEqualTo(expected);
   }
 
   @Test
@@ -52,7 +54,7 @@ class IntervalFormatTest {
 
       String text =
           IntervalFormat.formatInterval(
-              value.toPlainString(), low.toPlainString(), high.toPlainString());
+              value.toPlainString(), low.toPlainString(), high.toPlainString(), false);
 
       List<BigDecimal> numbers =
           Pattern.compile("-?[\\d.]+")

@@ -103,7 +103,7 @@ class WebConsoleTest {
     assertThat(findElement(".banner").getText()).contains("50 of 200 partitions");
     assertThat(listTexts("#results td.numeric"))
         .hasSize(2)
-        .allMatch(text -> text.matches("[\\d,]+ ± [\\d,]+"));
+        .allMatch(text -> text.matches("[\\d,]+ (± [\\d,]+|\\([\\d,]+ to [\\d,]+\\))"));
     assertThat(listTexts(".chart .error-bar")).hasSize(2);
     List<String> lines = exportCsv("approximate-result.csv");
     assertThat(lines.get(0)).contains("\"revenue_low\",\"revenue_high\",\"_answer\",\"_status\"");
@@ -113,7 +113,7 @@ class WebConsoleTest {
     findElement(".run-exactly").click();
 
     awaitText(".banner", "Exact");
-    assertThat(listTexts("#results td.numeric")).containsExactly("2001000.00", "2000000.00");
+    assertThat(listTexts("#results td.numeric")).containsExactly("2,001,000.00", "2,000,000.00");
     assertThat(listTexts(".chart .bar")).hasSize(2);
     assertThat(listTexts(".chart .error-bar")).isEmpty();
     assertThat(exportCsv("exact-result.csv").get(1))
@@ -129,6 +129,86 @@ class WebConsoleTest {
     awaitText(".banner", "Approximate");
     assertThat(listTexts("#results .badge")).contains("uncertain", "possibly missing");
     assertThat(listTexts(".possibly_missing td.numeric:nth-child(2)")).noneMatch("0"::equals);
+  }
+
+  @Test
+  void chartsAPossiblyMissingRowInWordsAndNotAsZero() {
+    findElement("#sample option[value='25']").click();
+    runSql("SELECT id % 40 AS bucket, count(*) FROM sales GROUP BY 1 ORDER BY 2 DESC LIMIT 5");
+
+    awaitText(".banner", "Approximate");
+    assertThat(listTexts(".chart .possibly_missing .no-value"))
+        .isNotEmpty()
+        .hasSameSizeAs(listTexts("tr.possibly_missing"))
+        .allMatch(text -> text.startsWith("possibly missing, "));
+    assertThat(listTexts(".chart .possibly_missing .bar")).isEmpty();
+  }
+
+  @Test
+  void chartsATimeSeriesAndKeepsItWhenRunExactly() {
+    runSql(
+        "SET cohash.sample_percent = 75; SELECT date '2024-01-01' + (id % 33)::int * 7 AS week,"
+            + " id / 33 % 3 AS segment, count(*), sum(amount) AS revenue FROM sales GROUP BY 1, 2");
+    awaitText(".banner.warning", "Approximate");
+    findElement(".chart option:last-child").click();
+
+    assertThat(listTexts(".chart .legend span")).containsExactly("0", "1", "2");
+    assertThat(listTexts(".chart .time")).startsWith("2024-01-01");
+    assertThat(listTexts(".chart .series .error-bar")).hasSizeGreaterThanOrEqualTo(99);
+
+    findElement(".run-exactly").click();
+
+    awaitText(".banner.good", "Exact");
+    assertThat(findElement(".chart option:checked").getText()).isEqualTo("revenue");
+    assertThat(listTexts(".chart .legend span")).containsExactly("0", "1", "2");
+    assertThat(listTexts(".chart circle")).hasSize(99);
+  }
+
+  @Test
+  void runsAStatementOnceForADoubleClick() {
+    findElement("#sql").clear();
+    findElement("#sql").sendKeys("SELECT 1");
+    findElement("#run").click();
+    awaitText("#results", "Finished");
+
+    // The second click of a double click, after the first run has finished.
+    Object isRunning =
+        browser.executeScript(
+            "arguments[0].dispatchEvent(new MouseEvent('click', {detail: 2})); return arguments[0].disabled",
+            findElement("#run"));
+
+    assertThat(isRunning).isEqualTo(false);
+  }
+
+  @Test
+  void storesNoPasswordAndLosesNoDraft() {
+    runSql("SELECT 'earlier'");
+    awaitText("#results td", "earlier");
+    runSql("CREATE ROLE maria PASSWORD 'secret'");
+    awaitText(".banner", "CREATE ROLE");
+    assertThat((String) browser.executeScript("return JSON.stringify(sessionStorage)"))
+        .doesNotContain("secret");
+
+    findElement("#sql").clear();
+    findElement("#sql").sendKeys("SELECT 'draft'");
+    findElement("#history option:nth-child(2)").click();
+
+    assertThat(findElement("#sql").getDomProperty("value")).isEqualTo("SELECT 'earlier'");
+    assertThat(findElement("#history").getText()).contains("SELECT 'draft'");
+  }
+
+  @Test
+  void reportsACoordinatorThatStopsResponding() {
+    findElement("#cluster-tab").click();
+    awaitText("#summary", "Answers are exact");
+
+    browser.executeCdpCommand("Fetch.enable", Map.of()); // Pauses every request.
+    try {
+      awaitText("#summary", "The state of the cluster is unknown");
+      assertThat(listTexts("#cluster-page .good")).isEmpty();
+    } finally {
+      browser.executeCdpCommand("Fetch.disable", Map.of());
+    }
   }
 
   @Test
@@ -168,9 +248,18 @@ class WebConsoleTest {
       findElement("#cluster-tab").click();
 
       awaitText(".tiles", "1 of 2");
+      assertThat(findElement("#summary").getText())
+          .contains("Answers are exact", "Unreachable nodes: 1 (");
       assertThat(browser.findElements(By.cssSelector(".partition-map .warning"))).hasSize(200);
       awaitText("#loads", "first-sales");
       awaitText("#slow-queries", "AS largest");
+
+      cluster.stopNode(0);
+      try {
+        awaitText("#summary", "Queries are refused");
+      } finally {
+        cluster.startNode(0);
+      }
     } finally {
       cluster.startNode(1);
       cluster.awaitReplication();

@@ -1,0 +1,110 @@
+// A time axis, with a line for each group and an error bar at each point.
+
+import { createElement, createSvgElement } from "./dom.js";
+import { chooseTicks, createErrorBar, createScale, TICK_FORMAT } from "./plot.js";
+
+const [WIDTH, HEIGHT, PLOT_LEFT, PLOT_RIGHT, PLOT_TOP, PLOT_BOTTOM] = [620, 320, 60, 584, 10, 294];
+const MIN_TIME_LABEL_DISTANCE = 96;
+const TIME = /^(\d{4}-\d\d)(-\d\d)?(?: (\d\d:\d\d:\d\d)[.\d]*(?:[+-][\d:]+)?)?$/;
+
+/** The style sheet has this many colors. */
+export const MAX_SERIES_COUNT = 10;
+
+/** Returns the local time of a month, date or timestamp in milliseconds, or NaN. */
+export function parseTime(text) {
+  const [, month, day = "-01", time = "00:00:00"] = TIME.exec(text) ?? [];
+  return Date.parse(`${month}${day}T${time}Z`);
+}
+
+/** Groups points by their keys after the first, which is the time, and sorts each group. */
+export function groupSeries(points) {
+  const timedPoints = points
+    .map((point) => ({ ...point, time: parseTime(point.keys[0]) }))
+    .filter(({ time }) => Number.isFinite(time))
+    .sort((left, right) => left.time - right.time);
+  const series = Map.groupBy(timedPoints, ({ keys }) => JSON.stringify(keys.slice(1)));
+  return [...series.keys()].sort().map((name) => series.get(name));
+}
+
+function createTimeLabels(times, scaleTime) {
+  const texts = times.map((time) => new Date(time).toISOString());
+  const isMidnight = texts.every((text) => text.endsWith("T00:00:00.000Z"));
+  const length = !isMidnight ? 16 : texts.every((text) => text.includes("-01T")) ? 7 : 10;
+  let lastX = -Infinity;
+  return times.map((time, index) => {
+    const x = scaleTime(time);
+    if (x - lastX < MIN_TIME_LABEL_DISTANCE) {
+      return null;
+    }
+    lastX = x;
+    const text = texts[index].slice(0, length).replace("T", " ");
+    return createSvgElement(
+      "text",
+      { class: "time", x, y: HEIGHT - 8, "text-anchor": "middle" },
+      text,
+    );
+  });
+}
+
+/** A line has a gap at each time for which its group has no value. */
+function createLine(points, times, scaleTime, scale) {
+  const values = new Map(points.map(({ time, value }) => [time, value]));
+  const hasValue = (index) => Number.isFinite(values.get(times[index]));
+  const steps = times.map((time, index) =>
+    hasValue(index)
+      ? `${hasValue(index - 1) ? "L" : "M"}${scaleTime(time)} ${scale(values.get(time))}`
+      : "",
+  );
+  return createSvgElement("path", { class: "line", d: steps.join("") });
+}
+
+/** Takes the result of `groupSeries`, and returns the plot and its legend. */
+export function drawLines(series) {
+  const times = [...new Set(series.flat().map(({ time }) => time))].sort(
+    (left, right) => left - right,
+  );
+  const ticks = chooseTicks(series.flat());
+  const scale = createScale(ticks, PLOT_BOTTOM, PLOT_TOP);
+  const scaleTime = createScale(times, PLOT_LEFT + 12, PLOT_RIGHT);
+  const createMark = (point) => {
+    const x = scaleTime(point.time);
+    return createSvgElement(
+      "g",
+      { class: point.status },
+      createSvgElement("title", {}, `${point.keys.join(", ")}: ${point.text}`),
+      point.hasInterval && createErrorBar(point, ticks, scale, (y, across) => `${x + across} ${y}`),
+      Number.isFinite(point.value) &&
+        createSvgElement("circle", { cx: x, cy: scale(point.value), r: 2.5 }),
+    );
+  };
+  const plot = createSvgElement(
+    "svg",
+    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Line chart" },
+    ...ticks.flatMap((tick) => [
+      createSvgElement("path", {
+        class: "grid",
+        d: `M${PLOT_LEFT} ${scale(tick)}H${PLOT_RIGHT + 12}`,
+      }),
+      createSvgElement(
+        "text",
+        { x: PLOT_LEFT - 8, y: scale(tick) + 4, "text-anchor": "end" },
+        TICK_FORMAT.format(tick),
+      ),
+    ]),
+    ...createTimeLabels(times, scaleTime),
+    ...series.map((points, index) =>
+      createSvgElement(
+        "g",
+        { class: `series color-${index}` },
+        createLine(points, times, scaleTime, scale),
+        ...points.map(createMark),
+      ),
+    ),
+  );
+  const entries = series.map(
+    ([{ keys }], index) =>
+      keys.length > 1 &&
+      createElement("span", { className: `color-${index}` }, keys.slice(1).join(", ")),
+  );
+  return [plot, createElement("div", { className: "toolbar legend" }, ...entries)];
+}

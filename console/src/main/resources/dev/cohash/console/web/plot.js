@@ -1,0 +1,69 @@
+// What the charts share: the points of a measure, round ticks, and error bars.
+
+import { createSvgElement } from "./dom.js";
+
+export const TICK_FORMAT = new Intl.NumberFormat("en-US", {
+  notation: "compact",
+  maximumSignificantDigits: 4,
+});
+
+/** Returns NaN for NULL. */
+const parseNumber = (text) => Number(text ?? NaN);
+
+/** Returns a point for each row. `keys` has the row's values at `keyIndexes`. */
+export function listPoints({ compact, rows }, measureIndex, keyIndexes) {
+  const lowIndex = compact.columns[measureIndex].low_index;
+  return compact.rows.map(({ status, cells }, rowIndex) => {
+    const values = rows[rowIndex];
+    const text = cells[measureIndex];
+    const isMissing = status === "possibly_missing";
+    const low = parseNumber(values[lowIndex ?? measureIndex]);
+    const high = parseNumber(values[lowIndex === null ? measureIndex : lowIndex + 1]);
+    return {
+      status,
+      isMissing,
+      keys: keyIndexes.map((index) => values[index] ?? "NULL"),
+      text: isMissing ? `possibly missing, ${text ?? "?"}` : (text ?? "NULL"),
+      value: parseNumber(values[measureIndex]),
+      low,
+      high,
+      hasInterval: isMissing || (text !== null && text !== "NaN" && low !== high),
+    };
+  });
+}
+
+/** Returns round numbers that span zero and the values and bounds of `points`. */
+export function chooseTicks(points) {
+  const values = points.flatMap(({ value, low, high }) => [value, low, high]);
+  const finiteValues = [0, ...values.filter(Number.isFinite)];
+  const [min, max] = [Math.min(...finiteValues), Math.max(...finiteValues)];
+  const roughStep = (max - min || 1) / 6;
+  const magnitude = 10 ** Math.floor(Math.log10(roughStep));
+  const step = magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= roughStep);
+  const firstIndex = Math.floor(min / step);
+  const tickCount = Math.max(2, Math.ceil(max / step) - firstIndex + 1);
+  return Array.from({ length: tickCount }, (_, index) => (firstIndex + index) * step);
+}
+
+/** Returns a function that maps the range of the sorted `values` to coordinates from `start` to `end`. */
+export const createScale = (values, start, end) => (value) =>
+  start + ((value - values[0]) / (values.at(-1) - values[0])) * (end - start);
+
+/** Returns the coordinates of the ends of an interval. An open end is at the first or last tick. */
+export const locateInterval = ({ low, high }, ticks, scale) => [
+  scale(Number.isFinite(low) ? low : ticks[0]),
+  scale(Number.isFinite(high) ? high : ticks.at(-1)),
+];
+
+/** `formatPoint(along, across)` places the bar, which has an arrow at an open end. */
+export function createErrorBar(point, ticks, scale, formatPoint) {
+  const [start, end] = locateInterval(point, ticks, scale);
+  const arrowLength = 5 * Math.sign(scale(ticks[1]) - scale(ticks[0]));
+  const drawEnd = (along, length) =>
+    `M${formatPoint(along + length, -3)}L${formatPoint(along, 0)}L${formatPoint(along + length, 3)}`;
+  const path =
+    `M${formatPoint(start, 0)}L${formatPoint(end, 0)}` +
+    drawEnd(start, Number.isFinite(point.low) ? 0 : arrowLength) +
+    drawEnd(end, Number.isFinite(point.high) ? 0 : -arrowLength);
+  return createSvgElement("path", { class: "error-bar", d: path });
+}
