@@ -107,6 +107,11 @@
         <version>1.15.0</version>
       </dependency>
       <dependency>
+        <groupId>com.ongres.stringprep</groupId>
+        <artifactId>saslprep</artifactId>
+        <version>2.2</version>
+      </dependency>
+      <dependency>
         <groupId>de.siegmar</groupId>
         <artifactId>fastcsv</artifactId>
         <version>4.4.0</version>

@@ -15,5 +15,9 @@
       <artifactId>cohash-common</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.ongres.stringprep</groupId>
+      <artifactId>saslprep</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -86,11 +86,12 @@ final class Authenticator {
     }
     String user = parts.get(0);
     ScramVerifier verifier = sessions.findVerifier(user).orElse(unknownUserVerifier);
-    if (!verifier.matchesPassword(parts.get(1))) {
-      throw new SqlException(
-          SqlState.INVALID_PASSWORD,
-          "password authentication failed for user \"%s\"".formatted(user));
-    }
+    sessions
+        .getLoginThrottle()
+        .finishLogin(
+            user,
+            request.exchange().getRemoteAddress().getAddress(),
+            verifier.matchesPassword(parts.get(1)));
     return new Login(user, verifier.storedKey());
   }
 

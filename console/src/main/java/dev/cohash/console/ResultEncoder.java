@@ -50,6 +50,8 @@ final class ResultEncoder {
     return switch (result) {
       case StatementResult.Command command -> encodeCommand(command.tag(), notices);
       case StatementResult.Deallocate deallocate -> encodeCommand(deallocate.tag(), notices);
+      case StatementResult.TransactionControl control -> encodeCommand(control.tag(), notices);
+      case StatementResult.Discard _ -> encodeCommand("DISCARD ALL", notices);
       case StatementResult.Rows rows -> encodeRows(rows, notices, timeZone);
       case StatementResult.CopyIn _, StatementResult.CopyOut _ ->
           throw new SqlException(

@@ -12,6 +12,7 @@ import dev.cohash.load.LoadService;
 import dev.cohash.metadata.MetadataConfig;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.pgwire.ClientSession;
+import dev.cohash.pgwire.LoginThrottle;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.PgServer;
 import dev.cohash.pgwire.ScramVerifier;
@@ -51,7 +52,8 @@ public final class Coordinator implements AutoCloseable {
     try {
       SessionServices services = startServices(config.metadata(), config.security(), closer);
       SessionFactory sessions =
-          new Sessions(services, ScramVerifier.fromPassword(config.adminPassword()));
+          new Sessions(
+              services, ScramVerifier.fromPassword(config.adminPassword()), new LoginThrottle());
       PgServer server =
           PgServer.start(config.sqlAddress(), sessions, config.clientTls(), MAX_SESSION_COUNT);
       closer.register(server::close);
@@ -109,7 +111,8 @@ public final class Coordinator implements AutoCloseable {
         new Semaphore(TEMPORARY_TABLE_BYTES));
   }
 
-  private record Sessions(SessionServices services, ScramVerifier adminVerifier)
+  private record Sessions(
+      SessionServices services, ScramVerifier adminVerifier, LoginThrottle loginThrottle)
       implements SessionFactory {
     @Override
     public Optional<ScramVerifier> findVerifier(String user) {
@@ -123,6 +126,11 @@ public final class Coordinator implements AutoCloseable {
               .findRole(user)
               .map(Role::passwordVerifier)
               .map(ScramVerifier::parseText);
+    }
+
+    @Override
+    public LoginThrottle getLoginThrottle() {
+      return loginThrottle;
     }
 
     @Override

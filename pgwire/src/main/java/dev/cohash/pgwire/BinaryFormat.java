@@ -92,9 +92,9 @@ final class BinaryFormat {
       case DOUBLE -> input.getDouble();
       case TEXT, VARCHAR, CHAR ->
           TextFormat.parseValue(type, FrontendMessage.decodeUtf8(input), ZoneOffset.UTC);
-      case DATE -> LongEncoding.decodeValue(type, Math.addExact(input.getInt(), EPOCH_DAYS));
+      case DATE -> decodeTime(type, input.getInt(), Integer.MAX_VALUE, EPOCH_DAYS);
       case TIMESTAMP, TIMESTAMPTZ ->
-          LongEncoding.decodeValue(type, Math.addExact(input.getLong(), EPOCH_MICROS));
+          decodeTime(type, input.getLong(), Long.MAX_VALUE, EPOCH_MICROS);
       case INTERVAL -> {
         long micros = input.getLong();
         int days = input.getInt();
@@ -102,6 +102,14 @@ final class BinaryFormat {
       }
       case ARRAY -> readArray(requireNonNull(type.elementType()), input);
     };
+  }
+
+  /** The greatest and the least integer stand for the infinities, which fail as their text does. */
+  private static Object decodeTime(DataType type, long offset, long infinity, long epoch) {
+    if (offset == infinity || offset == ~infinity) {
+      return TextFormat.parseValue(type, offset < 0 ? "-infinity" : "infinity", ZoneOffset.UTC);
+    }
+    return TextFormat.fitValue(type, LongEncoding.decodeValue(type, Math.addExact(offset, epoch)));
   }
 
   /**
@@ -129,7 +137,7 @@ final class BinaryFormat {
   }
 
   private static BigDecimal readNumeric(ByteBuffer input) {
-    int digitCount = input.getShort();
+    int digitCount = Short.toUnsignedInt(input.getShort());
     int weight = input.getShort();
     int sign = input.getShort();
     int displayScale = input.getShort() & NUMERIC_SCALE_MASK;
@@ -139,7 +147,13 @@ final class BinaryFormat {
     }
     BigInteger unscaled = BigInteger.ZERO;
     for (int digitIndex = 0; digitIndex < digitCount; digitIndex++) {
-      unscaled = unscaled.multiply(NUMERIC_BASE).add(BigInteger.valueOf(input.getShort()));
+      BigInteger digit = BigInteger.valueOf(Short.toUnsignedInt(input.getShort()));
+      if (digit.compareTo(NUMERIC_BASE) >= 0) {
+        throw new SqlException(
+            SqlState.INVALID_BINARY_REPRESENTATION,
+            "invalid digit %d in a binary numeric".formatted(digit));
+      }
+      unscaled = unscaled.multiply(NUMERIC_BASE).add(digit);
     }
     return new BigDecimal(
             sign == 0 ? unscaled : unscaled.negate(),

@@ -1,5 +1,7 @@
 package dev.cohash.pgwire;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import java.time.ZoneId;
 import java.util.List;
@@ -14,7 +16,15 @@ public interface ClientSession extends AutoCloseable {
   enum TransactionStatus {
     IDLE,
     IN_TRANSACTION,
-    FAILED
+    FAILED;
+
+    public void checkNotFailed() {
+      if (this == FAILED) {
+        throw new SqlException(
+            SqlState.IN_FAILED_SQL_TRANSACTION,
+            "current transaction is aborted, commands ignored until end of transaction block");
+      }
+    }
   }
 
   /**

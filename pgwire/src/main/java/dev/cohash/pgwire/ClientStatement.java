@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * one execution, and the deadline counts from it.
  */
 public interface ClientStatement {
+  /** Fails if the transaction has failed, unless this statement ends it. */
+  void checkTransactionStatus();
+
   List<DataType> getParameterTypes(long receiptNanos);
 
   /**

@@ -146,7 +146,8 @@ public final class PgServer implements AutoCloseable {
     }
     MessageReader reader = new MessageReader(new BufferedInputStream(socket.getInputStream()));
     MessageWriter writer = new MessageWriter(socket.getOutputStream());
-    authenticator.authenticateUser(parameters.getOrDefault("user", ""), reader, writer);
+    authenticator.authenticateUser(
+        parameters.getOrDefault("user", ""), socket.getInetAddress(), reader, writer);
     authenticated.complete(true);
     writer.writeAuthentication(0, "");
     writer.flush();

@@ -11,12 +11,20 @@ final class Portal {
   @Nullable StatementResult result;
   int sentRowCount;
 
+  /** How many of the transaction's savepoints precede the portal. */
+  int savepointCount;
+
+  /** Whether it has run a command to its end, or has failed. */
+  boolean isFinished;
+
   Portal(
       @Nullable ClientStatement statement,
       List<@Nullable Object> parameters,
-      ValueFormats resultFormats) {
+      ValueFormats resultFormats,
+      int savepointCount) {
     this.statement = statement;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+    this.savepointCount = savepointCount;
   }
 }

@@ -46,6 +46,7 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
+    statements.forEach(ClientStatement::checkTransactionStatus);
     return new PreparedStatement(statements.isEmpty() ? null : statements.getFirst(), oids);
   }
 

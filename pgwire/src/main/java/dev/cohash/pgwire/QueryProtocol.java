@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * After an error in the extended protocol, messages are discarded until Sync. An implicit
- * transaction commits before the last CommandComplete of a Query, or at Sync.
+ * transaction commits before the last CommandComplete of a Query, or at Sync. A portal ends with
+ * its transaction, or at a rollback to a savepoint that precedes it. The unnamed statement ends at
+ * the next Query, or Parse of that name, even one that fails.
  */
 final class QueryProtocol {
   private static final int MAX_STATEMENT_COUNT = 1024;
@@ -33,11 +35,16 @@ final class QueryProtocol {
   private final ResultSender sender;
   private final PreparedObjects<PreparedStatement> statements =
       new PreparedObjects<>(
-          "prepared statement", SqlState.INVALID_SQL_STATEMENT_NAME, MAX_STATEMENT_COUNT);
+          "prepared statement",
+          SqlState.INVALID_SQL_STATEMENT_NAME,
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          MAX_STATEMENT_COUNT);
   private final PreparedObjects<Portal> portals =
-      new PreparedObjects<>("portal", SqlState.INVALID_CURSOR_NAME, MAX_PORTAL_COUNT);
+      new PreparedObjects<>(
+          "portal", SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR, MAX_PORTAL_COUNT);
   private final Map<String, String> reportedSettings = new HashMap<>();
   private boolean discardingUntilSync;
+  private int savepointCount;
 
   /** The arrival of the first message since the previous statement finished, while there is one. */
   private @Nullable Long receiptNanos;
@@ -80,12 +87,7 @@ final class QueryProtocol {
   private void handleMessage(FrontendMessage message) throws IOException {
     switch (message.getType()) {
       case 'Q' -> executeQuery(message.readString());
-      case 'P' -> {
-        startClock();
-        statements.addObject(
-            message.readString(), PreparedStatement.parseStatement(message, session));
-        writer.writeSignal(Signal.PARSE_COMPLETE);
-      }
+      case 'P' -> prepareStatement(message);
       case 'B' -> bindPortal(message);
       case 'D' -> describeObject(message.readChar(), message.readString());
       case 'E' -> executePortal(portals.getObject(message.readString()), message.readInt());
@@ -108,11 +110,15 @@ final class QueryProtocol {
 
   private void executeQuery(String sql) throws IOException {
     startClock();
+    statements.removeObject(PreparedObjects.UNNAMED);
     List<ClientStatement> parsed = session.parseStatements(sql, List.of());
     if (parsed.isEmpty()) {
+      session.commitImplicitTransaction();
       writer.writeSignal(Signal.EMPTY_QUERY);
     }
     for (int index = 0; index < parsed.size(); index++) {
+      parsed.get(index).checkTransactionStatus();
+      portals.removeObject(PreparedObjects.UNNAMED);
       StatementResult result = executeStatement(parsed.get(index), List.of());
       if (result instanceof StatementResult.Rows rows) {
         writer.writeRowDescription(rows.columns(), ValueFormats.ALL_TEXT);
@@ -125,14 +131,33 @@ final class QueryProtocol {
     }
   }
 
+  private void prepareStatement(FrontendMessage message) throws IOException {
+    startClock();
+    String name = message.readString();
+    if (name.isEmpty()) {
+      statements.removeObject(name);
+    }
+    statements.addObject(name, PreparedStatement.parseStatement(message, session));
+    writer.writeSignal(Signal.PARSE_COMPLETE);
+  }
+
   private void bindPortal(FrontendMessage message) throws IOException {
     String portalName = message.readString();
     PreparedStatement prepared = statements.getObject(message.readString());
+    if (prepared.statement() == null) {
+      session.getTransactionStatus().checkNotFailed();
+    } else {
+      prepared.statement().checkTransactionStatus();
+    }
+    if (portalName.isEmpty()) {
+      portals.removeObject(portalName);
+    }
     List<@Nullable Object> parameters =
         prepared.readParameters(message, session.getTimeZone(), startClock());
     portals.addObject(
         portalName,
-        new Portal(prepared.statement(), parameters, ValueFormats.readFormats(message)));
+        new Portal(
+            prepared.statement(), parameters, ValueFormats.readFormats(message), savepointCount));
     writer.writeSignal(Signal.BIND_COMPLETE);
   }
 
@@ -166,15 +191,19 @@ final class QueryProtocol {
       writer.writeSignal(Signal.EMPTY_QUERY);
       return;
     }
-    if (portal.result == null) {
-      portal.result = executeStatement(portal.statement, portal.parameters);
-    } else if (!(portal.result instanceof StatementResult.Rows)) {
+    portal.statement.checkTransactionStatus();
+    if (portal.isFinished) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
     }
+    if (portal.result == null) {
+      portal.isFinished = true;
+      portal.result = executeStatement(portal.statement, portal.parameters);
+      portal.isFinished = !(portal.result instanceof StatementResult.Rows);
+    }
     int start = portal.sentRowCount;
     if (portal.result instanceof StatementResult.Rows rows) {
-      if (maxRowCount > 0 && maxRowCount < rows.rows().rowCount() - start) {
+      if (maxRowCount > 0 && maxRowCount <= rows.rows().rowCount() - start) {
         portal.sentRowCount += maxRowCount;
         sender.sendRows(
             rows, start, portal.sentRowCount, portal.resultFormats, session.getTimeZone());
@@ -204,13 +233,32 @@ final class QueryProtocol {
       case StatementResult.CopyOut copy -> sender.sendCopyData(copy);
       case StatementResult.Deallocate(String tag, String statementName) -> {
         if (statementName == null) {
-          statements.removeAll();
+          statements.removeObjects((name, _) -> !name.isEmpty());
         } else {
+          PreparedStatement _ = statements.getObject(statementName);
           statements.removeObject(statementName);
         }
         yield tag;
       }
+      case StatementResult.Discard _ -> {
+        session.commitImplicitTransaction();
+        statements.removeObjects((name, _) -> !name.isEmpty());
+        changeSavepointCount(0, true);
+        yield "DISCARD ALL";
+      }
+      case StatementResult.TransactionControl control -> {
+        changeSavepointCount(control.savepointCount(), control.closesPortals());
+        yield control.tag();
+      }
     };
+  }
+
+  private void changeSavepointCount(int count, boolean closesPortals) {
+    savepointCount = count;
+    portals.removeObjects((_, portal) -> closesPortals && portal.savepointCount >= count);
+    for (Portal portal : portals.listObjects()) {
+      portal.savepointCount = Math.min(portal.savepointCount, count);
+    }
   }
 
   private long startClock() {
@@ -224,7 +272,7 @@ final class QueryProtocol {
     discardingUntilSync = false;
     receiptNanos = null;
     if (session.getTransactionStatus() == ClientSession.TransactionStatus.IDLE) {
-      portals.removeAll();
+      changeSavepointCount(0, true);
     }
     for (Map.Entry<String, String> setting : session.getReportedSettings().entrySet()) {
       if (!setting.getValue().equals(reportedSettings.put(setting.getKey(), setting.getValue()))) {

@@ -3,6 +3,7 @@ package dev.cohash.pgwire;
 import com.google.common.hash.Hashing;
 import dev.cohash.common.error.SqlState;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -31,7 +32,8 @@ final class ScramAuthenticator {
   }
 
   /** Returns if the client proves that it knows the password of {@code user}. */
-  void authenticateUser(String user, MessageReader reader, MessageWriter writer)
+  void authenticateUser(
+      String user, InetAddress address, MessageReader reader, MessageWriter writer)
       throws IOException {
     ScramVerifier verifier =
         sessionFactory.findVerifier(user).orElseGet(() -> createUnknownUserVerifier(user));
@@ -57,13 +59,11 @@ final class ScramAuthenticator {
     for (int index = 0; index < clientKey.length; index++) {
       clientKey[index] ^= signature[index];
     }
-    if (!clientFinal.group("nonce").equals(nonce)
-        || !MessageDigest.isEqual(
-            Hashing.sha256().hashBytes(clientKey).asBytes(), verifier.storedKey())) {
-      throw new FatalProtocolException(
-          SqlState.INVALID_PASSWORD,
-          "password authentication failed for user \"%s\"".formatted(user));
-    }
+    boolean isPasswordValid =
+        clientFinal.group("nonce").equals(nonce)
+            && MessageDigest.isEqual(
+                Hashing.sha256().hashBytes(clientKey).asBytes(), verifier.storedKey());
+    sessionFactory.getLoginThrottle().finishLogin(user, address, isPasswordValid);
     writer.writeAuthentication(
         SASL_FINAL,
         "v=" + base64.encodeToString(ScramVerifier.computeHmac(verifier.serverKey(), transcript)));

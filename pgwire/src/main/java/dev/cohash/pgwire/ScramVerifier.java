@@ -3,12 +3,12 @@ package dev.cohash.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.ongres.saslprep.SASLprep;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.text.Normalizer;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -72,8 +72,20 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
     return Hashing.hmacSha256(key).hashString(message, UTF_8).asBytes();
   }
 
+  /**
+   * As in PostgreSQL and its clients, a password that SASLprep refuses or empties is used as it is.
+   */
+  private static String preparePassword(String password) {
+    try {
+      String prepared = new SASLprep().prepareStored(password);
+      return prepared.isEmpty() ? password : prepared;
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      return password;
+    }
+  }
+
   private static ScramVerifier deriveVerifier(String password, byte[] salt, int iterationCount) {
-    char[] normalized = Normalizer.normalize(password, Normalizer.Form.NFKC).toCharArray();
+    char[] normalized = preparePassword(password).toCharArray();
     try {
       byte[] saltedPassword =
           SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")

@@ -9,6 +9,9 @@ public interface SessionFactory {
   /** Returns the password verifier of {@code user}, or empty if there is no such role. */
   Optional<ScramVerifier> findVerifier(String user);
 
+  /** Returns the throttle that the logins of all protocols share. */
+  LoginThrottle getLoginThrottle();
+
   /**
    * Opens a session for an authenticated client.
    *

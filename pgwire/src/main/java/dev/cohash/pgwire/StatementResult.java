@@ -23,8 +23,21 @@ public sealed interface StatementResult {
   record CopyOut(int columnCount, Iterator<String> lines, long rowCount)
       implements StatementResult {}
 
-  /** DEALLOCATE or DISCARD; a null {@code statementName} means every prepared statement. */
+  /**
+   * COMMIT, ROLLBACK or a statement about a savepoint.
+   *
+   * @param savepointCount the savepoints that exist afterwards
+   * @param closesPortals whether the portals end that were bound since the last of those
+   *     savepoints, or without one since the transaction began
+   */
+  record TransactionControl(String tag, int savepointCount, boolean closesPortals)
+      implements StatementResult {}
+
+  /** A null {@code statementName} means every named prepared statement. */
   record Deallocate(String tag, @Nullable String statementName) implements StatementResult {}
+
+  /** DISCARD ALL, which ends every portal and every named prepared statement. */
+  record Discard() implements StatementResult {}
 
   /** Consumes the data of COPY FROM STDIN. */
   interface CopyReader {

@@ -3,6 +3,7 @@ package dev.cohash.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,11 @@ class PgServerTest {
         @Override
         public Optional<ScramVerifier> findVerifier(String user) {
           return Optional.empty();
+        }
+
+        @Override
+        public LoginThrottle getLoginThrottle() {
+          return new LoginThrottle();
         }
 
         @Override
@@ -68,6 +75,29 @@ class PgServerTest {
     InputStream input = new CopyInputStream(new MessageReader(new ByteArrayInputStream(bytes)));
 
     assertThatThrownBy(input::readAllBytes).isInstanceOf(EOFException.class);
+  }
+
+  @Test
+  void refusesBinaryInfinitiesAndTimesOutOfRange() {
+    BiFunction<DataType, ByteBuffer, SqlState> findError =
+        (type, bytes) ->
+            catchThrowableOfType(
+                    SqlException.class, () -> BinaryFormat.decodeValue(type, bytes.flip()))
+                .getSqlState();
+    for (int days : List.of(Integer.MIN_VALUE, Integer.MAX_VALUE)) {
+      assertThat(findError.apply(DataType.DATE, ByteBuffer.allocate(4).putInt(days)))
+          .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    }
+    assertThat(findError.apply(DataType.DATE, ByteBuffer.allocate(4).putInt(-3_000_000)))
+        .isEqualTo(SqlState.DATETIME_FIELD_OVERFLOW);
+    for (DataType type : List.of(DataType.TIMESTAMP, DataType.TIMESTAMPTZ)) {
+      for (long micros : List.of(Long.MIN_VALUE, Long.MAX_VALUE)) {
+        assertThat(findError.apply(type, ByteBuffer.allocate(8).putLong(micros)))
+            .isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+      }
+      assertThat(findError.apply(type, ByteBuffer.allocate(8).putLong(Long.MIN_VALUE + 1)))
+          .isEqualTo(SqlState.DATETIME_FIELD_OVERFLOW);
+    }
   }
 
   @Test

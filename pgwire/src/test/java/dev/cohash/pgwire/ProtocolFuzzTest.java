@@ -85,6 +85,9 @@ class ProtocolFuzzTest {
   private record FakeStatement(String sql, List<DataType> parameterTypes)
       implements ClientStatement {
     @Override
+    public void checkTransactionStatus() {}
+
+    @Override
     public List<DataType> getParameterTypes(long receiptNanos) {
       return parameterTypes;
     }

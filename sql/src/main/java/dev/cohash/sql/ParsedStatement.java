@@ -21,6 +21,13 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
     TRANSACTION_END
   }
 
+  public boolean returnsRows() {
+    return switch (command) {
+      case Command.Query _, Command.Explain _, Command.Utility(Statement.Show _) -> true;
+      default -> false;
+    };
+  }
+
   public Category category() {
     return switch (command) {
       case Command.Query _, Command.Explain _, Command.CopyTo _ -> Category.QUERY;

@@ -44,8 +44,8 @@ public sealed interface Statement {
       Table table, List<Integer> columnIndexes, CopyOptions options, ConflictAction onConflict)
       implements Statement {}
 
-  /** COPY TO STDOUT. */
-  record CopyTo(QueryPlan plan, CopyOptions options) implements Statement {}
+  /** COPY TO STDOUT. {@code copiesTable} if it names a table or view instead of a query. */
+  record CopyTo(QueryPlan plan, boolean copiesTable, CopyOptions options) implements Statement {}
 
   /** SET. A null {@code value} means DEFAULT; a list of values is joined with ", ". */
   record Set(String name, @Nullable String value, boolean local) implements Statement {}

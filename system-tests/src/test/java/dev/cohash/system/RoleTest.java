@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Roles, their access levels and their default settings, through JDBC. */
@@ -39,6 +41,20 @@ final class RoleTest {
   static void stopCluster() throws IOException, SQLException {
     admin.close();
     cluster.close();
+  }
+
+  /** SASLprep drops a variation selector, maps a space, and refuses an unassigned code point. */
+  @ParameterizedTest
+  @ValueSource(strings = {"I\u2764\uFE0Fyou", "two\u1680words", "\uFB01ne\uD83D\uDE00"})
+  void preparesPasswordsAsClientsDo(String password) throws SQLException {
+    Sql.execute(
+        admin,
+        "DROP ROLE IF EXISTS unicode; CREATE ROLE unicode PASSWORD '%s'".formatted(password));
+    String url = "jdbc:" + cluster.getSqlUrl().replaceFirst("//.*@", "//");
+
+    try (Connection connection = DriverManager.getConnection(url, "unicode", password)) {
+      assertThat(Sql.queryColumn(connection, "SELECT current_user")).containsExactly("unicode");
+    }
   }
 
   @Test

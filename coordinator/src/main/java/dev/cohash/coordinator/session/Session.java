@@ -221,6 +221,13 @@ public final class Session implements ClientSession {
     }
 
     @Override
+    public void checkTransactionStatus() {
+      if (parsed.category() != ParsedStatement.Category.TRANSACTION_END) {
+        transaction.checkNotFailed();
+      }
+    }
+
+    @Override
     public List<DataType> getParameterTypes(long receiptNanos) {
       if (parameterTypes == null) {
         parameterTypes =
@@ -236,7 +243,7 @@ public final class Session implements ClientSession {
     @Override
     public Optional<List<ResultColumn>> describeResult(
         @Nullable List<@Nullable Object> parameters, long receiptNanos) {
-      if (parsed.category() == ParsedStatement.Category.WRITE) {
+      if (!parsed.returnsRows()) {
         return Optional.empty();
       }
       Statement statement;

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -26,6 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class SessionSettings {
   private static final Set<String> CONNECTION_PARAMETERS = Set.of("user", "database", "options");
   private static final Pattern UNESCAPED_SPACE = Pattern.compile("(?<!\\\\)\\s+");
+
+  /** Tools that chart only the columns which they selected, and so would hide the label. */
+  private static final Pattern BI_TOOL_NAME =
+      Pattern.compile(
+          "superset|metabase|tableau|looker|grafana|redash|power[ _-]?bi|quicksight|qlik|lightdash",
+          Pattern.CASE_INSENSITIVE);
+
   private static final List<Setting> REPORTED_SETTINGS =
       List.of(
           Setting.SERVER_VERSION,
@@ -43,9 +51,11 @@ final class SessionSettings {
   /** Layers of values. A later one overrides an earlier one. */
   private final Map<Setting, String> startupValues = new EnumMap<>(Setting.class);
 
-  private final Map<Setting, String> committedValues = new EnumMap<>(Setting.class);
-  private final Map<Setting, String> uncommittedValues = new EnumMap<>(Setting.class);
-  private final Map<Setting, String> localValues = new EnumMap<>(Setting.class);
+  /** An empty value stands for the initial one, which may depend on other settings. */
+  private final Map<Setting, Optional<String>> committedValues = new EnumMap<>(Setting.class);
+
+  private final Map<Setting, Optional<String>> uncommittedValues = new EnumMap<>(Setting.class);
+  private final Map<Setting, Optional<String>> localValues = new EnumMap<>(Setting.class);
 
   /** The client's {@code startupParameters} override its {@code roleDefaults}. */
   SessionSettings(Map<String, String> roleDefaults, Map<String, String> startupParameters) {
@@ -79,10 +89,10 @@ final class SessionSettings {
   }
 
   String getValue(Setting setting) {
-    for (Map<Setting, String> layer : List.of(localValues, uncommittedValues, committedValues)) {
-      String value = layer.get(setting);
-      if (value != null) {
-        return value;
+    for (Map<Setting, Optional<String>> layer :
+        List.of(localValues, uncommittedValues, committedValues)) {
+      if (layer.containsKey(setting)) {
+        return layer.get(setting).orElseGet(() -> getInitialValue(setting));
       }
     }
     return getInitialValue(setting);
@@ -93,7 +103,7 @@ final class SessionSettings {
     if (value != null && !local) {
       checkSessionScope(setting);
     }
-    String normalized = value == null ? getInitialValue(setting) : setting.normalizeValue(value);
+    Optional<String> normalized = Optional.ofNullable(value).map(setting::normalizeValue);
     localValues.remove(setting);
     (local || setting == Setting.TRANSACTION_READ_ONLY ? localValues : uncommittedValues)
         .put(setting, normalized);
@@ -110,8 +120,8 @@ final class SessionSettings {
 
   /** Returns an action that sets the transaction's values back to what they are now. */
   Runnable saveTransactionValues() {
-    Map<Setting, String> savedUncommitted = Map.copyOf(uncommittedValues);
-    Map<Setting, String> savedLocal = Map.copyOf(localValues);
+    Map<Setting, Optional<String>> savedUncommitted = Map.copyOf(uncommittedValues);
+    Map<Setting, Optional<String>> savedLocal = Map.copyOf(localValues);
     return () -> {
       endTransaction(false);
       uncommittedValues.putAll(savedUncommitted);
@@ -202,9 +212,14 @@ final class SessionSettings {
   }
 
   private String getInitialValue(Setting setting) {
-    return setting == Setting.TRANSACTION_READ_ONLY
-        ? getValue(Setting.DEFAULT_READ_ONLY)
-        : startupValues.getOrDefault(setting, setting.getDefaultValue());
+    if (setting == Setting.TRANSACTION_READ_ONLY) {
+      return getValue(Setting.DEFAULT_READ_ONLY);
+    }
+    boolean dropsLabelColumns =
+        setting == Setting.ANSWER_MODE
+            && BI_TOOL_NAME.matcher(getValue(Setting.APPLICATION_NAME)).find();
+    return startupValues.getOrDefault(
+        setting, dropsLabelColumns ? "explicit" : setting.getDefaultValue());
   }
 
   private void setStartupValue(String name, String value) {

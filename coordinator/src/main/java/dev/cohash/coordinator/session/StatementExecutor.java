@@ -3,6 +3,7 @@ package dev.cohash.coordinator.session;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
@@ -128,19 +129,19 @@ final class StatementExecutor {
         setReadOnly(begin.readOnly(), false);
         yield new Command("BEGIN");
       }
-      case Statement.Commit _ -> new Command(transaction.endExplicitly(true));
-      case Statement.Rollback _ -> new Command(transaction.endExplicitly(false));
+      case Statement.Commit _ -> describeControl(transaction.endExplicitly(true), true);
+      case Statement.Rollback _ -> describeControl(transaction.endExplicitly(false), true);
       case Statement.Savepoint(String name) -> {
         transaction.createSavepoint(name);
-        yield new Command("SAVEPOINT");
+        yield describeControl("SAVEPOINT", false);
       }
       case Statement.ReleaseSavepoint(String name) -> {
         transaction.releaseSavepoint(name);
-        yield new Command("RELEASE");
+        yield describeControl("RELEASE", false);
       }
       case Statement.RollbackToSavepoint(String name) -> {
         transaction.rollBackToSavepoint(name);
-        yield new Command("ROLLBACK");
+        yield describeControl("ROLLBACK", true);
       }
       case Statement.Deallocate(String name) ->
           new StatementResult.Deallocate(name == null ? "DEALLOCATE ALL" : "DEALLOCATE", name);
@@ -162,11 +163,22 @@ final class StatementExecutor {
         yield new Command("ACCEPT PARTITIONS");
       }
       case Statement.Discard _ -> {
+        transaction.checkNoBlock("DISCARD ALL");
+        if (execution.inStatementList()) {
+          throw new SqlException(
+              SqlState.ACTIVE_SQL_TRANSACTION,
+              "DISCARD ALL cannot run with other statements in one transaction");
+        }
         settings.resetValues();
         temporaryWriter.tables().dropAllTables();
-        yield new StatementResult.Deallocate("DISCARD ALL", null);
+        yield new StatementResult.Discard();
       }
     };
+  }
+
+  private StatementResult describeControl(String tag, boolean closesPortals) {
+    return new StatementResult.TransactionControl(
+        tag, transaction.getSavepointCount(), closesPortals);
   }
 
   private Answer announceLabel(Answer answer) {
@@ -176,10 +188,13 @@ final class StatementExecutor {
     return answer;
   }
 
+  /** A copy of a table is exact and has only its columns, so that COPY FROM reads it back. */
   private StatementResult copyToClient(Statement.CopyTo copy, Execution execution) {
     Answer answer =
         announceLabel(
-            queryRunner.runQuery(copy.plan(), execution.read(), execution.receiptNanos()));
+            copy.copiesTable()
+                ? queryRunner.runExactQuery(copy.plan(), execution.read())
+                : queryRunner.runQuery(copy.plan(), execution.read(), execution.receiptNanos()));
     List<String> columnNames = answer.columns().stream().map(ResultColumn::name).toList();
     return new StatementResult.CopyOut(
         columnNames.size(),

@@ -54,6 +54,10 @@ final class Transaction {
     return status;
   }
 
+  int getSavepointCount() {
+    return savepoints.size();
+  }
+
   Instant getStartTime() {
     if (startTime == null) {
       startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
@@ -62,11 +66,7 @@ final class Transaction {
   }
 
   void checkNotFailed() {
-    if (status == TransactionStatus.FAILED) {
-      throw new SqlException(
-          SqlState.IN_FAILED_SQL_TRANSACTION,
-          "current transaction is aborted, commands ignored until end of transaction block");
-    }
+    status.checkNotFailed();
   }
 
   void checkWritable(String commandName) {
@@ -83,6 +83,14 @@ final class Transaction {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "%s cannot run inside a transaction block".formatted(commandName));
+    }
+  }
+
+  void checkInBlock(String commandName) {
+    if (status == TransactionStatus.IDLE) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          "%s can only be used in transaction blocks".formatted(commandName));
     }
   }
 
@@ -111,10 +119,7 @@ final class Transaction {
 
   /** A savepoint precedes every write, so rolling back to it discards the whole batch. */
   void createSavepoint(String name) {
-    if (status == TransactionStatus.IDLE) {
-      throw new SqlException(
-          SqlState.NO_ACTIVE_SQL_TRANSACTION, "SAVEPOINT can only be used in transaction blocks");
-    }
+    checkInBlock("SAVEPOINT");
     if (batch != null || temporaryTables.isChanged()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -143,10 +148,12 @@ final class Transaction {
   }
 
   void releaseSavepoint(String name) {
+    checkInBlock("RELEASE SAVEPOINT");
     Savepoint _ = removeSavepoints(name);
   }
 
   void rollBackToSavepoint(String name) {
+    checkInBlock("ROLLBACK TO SAVEPOINT");
     Savepoint savepoint = removeSavepoints(name);
     savepoints.add(savepoint);
     abortWork();

@@ -43,7 +43,7 @@ public final class CommandBinder {
                       : context.resolveTarget(copy.table()),
                   copy.columnNames());
       case Command.CopyTo copy ->
-          new CopyBinder(copy.options()).bindCopyTo(bindResult(copy.query()));
+          new CopyBinder(copy.options()).bindCopyTo(bindResult(copy.query()), copy.copiesTable());
       case Command.CreateTable create ->
           new TableBinder(context.getCatalog()).bindCreateTable(create);
       case Command.AddColumn add ->

@@ -54,7 +54,7 @@ final class CopyBinder {
     return new Statement.CopyFrom(table, columnIndexes, copyOptions, onConflict);
   }
 
-  Statement bindCopyTo(QueryPlan plan) {
+  Statement bindCopyTo(QueryPlan plan, boolean copiesTable) {
     CopyOptions copyOptions = takeOptions();
     if (copyOptions.header() == Header.MATCH
         || !copyOptions.forceNullColumns().isEmpty()
@@ -62,7 +62,7 @@ final class CopyBinder {
       throw createUnsupportedError(
           "HEADER match, FORCE_NULL or FORCE_NOT_NULL in COPY TO", "They apply to COPY FROM.");
     }
-    return new Statement.CopyTo(plan, copyOptions);
+    return new Statement.CopyTo(plan, copiesTable, copyOptions);
   }
 
   private CopyOptions takeOptions() {

@@ -62,6 +62,7 @@ final class CommandBuilder {
                   : ParsedQuery.fromBody(
                       QueryBuilder.selectColumns(
                           readQualifiedName(copy.qualifiedName()), readNames(copy.nameList()))),
+              copy.query() == null,
               readCopyOptions(copy.copyOptions()));
       case SqlGrammar.CreateTableContext create ->
           create.temporary() == null

@@ -40,7 +40,8 @@ public sealed interface Command {
   record CopyFrom(QualifiedName table, List<String> columnNames, Map<String, List<String>> options)
       implements Command {}
 
-  record CopyTo(ParsedQuery query, Map<String, List<String>> options) implements Command {}
+  record CopyTo(ParsedQuery query, boolean copiesTable, Map<String, List<String>> options)
+      implements Command {}
 
   record CreateTable(
       QualifiedName name,

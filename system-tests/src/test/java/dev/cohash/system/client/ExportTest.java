@@ -1,0 +1,112 @@
+package dev.cohash.system.client;
+
+import static dev.cohash.system.Sql.assertSqlState;
+import static dev.cohash.system.Sql.copyIn;
+import static dev.cohash.system.Sql.execute;
+import static dev.cohash.system.Sql.queryColumn;
+import static dev.cohash.system.Sql.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.launcher.SqlUrl;
+import dev.cohash.system.SalesFixture;
+import dev.cohash.system.TestCluster;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** Results that leave their label behind, in a file or a BI tool, are exact or fail. */
+class ExportTest {
+  private static final String COUNT_QUERY = "SELECT count(*) FROM sales";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException, SQLException {
+    cluster = SalesFixture.startCluster(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void exportsAWholeTableThatLoadsBack() throws IOException, SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      execute(connection, "SET cohash.sample_percent = 10");
+      for (String options : List.of("", "(FORMAT csv, HEADER true)")) {
+        execute(
+            connection,
+            "DROP TABLE IF EXISTS copied; CREATE TABLE copied (id bigint PRIMARY KEY, region text, amount numeric(10,2))");
+        String exported = copyOut(connection, "COPY sales TO STDOUT " + options);
+
+        assertThat(copyIn(connection, "COPY copied FROM STDIN " + options, exported))
+            .isEqualTo(4000);
+        assertThat(
+                copyOut(connection, "COPY copied TO STDOUT " + options).lines().sorted().toList())
+            .isEqualTo(exported.lines().sorted().toList());
+      }
+    }
+  }
+
+  @Test
+  void refusesToExportPartOfATable(@TempDir Path directory) throws IOException, SQLException {
+    try (TestCluster damaged = TestCluster.start(directory, 4, 24);
+        Connection connection = damaged.openConnection()) {
+      execute(connection, "CREATE TABLE numbers (n integer PRIMARY KEY)");
+      execute(connection, "INSERT INTO numbers SELECT * FROM generate_series(1, 1000)");
+      List.of(0, 1, 2).forEach(damaged::stopNode);
+
+      assertSqlState("53000", () -> copyOut(connection, "COPY numbers TO STDOUT"));
+    }
+  }
+
+  @Test
+  void givesABiToolNoEstimateThatItDidNotAskFor() throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      execute(connection, "RESET ALL; SET application_name = 'Metabase v0.55.1 [f8f63fdf]'");
+      assertExplicitMode(connection);
+
+      execute(connection, "SET cohash.answer_mode = best_effort");
+      assertThat(queryRows(connection, COUNT_QUERY).getFirst())
+          .containsEntry("_answer", "approximate");
+    }
+  }
+
+  @Test
+  void keepsTheModeOfAToolsRoleWhenAPoolResetsTheSession() throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      execute(connection, "CREATE ROLE dashboards PASSWORD 'test'");
+      execute(connection, "ALTER ROLE dashboards SET cohash.answer_mode = explicit");
+    }
+    try (Connection connection =
+        SqlUrl.openConnection(cluster.getSqlUrl().replace("admin:", "dashboards:"))) {
+      execute(connection, "DISCARD ALL");
+      assertExplicitMode(connection);
+    }
+  }
+
+  private static void assertExplicitMode(Connection connection) throws SQLException {
+    execute(connection, "SET cohash.deadline = '2min'");
+    assertThat(queryRows(connection, COUNT_QUERY).getFirst()).containsOnlyKeys("count");
+    execute(connection, "SET cohash.sample_percent = 50");
+    assertSqlState("53000", () -> execute(connection, COUNT_QUERY));
+    assertThat(queryColumn(connection, "SELECT cohash_answer(), count(*) FROM sales"))
+        .containsExactly("approximate");
+  }
+
+  private static String copyOut(Connection connection, String sql)
+      throws IOException, SQLException {
+    StringWriter text = new StringWriter();
+    connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, text);
+    return text.toString();
+  }
+}
