@@ -4,15 +4,17 @@ import com.google.common.primitives.Doubles;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares an answer with the true result. Rows are matched by the columns that have no interval,
- * which must identify them.
+ * and by as many of the others, from the left, as it takes to identify the true rows.
  */
 public final class AnswerCheck {
   /** DuckDB divides and averages in double precision. */
@@ -39,8 +41,8 @@ public final class AnswerCheck {
   private final LabeledAnswer answer;
   private final ResultTable table;
   private final ResultTable truth;
-  private final List<String> keyColumns;
-  private final List<String> boundedColumns;
+  private final List<String> keyColumns = new ArrayList<>();
+  private final List<String> boundedColumns = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();
   private final List<Double> halfWidths = new ArrayList<>();
   private final List<CheckedInterval> intervals = new ArrayList<>();
@@ -52,12 +54,15 @@ public final class AnswerCheck {
     this.answer = answer;
     this.table = answer.table();
     this.truth = truth;
-    boundedColumns =
-        truth.columnNames().stream()
-            .filter(name -> table.columnNames().contains(name + "_low"))
-            .toList();
-    keyColumns =
-        truth.columnNames().stream().filter(name -> !boundedColumns.contains(name)).toList();
+    truth
+        .columnNames()
+        .forEach(
+            name ->
+                (table.columnNames().contains(name + "_low") ? boundedColumns : keyColumns)
+                    .add(name));
+    while (!boundedColumns.isEmpty() && !identifiesTrueRows()) {
+      keyColumns.add(boundedColumns.removeFirst());
+    }
     checkLabels();
     compareRows();
   }
@@ -118,6 +123,12 @@ public final class AnswerCheck {
     // Sorted, because quickselect takes quadratic time on the equal widths of an exact answer.
     double[] sorted = halfWidths.stream().mapToDouble(Double::doubleValue).sorted().toArray();
     return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+  }
+
+  private boolean identifiesTrueRows() {
+    Set<List<@Nullable String>> keys = new HashSet<>();
+    return IntStream.range(0, truth.rows().size())
+        .allMatch(rowIndex -> keys.add(getValues(truth, rowIndex, keyColumns)));
   }
 
   private void checkLabels() {

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -33,6 +34,9 @@ public record LabeledAnswer(
                 < 100L * includedPartitionCount / totalPartitionCount
         ? Integer.parseInt(percent.group(1)) / 100.0
         : (double) includedPartitionCount / totalPartitionCount;
+  /** Returns the names of the query's own columns, which precede the bounds and the label. */
+  public List<String> listQueryColumns() {
+    return table.columnNames().stream().filter(name -> !name.matches("_.*|.*_(low|high)")).toList();
   }
 
   public static LabeledAnswer runQuery(Connection connection, String sql) throws SQLException {

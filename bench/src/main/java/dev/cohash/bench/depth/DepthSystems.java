@@ -15,10 +15,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
 /** A cluster of two nodes and a DuckDB, both loaded with one workload. */
 final class DepthSystems implements AutoCloseable {
@@ -94,38 +92,9 @@ final class DepthSystems implements AutoCloseable {
     if (!answer.exact()) {
       return List.of("the answer is approximate");
     }
-    List<String> names =
-        answer.table().columnNames().stream()
-            .filter(name -> !name.matches("_.*|.*_(low|high)"))
-            .toList();
-    ResultTable actualRows = answer.table();
-    ResultTable expectedRows = new ResultTable(names, expected.rows());
-    if (names.stream().allMatch(name -> answer.table().columnNames().contains(name + "_low"))) {
-      // No column identifies a row, so the order does.
-      actualRows = numberRows(actualRows);
-      expectedRows = numberRows(expectedRows);
-    }
-    LabeledAnswer checked =
-        new LabeledAnswer(
-            actualRows,
-            true,
-            answer.includedPartitionCount(),
-            answer.totalPartitionCount(),
-            answer.loadVersion(),
-            answer.notice());
-    return new AnswerCheck(checked, expectedRows).getViolations();
-  }
 
-  private static ResultTable numberRows(ResultTable table) {
-    List<String> names = new ArrayList<>(table.columnNames());
-    names.add("row_index");
-    List<List<@Nullable String>> rows = new ArrayList<>();
-    for (List<@Nullable String> values : table.rows()) {
-      List<@Nullable String> row = new ArrayList<>(values);
-      row.add(String.valueOf(rows.size()));
-      rows.add(row);
-    }
-    return new ResultTable(names, rows);
+    return new AnswerCheck(answer, new ResultTable(answer.listQueryColumns(), expected.rows()))
+        .getViolations();
   }
 
   @Override

@@ -39,12 +39,27 @@ public record PricingQuery(String name, String template) {
                     match.group(1), parameter -> drawLiteral(parameter, spec, random)));
   }
 
+  /** Returns the first date of about the last {@code dayCount} days of the history. */
+  private static String drawRecentDate(int dayCount, RandomGenerator random) {
+    int variedCount = dayCount + random.nextInt(-dayCount / 8, dayCount / 8 + 1);
+    return "DATE '%s'"
+        .formatted(RetailModel.FIRST_DATE.plusDays(RetailModel.DAY_COUNT - variedCount));
+  }
+
   private static String drawLiteral(String parameter, RetailSpec spec, RandomGenerator random) {
     return switch (parameter) {
       case "date" ->
           "DATE '%s'"
               .formatted(
                   RetailModel.FIRST_DATE.plusDays(random.nextInt(RetailModel.DAY_COUNT / 2)));
+      case "last_year" -> drawRecentDate(365, random);
+      case "last_quarter" -> drawRecentDate(92, random);
+      case "last_month" -> drawRecentDate(31, random);
+      case "last_week" -> drawRecentDate(8, random);
+      case "band_size" ->
+          String.valueOf(Math.min(random.nextInt(800, 1200), spec.lineCount() / 2000));
+      case "fraction" -> BigDecimal.valueOf(random.nextInt(750, 925), 3).toString();
+      case "pattern" -> "'%%%s-c%%'".formatted(Categorical.CHANNELS.drawName(random).substring(2));
       case "category" -> "'%s'".formatted(Categorical.CATEGORIES.drawName(random));
       case "channel" -> "'%s'".formatted(Categorical.CHANNELS.drawName(random));
       case "region" -> "'%s'".formatted(Categorical.REGIONS.drawName(random));

@@ -222,3 +222,113 @@ SELECT category, regr_slope(quantity, discount) AS units_per_discount, stddev_sa
 FROM line_items l JOIN products p ON l.product_id = p.product_id
 WHERE unit_price < ${high_price}
 GROUP BY category ORDER BY category;
+
+-- name: revenue_by_text_expression
+SELECT segment, sum(amount) AS revenue FROM line_items JOIN orders USING (order_id)
+  JOIN customers USING (customer_id) WHERE channel || '-' || status LIKE ${pattern}
+  GROUP BY 1;
+
+-- name: buyers_by_category
+SELECT category, count(DISTINCT customer_id) AS buyers FROM line_items JOIN orders USING (order_id)
+  JOIN products USING (product_id) WHERE order_date >= ${last_year} GROUP BY 1;
+
+-- name: monthly_buyers
+SELECT date_trunc('month', order_date)::date m, count(DISTINCT customer_id) AS buyers
+  FROM orders GROUP BY 1;
+
+-- name: products_by_store
+SELECT store_id, count(DISTINCT product_id) AS products FROM line_items
+  JOIN orders USING (order_id) WHERE order_date >= ${last_quarter} GROUP BY 1;
+
+-- name: promotion_share_bands
+SELECT round(sh, 1) b, count(*) AS customers FROM (SELECT customer_id, avg(CASE WHEN promotion_id IS NULL THEN 0.0 ELSE 1.0 END) sh
+  FROM line_items JOIN orders USING (order_id) WHERE order_date >= ${last_year}
+  GROUP BY 1) x GROUP BY 1 HAVING count(*) > ${band_size};
+
+-- name: orders_above_own_average
+WITH t AS (SELECT order_id, customer_id, sum(amount) a FROM line_items JOIN orders USING (order_id)
+  WHERE order_date >= ${last_year} GROUP BY 1,2) SELECT count(*) AS order_count
+  FROM t WHERE a > 2*(SELECT avg(a) FROM t u WHERE u.customer_id = t.customer_id);
+
+-- name: days_between_orders
+SELECT channel, avg(g) AS mean_days FROM (SELECT channel, order_date - lag(order_date) OVER (PARTITION BY customer_id ORDER BY order_date, order_id) g
+  FROM orders WHERE customer_id IS NOT NULL) x GROUP BY 1;
+
+-- name: first_order_channel
+SELECT channel, count(*) AS customers FROM (SELECT channel, row_number() OVER (PARTITION BY customer_id ORDER BY order_date, order_id) r
+  FROM orders WHERE customer_id IS NOT NULL) x WHERE r = 1 GROUP BY 1;
+
+-- name: repurchase_price_ratio
+SELECT avg(unit_price/nullif(p,0)) AS price_ratio FROM (SELECT unit_price, lag(unit_price) OVER (PARTITION BY customer_id, product_id ORDER BY order_date, order_id, line_number) p
+  FROM line_items JOIN orders USING (order_id) WHERE order_date >= ${last_year}
+  AND customer_id IS NOT NULL) x;
+
+-- name: cohort_retention
+SELECT extract(year FROM f) y, extract(year FROM order_date) z, count(DISTINCT customer_id) AS customers
+  FROM orders JOIN (SELECT customer_id, min(order_date) f FROM orders GROUP BY 1) x USING (customer_id)
+  GROUP BY 1,2;
+
+-- name: category_affinity
+SELECT p.category c1, q.category c2, count(*) AS pair_count FROM line_items a
+  JOIN line_items b ON a.order_id = b.order_id AND a.line_number < b.line_number
+  JOIN orders o ON o.order_id = a.order_id JOIN products p ON p.product_id = a.product_id
+  JOIN products q ON q.product_id = b.product_id WHERE order_date >= ${last_quarter}
+  GROUP BY 1,2;
+
+-- name: price_percentile
+SELECT category, percentile_cont(${fraction}) WITHIN GROUP (ORDER BY unit_price::double precision) AS price
+  FROM line_items JOIN products USING (product_id) GROUP BY 1;
+
+-- name: median_basket
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY a::double precision) AS median_amount FROM (SELECT order_id, sum(amount) a
+  FROM line_items JOIN orders USING (order_id) WHERE order_date >= ${last_year}
+  GROUP BY 1) x;
+
+-- name: category_elasticity
+SELECT category, regr_slope(ln(q), ln(p)) AS elasticity FROM (SELECT product_id, date_trunc('month', order_date) w, sum(quantity) q, sum(amount)/sum(quantity) p
+  FROM line_items JOIN orders USING (order_id) WHERE order_date >= ${last_year}
+  GROUP BY 1,2) x JOIN products USING (product_id) WHERE p > 0 GROUP BY 1;
+
+-- name: top_customers
+SELECT customer_id, sum(amount) AS revenue FROM line_items JOIN orders USING (order_id)
+  WHERE order_date >= ${last_year} AND customer_id IS NOT NULL GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20;
+
+-- name: overall_margin
+SELECT (sum(amount) - sum(quantity * unit_cost)) / sum(amount) AS margin
+  FROM line_items JOIN products USING (product_id);
+
+-- name: two_distinct_counts
+SELECT channel, count(DISTINCT customer_id) AS buyers, count(DISTINCT product_id) AS products
+  FROM line_items JOIN orders USING (order_id) GROUP BY 1;
+
+-- name: returning_share
+SELECT loyalty_tier, count(DISTINCT c.customer_id) AS customers, count(DISTINCT o.customer_id) AS buyers
+  FROM customers c LEFT JOIN orders o ON o.customer_id = c.customer_id AND order_date >= ${last_month}
+  GROUP BY 1;
+
+-- name: never_returned
+SELECT segment, count(*) AS customers FROM customers c WHERE EXISTS (SELECT 1
+  FROM orders o WHERE o.customer_id = c.customer_id) AND NOT EXISTS (SELECT 1
+  FROM orders o JOIN returns r USING (order_id) WHERE o.customer_id = c.customer_id)
+  GROUP BY 1;
+
+-- name: dearest_line_last_week
+SELECT channel, sum(amount) AS revenue FROM line_items l JOIN orders o USING (order_id)
+  WHERE order_date >= ${last_week} AND unit_price = (SELECT max(unit_price)
+  FROM line_items x WHERE x.order_id = l.order_id) GROUP BY 1;
+
+-- name: line_price_spread
+SELECT category, stddev(unit_price / list_price) AS spread, regr_slope(ln(quantity), ln(unit_price)) AS slope
+  FROM line_items JOIN orders USING (order_id) JOIN products USING (product_id)
+  WHERE order_date >= ${last_quarter} GROUP BY 1;
+
+-- name: abc_classes
+SELECT CASE WHEN share <= ${fraction} THEN 'A' WHEN share <= 0.95 THEN 'B' ELSE 'C' END AS class, count(*) AS products
+  FROM (SELECT sum(revenue) OVER (ORDER BY revenue DESC, product_id) / sum(revenue) OVER () AS share
+  FROM (SELECT product_id, sum(amount) AS revenue FROM line_items GROUP BY 1) p) s
+  GROUP BY 1;
+
+-- name: best_day_by_category
+SELECT category, avg(units) AS mean_units, max(units) AS best_units FROM (SELECT category, order_date, sum(quantity) AS units
+  FROM line_items JOIN orders USING (order_id) JOIN products USING (product_id)
+  GROUP BY 1, 2) d GROUP BY 1;
