@@ -40,7 +40,7 @@ final class CapacitySearch implements AutoCloseable {
       throws IOException, SQLException {
     this.cluster = cluster;
     driver = new QueryDriver(cluster.getSqlUrls(), CONNECTION_COUNT, spec);
-    checker = new RunChecker(reference, new FaultLog(List.of()));
+    checker = new RunChecker(reference, new FaultLog(List.of()), 100);
   }
 
   /** Runs a closed loop, and returns the queries per second of its last third. */

@@ -43,12 +43,16 @@ final class FaultInjector implements AutoCloseable {
   private ClusterStatus status;
   private int stepCount;
 
+  /** The fraction of a node that is carried over, so that a third of one fails every third time. */
+  private double downCountRemainder;
+
   FaultInjector(PeakTarget cluster, PeakOptions options, FaultLog log, SplittableRandom random)
       throws IOException {
     this.cluster = cluster;
     this.options = options;
     this.log = log;
     this.random = random;
+    downCountRemainder = random.nextDouble();
     this.status = cluster.readStatus();
   }
 
@@ -59,10 +63,16 @@ final class FaultInjector implements AutoCloseable {
     }
     if (stepCount % options.downSeconds == 0) {
       restoreNodes();
-      failNodes(drawSubset(List.copyOf(status.nodes().keySet()), options.downPercent));
+      downCountRemainder += status.nodes().size() * options.downPercent / 100;
+      failNodes(drawSubset(List.copyOf(status.nodes().keySet()), (int) downCountRemainder));
+      downCountRemainder %= 1;
     }
     if (stepCount % STEPS_PER_SLOW_SET == 0) {
-      delayReplicas(drawSubset(log.listReplicas(), options.slowPercent));
+      List<Replica> replicas = log.listReplicas();
+      // Rounded at random, so that the mean is right for a small population too.
+      delayReplicas(
+          drawSubset(
+              replicas, (int) (replicas.size() * options.slowPercent / 100 + random.nextDouble())));
     }
     stepCount++;
   }
@@ -148,13 +158,9 @@ final class FaultInjector implements AutoCloseable {
     }
   }
 
-  /** Rounds the size at random, so that its mean is {@code percent} of a small population too. */
-  private <T> List<T> drawSubset(List<T> population, double percent) {
+  private <T> List<T> drawSubset(List<T> population, int count) {
     List<T> shuffled = new ArrayList<>(population);
     Collections.shuffle(shuffled, random);
-    return shuffled.subList(
-        0,
-        Math.min(
-            population.size(), (int) (population.size() * percent / 100 + random.nextDouble())));
+    return shuffled.subList(0, Math.min(population.size(), count));
   }
 }

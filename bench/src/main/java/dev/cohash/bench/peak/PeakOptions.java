@@ -58,6 +58,13 @@ public final class PeakOptions {
       description = "Determines arrivals, literals and faults.")
   long faultSeed = 1;
 
+  @Option(
+      names = "--checked-percent",
+      paramLabel = "PERCENT",
+      description =
+          "Of the exact answers, drawn at random, that are compared with the true result. Every label and every approximate answer is checked.")
+  double checkedPercent = 100;
+
   /** What supplies the true results. */
   enum ReferenceKind {
     DUCKDB,

@@ -55,7 +55,7 @@ public final class PeakScenario {
       progress.printf("Checking %d answers%n", records.size());
       try (Reference reference = openReference(startVersion - earlierBatchCount)) {
         List<PeakReport.Outcome> outcomes =
-            new RunChecker(reference, faultLog).checkAnswers(records);
+            new RunChecker(reference, faultLog, options.checkedPercent).checkAnswers(records);
         return new PeakReport(
             outcomes,
             RunChecker.listViolations(outcomes, startVersion),
