@@ -41,8 +41,8 @@ public final class AnswerCheck {
   private final LabeledAnswer answer;
   private final ResultTable table;
   private final ResultTable truth;
-  private final List<String> keyColumns = new ArrayList<>();
-  private final List<String> boundedColumns = new ArrayList<>();
+  private final List<String> keyColumns;
+  private final List<String> boundedColumns;
   private final List<String> violations = new ArrayList<>();
   private final List<Double> halfWidths = new ArrayList<>();
   private final List<CheckedInterval> intervals = new ArrayList<>();
@@ -54,15 +54,9 @@ public final class AnswerCheck {
     this.answer = answer;
     this.table = answer.table();
     this.truth = truth;
-    truth
-        .columnNames()
-        .forEach(
-            name ->
-                (table.columnNames().contains(name + "_low") ? boundedColumns : keyColumns)
-                    .add(name));
-    while (!boundedColumns.isEmpty() && !identifiesTrueRows()) {
-      keyColumns.add(boundedColumns.removeFirst());
-    }
+    keyColumns = listKeyColumns(table, truth);
+    boundedColumns =
+        truth.columnNames().stream().filter(name -> !keyColumns.contains(name)).toList();
     checkLabels();
     compareRows();
   }
@@ -125,10 +119,22 @@ public final class AnswerCheck {
     return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
   }
 
-  private boolean identifiesTrueRows() {
+  /** Returns the columns by which the rows of {@code answer} and {@code truth} are matched. */
+  public static List<String> listKeyColumns(ResultTable answer, ResultTable truth) {
+    List<String> keys = new ArrayList<>(truth.columnNames());
+    keys.removeIf(name -> answer.columnNames().contains(name + "_low"));
+    for (String name : truth.columnNames()) {
+      if (!keys.contains(name) && !identifiesRows(truth, keys)) {
+        keys.add(name);
+      }
+    }
+    return keys;
+  }
+
+  private static boolean identifiesRows(ResultTable truth, List<String> columns) {
     Set<List<@Nullable String>> keys = new HashSet<>();
     return IntStream.range(0, truth.rows().size())
-        .allMatch(rowIndex -> keys.add(getValues(truth, rowIndex, keyColumns)));
+        .allMatch(rowIndex -> keys.add(getValues(truth, rowIndex, columns)));
   }
 
   private void checkLabels() {

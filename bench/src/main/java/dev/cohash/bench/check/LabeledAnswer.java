@@ -34,6 +34,8 @@ public record LabeledAnswer(
                 < 100L * includedPartitionCount / totalPartitionCount
         ? Integer.parseInt(percent.group(1)) / 100.0
         : (double) includedPartitionCount / totalPartitionCount;
+  }
+
   /** Returns the names of the query's own columns, which precede the bounds and the label. */
   public List<String> listQueryColumns() {
     return table.columnNames().stream().filter(name -> !name.matches("_.*|.*_(low|high)")).toList();

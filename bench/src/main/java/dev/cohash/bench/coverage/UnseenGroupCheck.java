@@ -1,6 +1,7 @@
 package dev.cohash.bench.coverage;
 
 import com.google.common.primitives.Doubles;
+import dev.cohash.bench.check.AnswerCheck;
 import dev.cohash.bench.check.ResultTable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,12 +28,9 @@ final class UnseenGroupCheck {
   private int coveringBoundCount;
 
   UnseenGroupCheck(ResultTable answer, ResultTable truth) {
+    List<String> keys = AnswerCheck.listKeyColumns(answer, truth);
     List<String> measures =
-        truth.columnNames().stream()
-            .filter(name -> answer.columnNames().contains(name + "_low"))
-            .toList();
-    List<String> keys =
-        truth.columnNames().stream().filter(name -> !measures.contains(name)).toList();
+        truth.columnNames().stream().filter(name -> !keys.contains(name)).toList();
     List<String> counts = measures.stream().filter(ROW_COUNT_NAMES::contains).toList();
     Map<List<@Nullable String>, Integer> suspectRows = new HashMap<>();
     for (int rowIndex = 0; rowIndex < answer.rows().size(); rowIndex++) {
