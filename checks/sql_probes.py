@@ -183,7 +183,7 @@ PROBES = {
         Step(sql, error="0A000.*HINT: .")
         for sql in [
             "SELECT count(*) FROM {p}sites JOIN {p}readings ON area = level",
-            "UPDATE {p}sites SET area = 1",
+            "UPDATE {p}sites SET site_id = 1",
             "TRUNCATE {p}readings",
             "SELECT random()",
             "WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t) SELECT * FROM t",

@@ -45,3 +45,22 @@ The statement now looks its keys up and keeps only the new rows, so a bulk `ON_C
 another batch commits one of those keys first, the reported count has become wrong. Skipping the row anyway would tell two
 clients that each inserted it, which breaks the common use as a claim, so the commit fails with the retryable `40001`.
 PostgreSQL blocks the second writer instead; Cohash holds no locks.
+
+## Schema changes that lost data
+
+Rereading the documented differences found two more ways to lose a table.
+
+`BEGIN; DROP TABLE t; CREATE TABLE t ...; COPY t ...` followed by any error left `t` empty, because schema changes took effect at
+once. That is what `pandas.to_sql(if_exists="replace")` sends. Refusing `DROP TABLE` in a transaction would break every driver that
+turns autocommit off. Dropping by a rename to a hidden name, undone on rollback, would hide the table from everyone after a crash
+of the coordinator. Instead `SchemaChanges` keeps the changes in the session, which binds against the committed catalog plus those
+changes, and sends them as one log entry at `COMMIT`. A new table needs its id before rows can be staged for it, so it is created
+under a provisional name, and the deferred change is its rename. A crash leaves only that table behind. `CREATE TABLE AS` uses the
+same path, so no one sees it empty. Pure additions stay immediate: they lose nothing, and save a log entry for each table.
+
+The batch and the schema change are two log entries, the rows first. A crash between them leaves the rows of existing tables
+committed and the schema unchanged; the opposite order could drop a table whose replacement never arrives.
+
+`DROP TABLE customers CASCADE` also dropped the orders and lines, where PostgreSQL drops only their foreign keys. A colocated table
+cannot be stored without its parent, from which it reads its key, so the statement is now refused if such a table has rows.
+The check is in the session and not in the state machine, which must replay old log entries as they first ran.

@@ -7,6 +7,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.plan.QueryPlan;
@@ -51,6 +52,7 @@ public final class LoadBatch implements AutoCloseable {
       InputStream input,
       Table table,
       List<Integer> columnIndexes,
+      ColumnDefaults defaults,
       CopyOptions options,
       ConflictAction onConflict,
       ZoneId timeZone,
@@ -73,7 +75,8 @@ public final class LoadBatch implements AutoCloseable {
                 () -> {
                   CopyBlock.ParsedRows parsed = block.parseRows(timeZone, dateOrder);
                   return spoolChunk(
-                      new RowChunk(table, onConflict, parsed.rows(), parsed.lineNumbers()));
+                      new RowChunk(table, onConflict, parsed.rows(), parsed.lineNumbers()),
+                      defaults);
                 });
           });
       tasks.finishTasks();
@@ -92,10 +95,11 @@ public final class LoadBatch implements AutoCloseable {
    * Adds {@code newRows}, which have all columns of {@code table}, and returns the count of those
    * that it does not skip. Errors call row n line n.
    */
-  public long insertRows(Table table, Batch newRows, ConflictAction onConflict) {
+  public long insertRows(
+      Table table, Batch newRows, ColumnDefaults defaults, ConflictAction onConflict) {
     RowChunk chunk = RowChunk.numberRows(table, onConflict, newRows);
     digest.addRows(chunk);
-    return appendRows(chunk);
+    return appendRows(chunk.fillDefaults(defaults));
   }
 
   /**
@@ -104,8 +108,12 @@ public final class LoadBatch implements AutoCloseable {
    * keys. The batch's digest covers the query, since a resent batch computes other rows.
    */
   public long insertQueryResult(
-      Table table, Batch newRows, ConflictAction onConflict, SourceQuery query) {
-    RowChunk chunk = RowChunk.numberRows(table, onConflict, newRows);
+      Table table,
+      Batch newRows,
+      ColumnDefaults defaults,
+      ConflictAction onConflict,
+      SourceQuery query) {
+    RowChunk chunk = RowChunk.numberRows(table, onConflict, newRows).fillDefaults(defaults);
     if (onConflict == ConflictAction.REPLACE) {
       readVersions.merge(table.id(), query.readVersion(), Math::min);
       // Past the limits the query cannot have read the table, and the commit rejects a repeated
@@ -233,9 +241,10 @@ public final class LoadBatch implements AutoCloseable {
     }
   }
 
-  private Optional<SpooledChunk> spoolChunk(RowChunk chunk) {
+  private Optional<SpooledChunk> spoolChunk(RowChunk parsed, ColumnDefaults defaults) {
+    digest.addRows(parsed);
+    RowChunk chunk = parsed.fillDefaults(defaults);
     chunk.checkNotNullConstraints();
-    digest.addRows(chunk);
     return chunk.rows().rowCount() == 0
         ? Optional.empty()
         : Optional.of(new SpooledChunk(chunk, spool));

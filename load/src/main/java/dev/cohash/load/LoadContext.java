@@ -66,8 +66,12 @@ record LoadContext(
     return completed;
   }
 
+  /** Rows that were spooled for {@code table} stay valid until it gains a column or is dropped. */
   static void checkTableUnchanged(Table table, Catalog catalog) {
-    if (!catalog.tables().contains(table)) {
+    if (catalog.tables().stream()
+        .noneMatch(
+            other ->
+                other.id() == table.id() && other.columns().size() == table.columns().size())) {
       throw createRetryableError(
           "table \"%s\" was altered or dropped during the load".formatted(table.name()));
     }

@@ -8,6 +8,7 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.manifest.Manifest;
@@ -108,6 +109,7 @@ final class LoadWarmUp {
           new ByteArrayInputStream(csv),
           table,
           IntStream.range(0, COLUMNS.size()).boxed().toList(),
+          ColumnDefaults.NONE,
           CSV,
           ConflictAction.ERROR,
           ZoneOffset.UTC,

@@ -3,6 +3,7 @@ package dev.cohash.load;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.copy.RowLocation;
@@ -16,6 +17,10 @@ record RowChunk(Table table, ConflictAction onConflict, Batch rows, long[] lineN
   static RowChunk numberRows(Table table, ConflictAction onConflict, Batch rows) {
     return new RowChunk(
         table, onConflict, rows, LongStream.rangeClosed(1, rows.rowCount()).toArray());
+  }
+
+  RowChunk fillDefaults(ColumnDefaults defaults) {
+    return new RowChunk(table, onConflict, defaults.fillRows(rows), lineNumbers);
   }
 
   Batch getKeys() {

@@ -13,7 +13,7 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
   public enum Category {
     /** SELECT, EXPLAIN and COPY TO. */
     QUERY,
-    /** DDL, INSERT, DELETE and COPY FROM. */
+    /** DDL, INSERT, UPDATE, DELETE and COPY FROM. */
     WRITE,
     /** SET, SHOW, RESET, BEGIN, SAVEPOINT, RELEASE, DEALLOCATE and DISCARD. */
     SESSION,
@@ -46,8 +46,9 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
           Command.CopyFrom _,
           Command.CreateTable _,
           Command.CreateTemporaryTable _,
-          Command.CreateTemporaryTableAs _,
-          Command.AddColumn _,
+          Command.CreateTableAs _,
+          Command.AlterTable _,
+          Command.Update _,
           Command.CreateView _,
           Command.Drop _ ->
           Category.WRITE;

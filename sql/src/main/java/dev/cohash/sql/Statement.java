@@ -2,6 +2,7 @@ package dev.cohash.sql;
 
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.plan.QueryPlan;
@@ -31,7 +32,17 @@ public sealed interface Statement {
    * Adds the rows of {@code source}, which outputs every column of {@code table} in its declared
    * type. The source must be answered exactly.
    */
-  record Insert(Table table, QueryPlan source, ConflictAction onConflict) implements Statement {}
+  record Insert(Table table, QueryPlan source, ColumnDefaults defaults, ConflictAction onConflict)
+      implements Statement {}
+
+  /**
+   * Replaces the rows that have the primary keys of {@code source}, which is as in {@link Insert}.
+   */
+  record Update(Table table, QueryPlan source) implements Statement {}
+
+  /** Creates {@code table} with the rows of {@code source}, which must be answered exactly. */
+  record CreateTableAs(CatalogChange.CreateTable table, List<String> notices, QueryPlan source)
+      implements Statement {}
 
   /**
    * Deletes the rows whose primary keys {@code keys} outputs, in the order of {@code
@@ -41,7 +52,11 @@ public sealed interface Statement {
 
   /** COPY FROM STDIN. Field {@code i} of a line holds column {@code columnIndexes[i]}. */
   record CopyFrom(
-      Table table, List<Integer> columnIndexes, CopyOptions options, ConflictAction onConflict)
+      Table table,
+      List<Integer> columnIndexes,
+      ColumnDefaults defaults,
+      CopyOptions options,
+      ConflictAction onConflict)
       implements Statement {}
 
   /** COPY TO STDOUT. {@code copiesTable} if it names a table or view instead of a query. */

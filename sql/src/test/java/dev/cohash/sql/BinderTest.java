@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.plan.ColumnRole;
@@ -203,6 +204,7 @@ final class BinderTest {
         new Statement.CopyFrom(
             schema.getTable("orders"),
             List.of(3, 0),
+            ColumnDefaults.NONE,
             new CopyOptions(
                 CopyOptions.Format.CSV,
                 CopyOptions.Header.PRESENT,

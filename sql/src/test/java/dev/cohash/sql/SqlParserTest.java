@@ -70,17 +70,19 @@ final class SqlParserTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "UPDATE orders SET total = 0",
+        "UPDATE orders SET (total) = ROW(0)",
         "TRUNCATE orders",
         "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "CREATE INDEX ON orders (total)",
         "CREATE MATERIALIZED VIEW v AS SELECT 1",
-        "CREATE TABLE t AS SELECT 1",
-        "CREATE TABLE t (a int DEFAULT 1)",
+        "CREATE TABLE t AS SELECT ARRAY[1]",
+        "CREATE TABLE t (a int DEFAULT (SELECT 1))",
         "CREATE TABLE t (a int UNIQUE)",
         "CREATE TABLE t (a int CHECK (a > 0))",
         "CREATE TABLE t (a int REFERENCES products ON DELETE SET NULL)",
-        "ALTER TABLE orders DROP COLUMN total",
+        "ALTER TABLE orders ALTER COLUMN total TYPE text",
+        "ALTER TABLE orders ADD note text DEFAULT 'none'",
+        "CREATE TABLE t (a int REFERENCES products ON DELETE CASCADE)",
         "COPY orders FROM '/file'",
         "INSERT INTO orders VALUES (1) RETURNING *",
         "EXPLAIN DELETE FROM orders",

@@ -134,7 +134,8 @@ final class BatchSender {
       List<String> absentNames = rows.listAbsentColumns().stream().map(Column::name).toList();
       if (!absentNames.isEmpty()) {
         progress.printWarning(
-            "%s: the columns %s are absent, and NULL".formatted(file.path(), absentNames));
+            "%s: the columns %s are absent, and NULL or their default"
+                .formatted(file.path(), absentNames));
       }
       long rowCount = reader.readFile(rows);
       progress.setPosition(file, file.byteCount());

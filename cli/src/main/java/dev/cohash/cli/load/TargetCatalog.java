@@ -26,7 +26,7 @@ import java.util.TreeMap;
 record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersions) {
   private static final String COLUMNS_QUERY =
       """
-      SELECT c.oid, relname, attname, atttypid, atttypmod, attnotnull
+      SELECT c.oid, relname, attname, atttypid, atttypmod, attnotnull AND NOT atthasdef
       FROM pg_catalog.pg_class c
         JOIN pg_catalog.pg_attribute ON attrelid = c.oid
         JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace

@@ -2,6 +2,7 @@ package dev.cohash.common.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A bound DDL statement. The metadata state machine checks it again against the latest catalog. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -14,6 +15,18 @@ public sealed interface CatalogChange {
 
   /** Existing rows read {@code column} as NULL. */
   record AddColumn(int tableId, Column column, boolean ifNotExists) implements CatalogChange {}
+
+  record RenameTable(int tableId, String name) implements CatalogChange {}
+
+  record RenameColumn(int tableId, int columnIndex, String name) implements CatalogChange {}
+
+  record DropColumn(int tableId, int columnIndex) implements CatalogChange {}
+
+  record SetDefault(int tableId, int columnIndex, Column.@Nullable Default defaultValue)
+      implements CatalogChange {}
+
+  /** Applies all of {@code changes}, in order, or none. */
+  record Sequence(List<CatalogChange> changes) implements CatalogChange {}
 
   record ChangeRoles(RoleChange change) implements CatalogChange {}
 

@@ -1,6 +1,42 @@
 package dev.cohash.common.catalog;
 
+import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.type.DataType;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 
-/** A table column. Its index in the table never changes. */
-public record Column(String name, DataType type, boolean nullable) {}
+/**
+ * A table column. Its index in the table never changes, so a dropped column remains, without a
+ * name.
+ *
+ * @param defaultValue null if a row that omits the column has NULL in it
+ */
+public record Column(String name, DataType type, boolean nullable, @Nullable Default defaultValue) {
+  /** An expression, bound again at each use with the settings of the session that defined it. */
+  public record Default(String expressionSql, String timeZoneId, DateOrder dateOrder) {
+    public InputSettings getInputSettings() {
+      return new InputSettings(ZoneId.of(timeZoneId), dateOrder);
+    }
+  }
+
+  public Column(String name, DataType type, boolean nullable) {
+    this(name, type, nullable, null);
+  }
+
+  public boolean isDropped() {
+    return name.isEmpty();
+  }
+
+  public Column asDropped() {
+    return new Column("", type, true);
+  }
+
+  public Column withName(String newName) {
+    return new Column(newName, type, nullable, defaultValue);
+  }
+
+  public Column withDefault(@Nullable Default newDefault) {
+    return new Column(name, type, nullable, newDefault);
+  }
+}

@@ -70,6 +70,18 @@ public record Table(
         onParentDelete);
   }
 
+  public Table withName(String newName) {
+    return new Table(
+        id,
+        newName,
+        columns,
+        primaryKey,
+        foreignKeys,
+        distribution,
+        splitThreshold,
+        onParentDelete);
+  }
+
   public Optional<ForeignKey> findParentKey() {
     return distribution instanceof Distribution.Colocated(ForeignKey parentKey)
         ? Optional.of(parentKey)
@@ -87,6 +99,14 @@ public record Table(
 
   public List<DataType> getColumnTypes() {
     return columns.stream().map(Column::type).toList();
+  }
+
+  /** Returns the indexes of the columns that are not dropped. */
+  public List<Integer> listColumnIndexes() {
+    return IntStream.range(0, columns.size())
+        .filter(index -> !columns.get(index).isDropped())
+        .boxed()
+        .toList();
   }
 
   public OptionalInt findColumnIndex(String columnName) {

@@ -86,6 +86,7 @@ public final class Session implements ClientSession {
         new Transaction(
             settings,
             temporaryTables,
+            new SchemaChanges(services.metadata()),
             () -> services.loader().openBatch(queryRunner::isCancelled),
             this::commitBatch,
             filteredListener);
@@ -183,14 +184,16 @@ public final class Session implements ClientSession {
 
   private BindContext createBindContext(ParsedStatement parsed, long receiptNanos) {
     List<SystemTable> systemTables = new ArrayList<>();
+    Catalog catalog = readState(parsed, receiptNanos).state().catalog();
     if (parsed.category() != ParsedStatement.Category.TRANSACTION_END) {
       transaction.checkNotFailed();
       boolean isAdmin = resolveRole(readState(parsed, receiptNanos)).isAdmin();
       systemTables.addAll(services.monitoring().listViews(new Viewer(user, isAdmin)));
       systemTables.addAll(temporaryTables.listTables());
+      catalog = transaction.getSchemaChanges().getCatalog(catalog);
     }
     return new BindContext(
-        readState(parsed, receiptNanos).state().catalog(),
+        catalog,
         settings.getTimeZone(),
         transaction.getStartTime(),
         user,

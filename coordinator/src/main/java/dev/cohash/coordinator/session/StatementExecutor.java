@@ -3,8 +3,11 @@ package dev.cohash.coordinator.session;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.ColumnDefaults;
+import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -111,6 +114,8 @@ final class StatementExecutor {
           insert.table().id() == Statement.TEMPORARY_TABLE_ID
               ? temporaryWriter.insertRows(insert, execution.read())
               : insertRows(insert, execution);
+      case Statement.Update update -> updateRows(update, execution);
+      case Statement.CreateTableAs create -> createTableAs(create, execution);
       case Statement.Delete delete -> deleteRows(delete, execution);
       case Statement.ChangeCatalog change -> changeCatalog(change, execution);
       case Statement.ChangeRoles change -> changeRoles(change.statement(), execution);
@@ -214,6 +219,7 @@ final class StatementExecutor {
                 input,
                 copy.table(),
                 copy.columnIndexes(),
+                copy.defaults(),
                 copy.options(),
                 copy.onConflict(),
                 settings.getTimeZone(),
@@ -222,18 +228,49 @@ final class StatementExecutor {
 
   private StatementResult insertRows(Statement.Insert insert, Execution execution) {
     checkWritable(AccessLevel.LOADER, "INSERT", execution);
+    return new Command("INSERT 0 " + writeRows(insert, execution));
+  }
+
+  private StatementResult updateRows(Statement.Update update, Execution execution) {
+    checkWritable(AccessLevel.LOADER, "UPDATE", execution);
+    Statement.Insert upsert =
+        new Statement.Insert(
+            update.table(), update.source(), ColumnDefaults.NONE, ConflictAction.REPLACE);
+    return new Command("UPDATE " + writeRows(upsert, execution));
+  }
+
+  private StatementResult createTableAs(Statement.CreateTableAs create, Execution execution) {
+    checkWritable(AccessLevel.ADMIN, "CREATE TABLE AS", execution);
+    SchemaChanges changes = transaction.getSchemaChanges();
+    List<String> skipNotices = changes.deferChange(create.table());
+    sendNotices(create.notices(), skipNotices);
+    if (!skipNotices.isEmpty()) {
+      return new Command("CREATE TABLE AS");
+    }
+    Table table =
+        changes
+            .getCatalog(metadata.getLastKnownState().catalog())
+            .findTable(create.table().table().name())
+            .orElseThrow();
+    return new Command(
+        "SELECT "
+            + writeRows(
+                new Statement.Insert(
+                    table, create.source(), ColumnDefaults.NONE, ConflictAction.ERROR),
+                execution));
+  }
+
+  private long writeRows(Statement.Insert insert, Execution execution) {
     Answer source = queryRunner.runExactQuery(insert.source(), execution.read());
     LoadBatch batch = transaction.getBatch();
-    long rowCount =
-        source.label() == null
-            ? batch.insertRows(insert.table(), source.rows(), insert.onConflict())
-            : batch.insertQueryResult(
-                insert.table(),
-                source.rows(),
-                insert.onConflict(),
-                new SourceQuery(
-                    execution.text().get(), insert.source(), source.label().loadVersion()));
-    return new Command("INSERT 0 " + rowCount);
+    return source.label() == null
+        ? batch.insertRows(insert.table(), source.rows(), insert.defaults(), insert.onConflict())
+        : batch.insertQueryResult(
+            insert.table(),
+            source.rows(),
+            insert.defaults(),
+            insert.onConflict(),
+            new SourceQuery(execution.text().get(), insert.source(), source.label().loadVersion()));
   }
 
   private StatementResult deleteRows(Statement.Delete delete, Execution execution) {
@@ -260,9 +297,9 @@ final class StatementExecutor {
   private StatementResult changeRoles(RoleStatement statement, Execution execution) {
     String tag = RoleManager.getCommandName(statement);
     transaction.checkWritable(tag);
-    metadata.changeCatalog(
-        new CatalogChange.ChangeRoles(execution.resolveRole().createChange(statement)));
-    transaction.recordCatalogChange();
+    transaction
+        .getSchemaChanges()
+        .addChange(new CatalogChange.ChangeRoles(execution.resolveRole().createChange(statement)));
     return new Command(tag);
   }
 
@@ -271,18 +308,26 @@ final class StatementExecutor {
         switch (statement.change()) {
           case CatalogChange.CreateTable _ -> "CREATE TABLE";
           case CatalogChange.DropTables _ -> "DROP TABLE";
-          case CatalogChange.AddColumn _ -> "ALTER TABLE";
+          case CatalogChange.AddColumn _,
+              CatalogChange.DropColumn _,
+              CatalogChange.RenameColumn _,
+              CatalogChange.RenameTable _,
+              CatalogChange.SetDefault _,
+              CatalogChange.Sequence _ ->
+              "ALTER TABLE";
           case CatalogChange.CreateView _ -> "CREATE VIEW";
           case CatalogChange.DropViews _ -> "DROP VIEW";
           case CatalogChange.ChangeRoles _ -> "ALTER ROLE";
         };
     checkWritable(AccessLevel.ADMIN, tag, execution);
-    List<String> notices = metadata.changeCatalog(statement.change());
-    transaction.recordCatalogChange();
-    Stream.concat(statement.notices().stream(), notices.stream())
+    sendNotices(statement.notices(), transaction.getSchemaChanges().addChange(statement.change()));
+    return new Command(tag);
+  }
+
+  private void sendNotices(List<String> bindingNotices, List<String> catalogNotices) {
+    Stream.concat(bindingNotices.stream(), catalogNotices.stream())
         .map(Notice::createNotice)
         .forEach(noticeListener);
-    return new Command(tag);
   }
 
   private StatementResult setValue(Statement.Set set, Execution execution) {

@@ -52,7 +52,7 @@ record TemporaryTableWriter(
 
   StatementResult insertRows(Statement.Insert insert, StateRead read) {
     Batch rows = queryRunner.runExactQuery(insert.source(), read).rows();
-    tables.appendRows(insert.table().name(), rows);
+    tables.appendRows(insert.table().name(), insert.defaults().fillRows(rows));
     return new Command("INSERT 0 " + rows.rowCount());
   }
 
@@ -69,7 +69,7 @@ record TemporaryTableWriter(
               block -> {
                 Batch rows =
                     block.parseRows(settings.getTimeZone(), settings.getDateOrder()).rows();
-                tables.appendRows(copy.table().name(), rows);
+                tables.appendRows(copy.table().name(), copy.defaults().fillRows(rows));
                 rowCount.add(rows.rowCount());
               });
           return rowCount.sum();

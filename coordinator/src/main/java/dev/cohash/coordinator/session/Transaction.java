@@ -27,24 +27,26 @@ final class Transaction {
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final SessionSettings settings;
   private final TemporaryTables temporaryTables;
+  private final SchemaChanges schemaChanges;
   private final Supplier<LoadBatch> batchFactory;
   private final BiFunction<LoadBatch, @Nullable String, LoadResult> committer;
   private final Consumer<Notice> noticeListener;
   private TransactionStatus status = TransactionStatus.IDLE;
   private @Nullable Instant startTime;
   private @Nullable LoadBatch batch;
-  private boolean changedCatalog;
 
   private record Savepoint(String name, Instant startTime, Runnable restoreSettings) {}
 
   Transaction(
       SessionSettings settings,
       TemporaryTables temporaryTables,
+      SchemaChanges schemaChanges,
       Supplier<LoadBatch> batchFactory,
       BiFunction<LoadBatch, @Nullable String, LoadResult> committer,
       Consumer<Notice> noticeListener) {
     this.settings = settings;
     this.temporaryTables = temporaryTables;
+    this.schemaChanges = schemaChanges;
     this.batchFactory = batchFactory;
     this.committer = committer;
     this.noticeListener = noticeListener;
@@ -106,8 +108,8 @@ final class Transaction {
     return batch == null ? query : batch.applyWrites(query, catalog);
   }
 
-  void recordCatalogChange() {
-    changedCatalog = true;
+  SchemaChanges getSchemaChanges() {
+    return schemaChanges;
   }
 
   void beginExplicitly() {
@@ -120,7 +122,7 @@ final class Transaction {
   /** A savepoint precedes every write, so rolling back to it discards the whole batch. */
   void createSavepoint(String name) {
     checkInBlock("SAVEPOINT");
-    if (batch != null || temporaryTables.isChanged()) {
+    if (batch != null || temporaryTables.isChanged() || schemaChanges.hasDeferredChanges()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "SAVEPOINT after a write is not supported",
@@ -182,13 +184,22 @@ final class Transaction {
     if (status != TransactionStatus.IDLE) {
       return;
     }
-    String batchId = settings.getBatchId();
     if (batch != null && settings.isCheckOnly()) {
       batch.checkKeys();
       sendWarning(
           SqlState.WARNING,
           "the batch is valid, and was discarded because cohash.check_only is on");
-    } else if (batch != null && (batchId != null || !batch.isEmpty())) {
+    } else {
+      schemaChanges.checkChanges();
+      commitBatch();
+      schemaChanges.commitChanges();
+    }
+    releaseResources(true);
+  }
+
+  private void commitBatch() {
+    String batchId = settings.getBatchId();
+    if (batch != null && (batchId != null || !batch.isEmpty())) {
       LoadResult result = committer.apply(batch, batchId);
       if (result.repeated()) {
         noticeListener.accept(
@@ -197,13 +208,14 @@ final class Transaction {
                     .formatted(batchId, result.loadVersion())));
       }
     }
-    releaseResources(true);
   }
 
   /** Discards the work so far. An explicit transaction then accepts only its end. */
   void abortWork() {
-    if (changedCatalog) {
-      sendWarning(SqlState.WARNING, "schema changes take effect at once and were not rolled back");
+    if (schemaChanges.hasAppliedChange()) {
+      sendWarning(
+          SqlState.WARNING,
+          "role changes, and new tables, columns and views, took effect at once and were not rolled back");
     }
     if (status == TransactionStatus.IN_TRANSACTION) {
       status = TransactionStatus.FAILED;
@@ -215,7 +227,7 @@ final class Transaction {
     settings.endTransaction(committed);
     temporaryTables.endTransaction(committed);
     startTime = null;
-    changedCatalog = false;
+    schemaChanges.endTransaction();
     if (batch != null) {
       LoadBatch closedBatch = batch;
       batch = null;

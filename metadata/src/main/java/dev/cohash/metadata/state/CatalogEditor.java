@@ -17,9 +17,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 
 /** Validates one catalog change and applies it to a copy of the catalog. */
-final class CatalogEditor {
+public final class CatalogEditor {
   static final int MAX_RELATION_COUNT = 10_000;
   static final int MAX_COLUMN_COUNT = 1_600;
 
@@ -38,6 +39,17 @@ final class CatalogEditor {
     views = new ArrayList<>(catalog.views());
   }
 
+  /** The effect that a change would have. */
+  public record Preview(Catalog catalog, List<String> notices) {}
+
+  /** Fails as applying {@code change} would. The id of a table that it creates is arbitrary. */
+  public static Preview previewChange(Catalog catalog, CatalogChange change) {
+    CatalogEditor editor =
+        new CatalogEditor(
+            catalog, catalog.tables().stream().mapToInt(Table::id).max().orElse(0), _ -> true);
+    return new Preview(editor.applyChange(change), editor.getNotices());
+  }
+
   Catalog applyChange(CatalogChange change) {
     List<Role> roles = catalog.roles();
     switch (change) {
@@ -47,6 +59,20 @@ final class CatalogEditor {
           createTable(table, ifNotExists);
       case CatalogChange.AddColumn(int tableId, Column column, boolean ifNotExists) ->
           addColumn(getTable(tableId), column, ifNotExists);
+      case CatalogChange.RenameTable(int tableId, String name) ->
+          renameTable(getTable(tableId), name);
+      case CatalogChange.RenameColumn(int tableId, int columnIndex, String name) ->
+          renameColumn(getTable(tableId), columnIndex, name);
+      case CatalogChange.DropColumn(int tableId, int columnIndex) ->
+          dropColumn(getTable(tableId), columnIndex);
+      case CatalogChange.SetDefault set ->
+          changeColumn(
+              getTable(set.tableId()),
+              set.columnIndex(),
+              column -> column.withDefault(set.defaultValue()));
+      case CatalogChange.Sequence(List<CatalogChange> changes) -> {
+        return applyChanges(changes);
+      }
       case CatalogChange.CreateView(View view, boolean orReplace) -> createView(view, orReplace);
       case CatalogChange.DropTables(List<String> names, boolean ifExists, boolean cascade) ->
           dropRelations(resolveNames("table", names, ifExists), cascade);
@@ -67,6 +93,17 @@ final class CatalogEditor {
 
   List<String> getNotices() {
     return List.copyOf(notices);
+  }
+
+  private Catalog applyChanges(List<CatalogChange> changes) {
+    Catalog result = catalog;
+    for (CatalogChange change : changes) {
+      CatalogEditor editor = new CatalogEditor(result, lastTableId, tableHasRows);
+      result = editor.applyChange(change);
+      lastTableId = editor.lastTableId;
+      notices.addAll(editor.notices);
+    }
+    return result;
   }
 
   private void createTable(Table table, boolean ifNotExists) {
@@ -93,6 +130,83 @@ final class CatalogEditor {
     List<Column> columns = new ArrayList<>(table.columns());
     columns.add(column);
     tables.set(tables.indexOf(table), copyTable(table, table.id(), columns, table.foreignKeys()));
+  }
+
+  private void renameTable(Table table, String name) {
+    if (findKind(name).isPresent()) {
+      throw new SqlException(SqlState.DUPLICATE_TABLE, describeDuplicate(name));
+    }
+    checkNoViews(table, "rename");
+    tables.set(tables.indexOf(table), table.withName(name));
+  }
+
+  private void renameColumn(Table table, int columnIndex, String name) {
+    if (table.findColumnIndex(name).isPresent()) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "column \"%s\" of relation \"%s\" already exists".formatted(name, table.name()));
+    }
+    checkNoViews(table, "rename a column of");
+    changeColumn(table, columnIndex, column -> column.withName(name));
+  }
+
+  /** A table without a primary key may lose all but one of the columns on which it is hashed. */
+  private void dropColumn(Table table, int columnIndex) {
+    List<Integer> placementColumns = new ArrayList<>(table.listColumnIndexes());
+    if (table.distribution() instanceof Distribution.Hashed(List<Integer> hashColumns)) {
+      placementColumns.retainAll(hashColumns);
+    }
+    if (placementColumns.equals(List.of(columnIndex))
+        || table.primaryKey().contains(columnIndex)
+        || table
+            .findParentKey()
+            .filter(key -> key.columnIndexes().contains(columnIndex))
+            .isPresent()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot drop column \"%s\", by which the rows of table \"%s\" are identified or placed"
+              .formatted(table.columns().get(columnIndex).name(), table.name()),
+          "Create another table, and copy the rows with INSERT ... SELECT.");
+    }
+    checkNoViews(table, "drop a column of");
+    Table unconstrained =
+        copyTable(
+            table,
+            table.id(),
+            table.columns(),
+            table.foreignKeys().stream()
+                .filter(key -> !key.columnIndexes().contains(columnIndex))
+                .toList());
+    tables.set(tables.indexOf(table), unconstrained);
+    changeColumn(unconstrained, columnIndex, Column::asDropped);
+  }
+
+  private void changeColumn(Table table, int columnIndex, UnaryOperator<Column> change) {
+    List<Column> columns = new ArrayList<>(table.columns());
+    if (columns.get(columnIndex).isDropped()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "column %d of relation \"%s\" was dropped concurrently"
+              .formatted(columnIndex + 1, table.name()));
+    }
+    columns.set(columnIndex, change.apply(columns.get(columnIndex)));
+    tables.set(tables.indexOf(table), copyTable(table, table.id(), columns, table.foreignKeys()));
+  }
+
+  /** A view is stored as text, which would then mean something else. */
+  private void checkNoViews(Table table, String action) {
+    List<String> viewNames =
+        views.stream()
+            .filter(view -> view.dependencies().contains(table.name()))
+            .map(View::name)
+            .toList();
+    if (!viewNames.isEmpty()) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot %s table \"%s\" because the views %s depend on it"
+              .formatted(action, table.name(), viewNames),
+          "Drop the views and create them again, in the same transaction.");
+    }
   }
 
   private void createView(View view, boolean orReplace) {

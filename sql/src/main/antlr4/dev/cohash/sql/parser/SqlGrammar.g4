@@ -10,14 +10,17 @@ statement
     : query                                                                        # queryStatement
     | EXPLAIN (ANALYZE? VERBOSE? | '(' option (',' option)* ')') query             # explain
     | INSERT INTO qualifiedName (AS alias=name)? nameList? query onConflict?       # insert
+    | UPDATE qualifiedName (AS? alias=name)?? SET assignment (',' assignment)*
+      (FROM tableReference (',' tableReference)*)? (WHERE expression)?             # update
     | DELETE FROM qualifiedName (AS? alias=name)?
       (USING tableReference (',' tableReference)*)? (WHERE expression)?            # delete
     | COPY qualifiedName nameList? FROM STDIN copyOptions                          # copyFrom
     | COPY (qualifiedName nameList? | '(' query ')') TO STDOUT copyOptions         # copyTo
     | CREATE temporary? TABLE (IF NOT EXISTS)? qualifiedName
       '(' tableElement (',' tableElement)* ')' distribution?                       # createTable
-    | CREATE temporary TABLE (IF NOT EXISTS)? qualifiedName nameList? AS query     # createTableAs
-    | ALTER TABLE qualifiedName ADD COLUMN? (IF NOT EXISTS)? columnDefinition      # addColumn
+    | CREATE temporary? TABLE (IF NOT EXISTS)? qualifiedName nameList? AS query
+      distribution?                                                                # createTableAs
+    | ALTER TABLE (IF EXISTS)? qualifiedName alteration                            # alterTable
     | CREATE (OR REPLACE)? VIEW qualifiedName nameList? AS query                   # createView
     | DROP (TABLE | VIEW) (IF EXISTS)? qualifiedName (',' qualifiedName)*
       (CASCADE | RESTRICT)?                                                        # drop
@@ -52,10 +55,18 @@ legacyCopyOption : CSV | HEADER | BINARY | (DELIMITER | NULL | QUOTE | ESCAPE | 
 option : label (optionValue | nameList)?;
 optionValue : string | ('+' | '-')? NUMBER | TRUE | FALSE | ON | BINARY | name;
 
+alteration
+    : ADD COLUMN? (IF NOT EXISTS)? columnDefinition                                # addColumn
+    | DROP COLUMN? (IF EXISTS)? name (CASCADE | RESTRICT)?                         # dropColumn
+    | ALTER COLUMN? name (SET DEFAULT operand | DROP DEFAULT)                      # setDefault
+    | RENAME TO name                                                               # renameTable
+    | RENAME COLUMN? name TO name                                                  # renameColumn
+    ;
+
 temporary : LOCAL? (TEMP | TEMPORARY);
 tableElement : columnDefinition | (CONSTRAINT name)? tableConstraint;
 columnDefinition : name typeName ((CONSTRAINT name)? columnConstraint)*;
-columnConstraint : NOT NULL | DEFAULT? NULL | PRIMARY KEY | reference;
+columnConstraint : NOT NULL | NULL | DEFAULT operand | PRIMARY KEY | reference;
 tableConstraint : PRIMARY KEY nameList | FOREIGN KEY nameList reference;
 reference : REFERENCES qualifiedName nameList? onDelete?;
 onDelete : ON DELETE (CASCADE | RESTRICT | NO ACTION);

@@ -12,7 +12,8 @@ enum Clause {
   GROUP_BY("GROUP BY"),
   LIMIT("LIMIT"),
   VALUES("VALUES"),
-  UPDATE("UPDATE");
+  UPDATE("UPDATE"),
+  DEFAULT("DEFAULT expressions");
 
   private final String description;
 

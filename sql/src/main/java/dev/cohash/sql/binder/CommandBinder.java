@@ -34,6 +34,7 @@ public final class CommandBinder {
       case Command.Explain explain ->
           new Statement.Explain(bindResult(explain.query()), explain.analyze());
       case Command.Insert insert -> new ModificationBinder(context).bindInsert(insert);
+      case Command.Update update -> new ModificationBinder(context).bindUpdate(update);
       case Command.Delete delete -> new ModificationBinder(context).bindDelete(delete);
       case Command.CopyFrom copy ->
           new CopyBinder(copy.options())
@@ -41,17 +42,15 @@ public final class CommandBinder {
                   copy.options().containsKey("on_conflict")
                       ? context.resolvePermanentTarget(copy.table(), "ON_CONFLICT")
                       : context.resolveTarget(copy.table()),
-                  copy.columnNames());
+                  copy.columnNames(),
+                  new DefaultBinder(context));
       case Command.CopyTo copy ->
           new CopyBinder(copy.options()).bindCopyTo(bindResult(copy.query()), copy.copiesTable());
-      case Command.CreateTable create ->
-          new TableBinder(context.getCatalog()).bindCreateTable(create);
-      case Command.AddColumn add ->
-          TableBinder.bindAddColumn(
-              context.resolvePermanentTarget(add.table(), "ALTER TABLE"), add);
+      case Command.CreateTable create -> new TableBinder(context).bindCreateTable(create);
+      case Command.AlterTable alter -> new AlterationBinder(context).bindAlterTable(alter);
       case Command.CreateTemporaryTable create ->
-          TableBinder.bindTemporaryTable(create.definition());
-      case Command.CreateTemporaryTableAs create -> bindTemporaryTableAs(create);
+          new TableBinder(context).bindTemporaryTable(create.definition());
+      case Command.CreateTableAs create -> bindCreateTableAs(create);
       case Command.CreateView create -> bindCreateView(create);
       case Command.Drop drop -> bindDrop(drop);
     };
@@ -93,18 +92,13 @@ public final class CommandBinder {
         List.of());
   }
 
-  private Statement bindTemporaryTableAs(Command.CreateTemporaryTableAs create) {
+  private Statement bindCreateTableAs(Command.CreateTableAs create) {
     BoundQuery query = bindDefiningQuery(create.query(), create.columnNames());
-    QueryPlan source = context.createQueryPlan(query.plan(), query.fields());
-    List<Column> columns =
-        source.root().getOutputs().stream()
-            .map(output -> new Column(output.name(), output.type(), true))
-            .toList();
-    return new Statement.CreateTemporaryTable(
-        TableBinder.createTemporaryTable(
-            SchemaNames.getTemporaryName(create.name()), columns, List.of()),
-        create.ifNotExists(),
-        source);
+    return new TableBinder(context)
+        .bindCreateTableAs(
+            create.definition(),
+            create.temporary(),
+            context.createQueryPlan(query.plan(), query.fields()));
   }
 
   /** Binds the query that gives a view or table its columns, the first of them {@code names}. */

@@ -33,7 +33,7 @@ final class CopyBinder {
     this.options = new TreeMap<>(options);
   }
 
-  Statement bindCopyFrom(Table table, List<String> columnNames) {
+  Statement bindCopyFrom(Table table, List<String> columnNames, DefaultBinder defaults) {
     ConflictAction onConflict =
         switch (takeKeyword("on_conflict", "error")) {
           case "error" -> ConflictAction.ERROR;
@@ -42,7 +42,8 @@ final class CopyBinder {
           default -> throw createValueError("on_conflict", "error, nothing or update");
         };
     List<Integer> columnIndexes = SchemaNames.resolveColumns(table, columnNames);
-    if (onConflict == ConflictAction.REPLACE && columnIndexes.size() < table.columns().size()) {
+    if (onConflict == ConflictAction.REPLACE
+        && columnIndexes.size() < table.listColumnIndexes().size()) {
       throw createUnsupportedError(
           "ON_CONFLICT update with only some columns",
           "It replaces whole rows. Supply every column, or use INSERT ... ON CONFLICT.");
@@ -51,7 +52,12 @@ final class CopyBinder {
     SchemaNames.resolveColumns(
         table,
         List.copyOf(Sets.union(copyOptions.forceNullColumns(), copyOptions.forceNotNullColumns())));
-    return new Statement.CopyFrom(table, columnIndexes, copyOptions, onConflict);
+    return new Statement.CopyFrom(
+        table,
+        columnIndexes,
+        defaults.evaluateOmittedColumns(table, columnIndexes),
+        copyOptions,
+        onConflict);
   }
 
   Statement bindCopyTo(QueryPlan plan, boolean copiesTable) {

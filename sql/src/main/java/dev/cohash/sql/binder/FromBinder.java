@@ -142,7 +142,11 @@ final class FromBinder {
         new PlanNode.Scan(table.id(), IntStream.range(0, columnCount).boxed().toList(), outputs),
         Namespace.fromRelation(
             table.name(),
-            Field.fromVariables(outputs),
+            Field.fromVariables(
+                table.listColumnIndexes().stream()
+                    .filter(index -> index < columnCount)
+                    .map(outputs::get)
+                    .toList()),
             table.primaryKey().stream().<Expression>map(outputs::get).toList()));
   }
 

@@ -5,6 +5,7 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlState;
@@ -12,6 +13,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
@@ -29,19 +31,22 @@ import dev.cohash.sql.syntax.TableReference;
 import dev.cohash.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 
-/** Binds INSERT and DELETE to the queries that compute their rows. */
+/** Binds INSERT, UPDATE and DELETE to the queries that compute their rows. */
 final class ModificationBinder {
   private static final String PROPOSED_ROW_NAME = "excluded";
 
   private final StatementContext context;
+  private final DefaultBinder defaultBinder;
   private final Scope rootScope = Scope.createRoot(null);
 
   ModificationBinder(StatementContext context) {
     this.context = context;
+    defaultBinder = new DefaultBinder(context);
   }
 
   Statement bindInsert(Command.Insert insert) {
@@ -49,26 +54,69 @@ final class ModificationBinder {
         insert.onConflict() == null
             ? context.resolveTarget(insert.table())
             : context.resolvePermanentTarget(insert.table(), "ON CONFLICT");
-    BoundQuery rows = bindRows(insert, table);
+    List<Integer> targets = SchemaNames.resolveColumns(table, insert.columnNames());
+    BoundQuery source = bindSource(insert, table, targets);
+    List<Integer> givenIndexes = targets.subList(0, source.fields().size());
     Command.OnConflict onConflict = insert.onConflict();
     ConflictAction action = ConflictAction.ERROR;
     if (onConflict != null) {
       checkConflictTarget(table, onConflict);
       action = onConflict.assignments().isEmpty() ? ConflictAction.IGNORE : ConflictAction.REPLACE;
       if (action == ConflictAction.REPLACE && !replacesWholeRow(table, onConflict)) {
-        rows = mergeStoredRows(table, insert.alias(), rows, onConflict);
+        BoundQuery rows =
+            mergeStoredRows(
+                table,
+                insert.alias(),
+                completeRows(table, source, givenIndexes, defaultBinder::bindDefault),
+                onConflict);
+        return new Statement.Insert(
+            table,
+            context.createQueryPlan(rows.plan(), rows.fields()),
+            ColumnDefaults.NONE,
+            action);
       }
     }
-    return new Statement.Insert(table, context.createQueryPlan(rows.plan(), rows.fields()), action);
+    // The defaults stay out of the rows, whose digest must not depend on the time of a resend.
+    BoundQuery rows =
+        completeRows(table, source, givenIndexes, column -> Expressions.createNull(column.type()));
+    return new Statement.Insert(
+        table,
+        context.createQueryPlan(rows.plan(), rows.fields()),
+        defaultBinder.evaluateOmittedColumns(table, givenIndexes),
+        action);
+  }
+
+  Statement bindUpdate(Command.Update update) {
+    Table table = resolveKeyedTarget(update.table(), "UPDATE");
+    checkKeyUnchanged(table, update.assignments(), update.alias());
+    List<TableReference> references = new ArrayList<>(List.of(createTarget(table, update.alias())));
+    references.addAll(update.from());
+    FromBinder.Source source = new FromBinder(context, rootScope).bindFromClause(references);
+    ExpressionBinder binder =
+        new ExpressionBinder(
+            context, rootScope.enterQuery(source.namespace(), Clause.UPDATE, null));
+    List<Field> fields = new ArrayList<>();
+    for (Column column : table.columns()) {
+      ParsedExpression value =
+          update.assignments().getOrDefault(column.name(), createReference(update.alias(), column));
+      fields.add(
+          new Field(
+              column.name(),
+              bindAssignment(binder, column.isDropped() ? new DefaultValue() : value, column)));
+    }
+    PlanNode rows =
+        context.projectFields(
+            Plans.createFilter(source.plan(), binder.bindCondition(update.where(), "WHERE")),
+            fields);
+    // A row may match several rows of FROM. If they give it different values, the batch fails.
+    PlanNode distinctRows =
+        update.from().isEmpty() ? rows : new PlanNode.Aggregate(rows, rows.getOutputs(), List.of());
+    return new Statement.Update(
+        table, context.createQueryPlan(distinctRows, Field.fromVariables(rows.getOutputs())));
   }
 
   Statement bindDelete(Command.Delete delete) {
-    Table table = context.resolvePermanentTarget(delete.table(), "DELETE");
-    if (table.primaryKey().isEmpty()) {
-      throw createUnsupportedError(
-          "DELETE from table \"" + table.name() + "\", which has no primary key,",
-          "Rows are deleted by key. Drop the table and load it again.");
-    }
+    Table table = resolveKeyedTarget(delete.table(), "DELETE");
     List<ParsedQuery.SelectItem> keys =
         table.primaryKey().stream()
             .map(index -> createReference(delete.alias(), table.columns().get(index)))
@@ -80,11 +128,7 @@ final class ModificationBinder {
             : new Exists(
                 ParsedQuery.fromBody(
                     ParsedQuery.Select.createSelect(keys, delete.using(), delete.where())));
-    TableReference target =
-        new TableReference.Aliased(
-            new TableReference.Named(new QualifiedName(SystemCatalog.USER_SCHEMA, table.name())),
-            delete.alias(),
-            List.of());
+    TableReference target = createTarget(table, delete.alias());
     BoundQuery query =
         new QueryBinder(context)
             .bindQuery(
@@ -93,9 +137,27 @@ final class ModificationBinder {
     return new Statement.Delete(table, context.createQueryPlan(query.plan(), query.fields()));
   }
 
-  /** Returns the source with every column of the table; an unlisted column is NULL. */
-  private BoundQuery bindRows(Command.Insert insert, Table table) {
-    List<Integer> targets = SchemaNames.resolveColumns(table, insert.columnNames());
+  private Table resolveKeyedTarget(QualifiedName name, String commandName) {
+    Table table = context.resolvePermanentTarget(name, commandName);
+    if (table.primaryKey().isEmpty()) {
+      throw createUnsupportedError(
+          "%s on table \"%s\", which has no primary key,".formatted(commandName, table.name()),
+          "Rows are changed by key. Drop the table and load it again.");
+    }
+    return table;
+  }
+
+  private static TableReference createTarget(Table table, String alias) {
+    return new TableReference.Aliased(
+        new TableReference.Named(new QualifiedName(SystemCatalog.USER_SCHEMA, table.name())),
+        alias,
+        List.of());
+  }
+
+  /**
+   * Returns the rows of {@code insert}, in the types of the first of the columns {@code targets}.
+   */
+  private BoundQuery bindSource(Command.Insert insert, Table table, List<Integer> targets) {
     BiFunction<Integer, Expression, Expression> assignValue =
         (position, value) -> {
           if (position >= targets.size()) {
@@ -113,28 +175,61 @@ final class ModificationBinder {
                 new ParsedQuery.Values(
                     Lists.transform(
                         values.rows(),
-                        row -> Lists.transform(row, ModificationBinder::applyDefault))),
+                        row ->
+                            Lists.transform(
+                                row,
+                                value ->
+                                    value instanceof DefaultValue
+                                        ? new UntypedLiteral(null)
+                                        : value))),
                 rootScope,
                 (position, column) ->
-                    column.stream().map(value -> assignValue.apply(position, value)).toList())
+                    Streams.mapWithIndex(
+                            column.stream(),
+                            (value, rowIndex) -> {
+                              Expression assigned = assignValue.apply(position, value);
+                              return values.rows().get((int) rowIndex).get(position)
+                                      instanceof DefaultValue
+                                  ? defaultBinder.bindDefault(
+                                      table.columns().get(targets.get(position)))
+                                  : assigned;
+                            })
+                        .toList())
             : binder.bindQuery(insert.source(), rootScope);
     if (source.fields().size() < insert.columnNames().size()) {
       throw createError(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
     }
     List<Field> fields = new ArrayList<>();
-    for (Column column : table.columns()) {
-      fields.add(new Field(column.name(), Expressions.createNull(column.type())));
-    }
-    for (int position = 0; position < source.fields().size(); position++) {
-      Expression value = assignValue.apply(position, source.fields().get(position).getPlainValue());
-      fields.set(targets.get(position), fields.get(targets.get(position)).replaceValue(value));
+    for (Field field : source.fields()) {
+      fields.add(new Field(field.name(), assignValue.apply(fields.size(), field.getPlainValue())));
     }
     return new BoundQuery(source.plan(), fields);
   }
 
-  /** No column has a default other than NULL. */
-  private static ParsedExpression applyDefault(ParsedExpression value) {
-    return value instanceof DefaultValue ? new UntypedLiteral(null) : value;
+  /**
+   * Returns {@code source}, whose fields are the columns {@code givenIndexes}, with every column.
+   */
+  private static BoundQuery completeRows(
+      Table table,
+      BoundQuery source,
+      List<Integer> givenIndexes,
+      Function<Column, Expression> omittedValue) {
+    List<Field> fields = new ArrayList<>();
+    for (Column column : table.columns()) {
+      int position = givenIndexes.indexOf(fields.size());
+      fields.add(
+          new Field(
+              column.name(),
+              position < 0 ? omittedValue.apply(column) : source.fields().get(position).value()));
+    }
+    return new BoundQuery(source.plan(), fields);
+  }
+
+  private Expression bindAssignment(
+      ExpressionBinder binder, ParsedExpression value, Column column) {
+    return value instanceof DefaultValue
+        ? defaultBinder.bindDefault(column)
+        : context.getCoercer().assignValue(binder.bindExpression(value), column);
   }
 
   private static void checkConflictTarget(Table table, Command.OnConflict onConflict) {
@@ -149,26 +244,29 @@ final class ModificationBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "there is no unique or exclusion constraint matching the ON CONFLICT specification");
     }
-    onConflict
-        .assignments()
-        .forEach(
-            (name, value) -> {
-              int index = SchemaNames.resolveColumns(table, List.of(name)).getFirst();
-              if (table.primaryKey().contains(index)
-                  && !value.equals(
-                      createReference(PROPOSED_ROW_NAME, table.columns().get(index)))) {
-                throw createUnsupportedError(
-                    "updating the primary key column \"" + name + "\"",
-                    "Delete the row, and insert it with the new key.");
-              }
-            });
+    checkKeyUnchanged(table, onConflict.assignments(), PROPOSED_ROW_NAME);
+  }
+
+  /** A key column may only be assigned its value in the row {@code relationName}. */
+  private static void checkKeyUnchanged(
+      Table table, Map<String, ParsedExpression> assignments, String relationName) {
+    assignments.forEach(
+        (name, value) -> {
+          int index = SchemaNames.resolveColumns(table, List.of(name)).getFirst();
+          if (table.primaryKey().contains(index)
+              && !value.equals(createReference(relationName, table.columns().get(index)))) {
+            throw createUnsupportedError(
+                "updating the primary key column \"" + name + "\"",
+                "Insert a row with the new key, update the rows that reference the old one, and then delete that.");
+          }
+        });
   }
 
   private static boolean replacesWholeRow(Table table, Command.OnConflict onConflict) {
     return onConflict.where() == null
-        && IntStream.range(0, table.columns().size())
+        && table.listColumnIndexes().stream()
             .filter(index -> !table.primaryKey().contains(index))
-            .mapToObj(table.columns()::get)
+            .map(table.columns()::get)
             .allMatch(
                 column ->
                     createReference(PROPOSED_ROW_NAME, column)
@@ -183,10 +281,9 @@ final class ModificationBinder {
     List<Variable> proposed = proposedPlan.getOutputs();
     List<Variable> stored = storedPlan.getOutputs();
     Namespace namespace =
-        Namespace.fromRelation(alias, Field.fromVariables(stored), List.of())
+        Namespace.fromRelation(alias, listFields(table, stored), List.of())
             .appendNamespace(
-                Namespace.fromRelation(
-                    PROPOSED_ROW_NAME, Field.fromVariables(proposed), List.of()));
+                Namespace.fromRelation(PROPOSED_ROW_NAME, listFields(table, proposed), List.of()));
     ExpressionBinder binder =
         new ExpressionBinder(context, rootScope.enterQuery(namespace, Clause.UPDATE, null));
     Expression isNew = Expressions.createIsNull(stored.get(table.primaryKey().getFirst()));
@@ -196,9 +293,7 @@ final class ModificationBinder {
       Expression updated =
           assignment == null
               ? stored.get(fields.size())
-              : context
-                  .getCoercer()
-                  .assignValue(binder.bindExpression(applyDefault(assignment)), column);
+              : bindAssignment(binder, assignment, column);
       fields.add(
           new Field(
               column.name(),
@@ -222,6 +317,10 @@ final class ModificationBinder {
             new PlanNode.Join(JoinType.LEFT, proposedPlan, storedPlan, List.of(), sameKey),
             Expressions.createOr(isNew, binder.bindCondition(onConflict.where(), "WHERE"))),
         fields);
+  }
+
+  private static List<Field> listFields(Table table, List<Variable> columns) {
+    return Field.fromVariables(Lists.transform(table.listColumnIndexes(), columns::get));
   }
 
   private static ParsedExpression createReference(String relationName, Column column) {

@@ -14,7 +14,6 @@ import dev.cohash.sql.system.SystemCatalog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Resolves the names of user tables, which are all in the schema {@code public}. */
 final class SchemaNames {
@@ -62,7 +61,7 @@ final class SchemaNames {
   /** Returns the indexes of the columns {@code names}; all columns if there are no names. */
   static List<Integer> resolveColumns(Table table, List<String> names) {
     if (names.isEmpty()) {
-      return IntStream.range(0, table.columns().size()).boxed().toList();
+      return table.listColumnIndexes();
     }
     checkDistinctColumns(names);
     return names.stream()

@@ -15,6 +15,7 @@ import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
@@ -33,15 +34,48 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates table definitions. */
 final class TableBinder {
+  private final StatementContext context;
   private final Catalog catalog;
 
-  TableBinder(Catalog catalog) {
-    this.catalog = catalog;
+  TableBinder(StatementContext context) {
+    this.context = context;
+    catalog = context.getCatalog();
   }
 
   Statement bindCreateTable(Command.CreateTable create) {
-    String name = SchemaNames.getUserObjectName(create.name());
-    Table draft = bindColumnsAndKey(name, create, false);
+    Table table =
+        bindLayout(
+            bindColumnsAndKey(SchemaNames.getUserObjectName(create.name()), create, false), create);
+    return new Statement.ChangeCatalog(
+        new CatalogChange.CreateTable(table, create.ifNotExists()), listNotices(table, create));
+  }
+
+  /** Binds CREATE TABLE AS, whose query is {@code source}. */
+  Statement bindCreateTableAs(Command.CreateTable create, boolean temporary, QueryPlan source) {
+    List<Column> columns =
+        source.root().getOutputs().stream()
+            .map(output -> new Column(output.name(), output.type(), true))
+            .toList();
+    if (temporary) {
+      checkTemporaryLayout(create);
+      return new Statement.CreateTemporaryTable(
+          createTemporaryTable(SchemaNames.getTemporaryName(create.name()), columns, List.of()),
+          create.ifNotExists(),
+          source);
+    }
+    columns.forEach(column -> checkColumnType(column.name(), column.type(), true));
+    Table table =
+        bindLayout(
+            createTemporaryTable(SchemaNames.getUserObjectName(create.name()), columns, List.of()),
+            create);
+    return new Statement.CreateTableAs(
+        new CatalogChange.CreateTable(table, create.ifNotExists()),
+        listNotices(table, create),
+        source);
+  }
+
+  /** Adds the foreign keys and the distribution to the columns and primary key of {@code draft}. */
+  private Table bindLayout(Table draft, Command.CreateTable create) {
     List<Integer> primaryKey = draft.primaryKey();
     Set<ForeignKey> foreignKeys = new LinkedHashSet<>();
     for (Command.Constraint constraint : create.constraints()) {
@@ -62,7 +96,7 @@ final class TableBinder {
     Table table =
         new Table(
             0,
-            name,
+            draft.name(),
             draft.columns(),
             primaryKey,
             List.copyOf(foreignKeys),
@@ -70,14 +104,15 @@ final class TableBinder {
             bindSplitThreshold(create),
             bindDeleteAction(draft, create, distribution));
     checkReplicatedReferences(table);
-    List<String> notices =
-        create.distribution() != null || catalog.findTable(name).isPresent()
-            ? List.of()
-            : List.of(
-                "table \"%s\" has no distribution clause and gets %s; declare a small dimension table DISTRIBUTED REPLICATED"
-                    .formatted(name, Definitions.describeDistribution(catalog, table)));
-    return new Statement.ChangeCatalog(
-        new CatalogChange.CreateTable(table, create.ifNotExists()), notices);
+    return table;
+  }
+
+  private List<String> listNotices(Table table, Command.CreateTable create) {
+    return create.distribution() != null || catalog.findTable(table.name()).isPresent()
+        ? List.of()
+        : List.of(
+            "table \"%s\" has no distribution clause and gets %s; declare a small dimension table DISTRIBUTED REPLICATED"
+                .formatted(table.name(), Definitions.describeDistribution(catalog, table)));
   }
 
   static Table createTemporaryTable(String name, List<Column> columns, List<Integer> primaryKey) {
@@ -90,7 +125,15 @@ final class TableBinder {
         new Distribution.Replicated());
   }
 
-  static Statement bindTemporaryTable(Command.CreateTable create) {
+  Statement bindTemporaryTable(Command.CreateTable create) {
+    checkTemporaryLayout(create);
+    return new Statement.CreateTemporaryTable(
+        bindColumnsAndKey(SchemaNames.getTemporaryName(create.name()), create, true),
+        create.ifNotExists(),
+        null);
+  }
+
+  private static void checkTemporaryLayout(Command.CreateTable create) {
     if (create.constraints().stream().anyMatch(Command.References.class::isInstance)
         || !(create.distribution() == null
             || create.distribution() instanceof Command.Replicated)) {
@@ -98,15 +141,10 @@ final class TableBinder {
           "a foreign key or partitioning in a temporary table",
           "A temporary table is always replicated.");
     }
-    return new Statement.CreateTemporaryTable(
-        bindColumnsAndKey(SchemaNames.getTemporaryName(create.name()), create, true),
-        create.ifNotExists(),
-        null);
   }
 
   /** Returns as much of the table as a temporary one has. */
-  private static Table bindColumnsAndKey(
-      String name, Command.CreateTable create, boolean temporary) {
+  private Table bindColumnsAndKey(String name, Command.CreateTable create, boolean temporary) {
     Limits.COLUMN_COUNT.checkCount(create.columns().size());
     SchemaNames.checkDistinctColumns(
         Lists.transform(create.columns(), Command.ColumnDefinition::name));
@@ -121,34 +159,27 @@ final class TableBinder {
         : createTemporaryTable(name, columns, resolveKey(keyless, keyNames));
   }
 
-  static Statement bindAddColumn(Table table, Command.AddColumn add) {
-    Limits.COLUMN_COUNT.checkCount(table.columns().size() + 1L);
-    if (add.column().notNull()) {
-      throw createUnsupportedError(
-          "adding a NOT NULL column", "Existing rows read the new column as NULL.");
-    }
-    return new Statement.ChangeCatalog(
-        new CatalogChange.AddColumn(
-            table.id(), bindColumn(add.column(), false, false), add.ifNotExists()),
-        List.of());
+  Column bindColumn(Command.ColumnDefinition column, boolean inPrimaryKey, boolean temporary) {
+    DataType type = Types.resolveType(column.type());
+    checkColumnType(column.name(), type, temporary && !inPrimaryKey);
+    return new DefaultBinder(context)
+        .defineDefault(
+            new Column(column.name(), type, !column.notNull() && !inPrimaryKey),
+            column.defaultSql());
   }
 
-  /** Only stored and key columns need a fixed scale. */
-  private static Column bindColumn(
-      Command.ColumnDefinition column, boolean inPrimaryKey, boolean temporary) {
-    DataType type = Types.resolveType(column.type());
+  private static void checkColumnType(String columnName, DataType type, boolean allowsAnyScale) {
     if (type.kind() == TypeKind.ARRAY
         || type.kind() == TypeKind.INTERVAL
         || PseudoTypes.isPseudoType(type)
-        || (type.equals(DataType.NUMERIC) && (inPrimaryKey || !temporary))
+        || (type.equals(DataType.NUMERIC) && !allowsAnyScale)
         || type.equals(DataType.createChar(DataType.UNSPECIFIED))) {
       throw createUnsupportedError(
-          "type %s for column \"%s\"".formatted(Types.describeType(type), column.name()),
+          "type %s for column \"%s\"".formatted(Types.describeType(type), columnName),
           "The column types are boolean, smallint, integer, bigint, numeric(precision, scale),"
               + " real, double precision, text, varchar(n), char(n), date, timestamp and"
               + " timestamptz.");
     }
-    return new Column(column.name(), type, !column.notNull() && !inPrimaryKey);
   }
 
   private static List<String> getPrimaryKeyNames(Command.CreateTable create) {

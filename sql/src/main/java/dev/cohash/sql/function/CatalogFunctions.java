@@ -49,6 +49,8 @@ final class CatalogFunctions {
     addSessionFunctions(table);
     addDefinitionFunctions(table);
     addAbsentFeatures(table);
+    table.addOverload("pg_get_expr", (arguments, _) -> arguments.getFirst(), TEXT, BIGINT);
+    table.addOverload("pg_get_expr", (arguments, _) -> arguments.getFirst(), TEXT, BIGINT, BOOLEAN);
     table.addOverload("format_type", CatalogFunctions::formatType, BIGINT, INTEGER);
     table.addOverload(
         "pg_table_is_visible",
@@ -158,7 +160,7 @@ final class CatalogFunctions {
     table.addOverload("obj_description", getDescription, BIGINT, TEXT);
   }
 
-  /** Functions that describe defaults, comments, triggers, routines and the like give NULL. */
+  /** Functions that describe comments, triggers, routines and the like give NULL. */
   private static void addAbsentFeatures(Overloads table) {
     Literal noText = createText(null);
     String definitions =
@@ -167,8 +169,7 @@ final class CatalogFunctions {
             + " pg_get_function_identity_arguments pg_tablespace_location";
     addConstant(table, definitions, noText, BIGINT);
     addConstant(table, definitions, noText, BIGINT, BOOLEAN);
-    addConstant(table, "pg_get_expr", noText, TEXT, BIGINT);
-    addConstant(table, "pg_get_expr", noText, TEXT, BIGINT, BOOLEAN);
+
     addConstant(table, "col_description", noText, BIGINT, INTEGER);
 
     addConstant(table, "pg_get_serial_sequence", noText, TEXT, TEXT);
@@ -191,7 +192,7 @@ final class CatalogFunctions {
           role.name(),
           switch (role.accessLevel()) {
             case READ_ONLY -> "select|usage|connect|temp";
-            case LOADER -> "select|usage|connect|temp|insert|delete";
+            case LOADER -> "select|usage|connect|temp|insert|update|delete|truncate";
             case ADMIN -> ".";
           });
     }

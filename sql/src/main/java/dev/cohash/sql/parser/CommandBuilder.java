@@ -8,7 +8,6 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
-import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
@@ -19,8 +18,8 @@ import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +41,15 @@ final class CommandBuilder {
           new Command.Query(queries.buildQuery(query.query()));
       case SqlGrammar.ExplainContext explain -> buildExplain(explain);
       case SqlGrammar.InsertContext insert -> buildInsert(insert);
+      case SqlGrammar.UpdateContext update -> {
+        QualifiedName table = readQualifiedName(update.qualifiedName());
+        yield new Command.Update(
+            table,
+            update.alias == null ? table.name() : readName(update.alias),
+            buildAssignments(update.assignment()),
+            queries.buildFromList(update.tableReference()),
+            expressions.buildOptional(update.expression()));
+      }
       case SqlGrammar.DeleteContext delete -> {
         QualifiedName table = readQualifiedName(delete.qualifiedName());
         yield new Command.Delete(
@@ -66,15 +74,11 @@ final class CommandBuilder {
               readCopyOptions(copy.copyOptions()));
       case SqlGrammar.CreateTableContext create ->
           create.temporary() == null
-              ? buildCreateTable(create)
-              : new Command.CreateTemporaryTable(buildCreateTable(create));
+              ? TableBuilder.buildCreateTable(create)
+              : new Command.CreateTemporaryTable(TableBuilder.buildCreateTable(create));
       case SqlGrammar.CreateTableAsContext create ->
-          new Command.CreateTemporaryTableAs(
-              readQualifiedName(create.qualifiedName()),
-              create.EXISTS() != null,
-              readNames(create.nameList()),
-              queries.buildQuery(create.query()));
-      case SqlGrammar.AddColumnContext add -> buildAddColumn(add);
+          TableBuilder.buildCreateTableAs(create, queries.buildQuery(create.query()));
+      case SqlGrammar.AlterTableContext alter -> TableBuilder.buildAlterTable(alter);
       case SqlGrammar.CreateViewContext create ->
           new Command.CreateView(
               readQualifiedName(create.qualifiedName()),
@@ -158,17 +162,10 @@ final class CommandBuilder {
     QualifiedName table = readQualifiedName(insert.qualifiedName());
     Command.OnConflict onConflict = null;
     if (insert.onConflict() != null) {
-      Map<String, ParsedExpression> assignments = new HashMap<>();
-      for (SqlGrammar.AssignmentContext assignment : insert.onConflict().assignment()) {
-        putOnce(
-            assignments,
-            readName(assignment.name()),
-            expressions.buildExpression(assignment.expression()));
-      }
       onConflict =
           new Command.OnConflict(
               readNames(insert.onConflict().nameList()),
-              assignments,
+              buildAssignments(insert.onConflict().assignment()),
               expressions.buildOptional(insert.onConflict().expression()));
     }
     return new Command.Insert(
@@ -179,87 +176,15 @@ final class CommandBuilder {
         onConflict);
   }
 
-  private static Command.CreateTable buildCreateTable(SqlGrammar.CreateTableContext create) {
-    List<Command.ColumnDefinition> columns = new ArrayList<>();
-    List<Command.Constraint> constraints = new ArrayList<>();
-    for (SqlGrammar.TableElementContext element : create.tableElement()) {
-      SqlGrammar.TableConstraintContext constraint = element.tableConstraint();
-      if (constraint == null) {
-        columns.add(buildColumn(element.columnDefinition(), constraints));
-      } else {
-        constraints.add(buildConstraint(readNames(constraint.nameList()), constraint.reference()));
-      }
-    }
-    SqlGrammar.DistributionContext clause = create.distribution();
-    Command.DistributionClause distribution = null;
-    if (clause != null) {
-      distribution =
-          switch (clause.getChild(TerminalNode.class, 1).getSymbol().getType()) {
-            case SqlLexer.REPLICATED -> new Command.Replicated();
-            case SqlLexer.BY ->
-                new Command.DistributedBy(
-                    readNames(clause.nameList()),
-                    clause.name() == null
-                        ? Map.of()
-                        : Map.of(readName(clause.name()), readOptionValue(clause.optionValue())));
-            default ->
-                new Command.ColocateWith(
-                    new Command.References(
-                        readNames(clause.nameList()),
-                        readQualifiedName(clause.qualifiedName()),
-                        List.of(),
-                        readDeleteAction(clause.onDelete())));
-          };
-    }
-    return new Command.CreateTable(
-        readQualifiedName(create.qualifiedName()),
-        create.EXISTS() != null,
-        columns,
-        constraints,
-        distribution);
-  }
-
-  private static Command buildAddColumn(SqlGrammar.AddColumnContext add) {
-    List<Command.Constraint> constraints = new ArrayList<>();
-    Command.ColumnDefinition column = buildColumn(add.columnDefinition(), constraints);
-    if (!constraints.isEmpty()) {
-      throw createUnsupportedError("adding a key column", "Keys are declared by CREATE TABLE.");
-    }
-    return new Command.AddColumn(
-        readQualifiedName(add.qualifiedName()), column, add.EXISTS() != null);
-  }
-
-  /** Returns the column, and adds its key constraints to {@code constraints}. */
-  private static Command.ColumnDefinition buildColumn(
-      SqlGrammar.ColumnDefinitionContext column, List<Command.Constraint> constraints) {
-    String name = readName(column.name(0));
-    boolean notNull = false;
-    for (SqlGrammar.ColumnConstraintContext constraint : column.columnConstraint()) {
-      notNull |= constraint.NOT() != null;
-      if (constraint.NULL() == null) {
-        constraints.add(buildConstraint(List.of(name), constraint.reference()));
-      }
-    }
-    return new Command.ColumnDefinition(name, Tokens.readTypeName(column.typeName()), notNull);
-  }
-
-  private static Command.Constraint buildConstraint(
-      List<String> columnNames, SqlGrammar.@Nullable ReferenceContext reference) {
-    return reference == null
-        ? new Command.PrimaryKey(columnNames)
-        : new Command.References(
-            columnNames,
-            readQualifiedName(reference.qualifiedName()),
-            readNames(reference.nameList()),
-            readDeleteAction(reference.onDelete()));
-  }
-
-  private static @Nullable DeleteAction readDeleteAction(
-      SqlGrammar.@Nullable OnDeleteContext clause) {
-    if (clause == null) {
-      return null;
-    }
-    return clause.CASCADE() == null ? DeleteAction.RESTRICT : DeleteAction.CASCADE;
+  private Map<String, ParsedExpression> buildAssignments(List<SqlGrammar.AssignmentContext> items) {
+    Map<String, ParsedExpression> assignments = new LinkedHashMap<>();
+    items.forEach(
+        item ->
+            putOnce(
+                assignments,
+                readName(item.name()),
+                expressions.buildExpression(item.expression())));
+    return assignments;
   }
 
   private static Statement buildSet(SqlGrammar.SetContext set) {
@@ -329,7 +254,7 @@ final class CommandBuilder {
         : List.of(readOptionValue(option.optionValue()));
   }
 
-  private static String readOptionValue(SqlGrammar.OptionValueContext value) {
+  static String readOptionValue(SqlGrammar.OptionValueContext value) {
     if (value.string() != null) {
       return Tokens.readString(value.string());
     }

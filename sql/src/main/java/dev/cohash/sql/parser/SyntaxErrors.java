@@ -22,7 +22,7 @@ final class SyntaxErrors {
       splitWords(
           "analyze call checkpoint close cluster comment declare do execute fetch grant import"
               + " listen load lock merge move notify prepare reassign refresh reindex"
-              + " revoke security truncate unlisten update vacuum");
+              + " revoke security truncate unlisten vacuum");
 
   /** The statements of which the grammar has few forms, which their first words select. */
   private static final Set<String> DEFINITION_WORDS = splitWords("create alter drop discard");
@@ -32,23 +32,17 @@ final class SyntaxErrors {
           "check current_time cycle deferrable exclude force generated inherits into localtime"
               + " overlaps placing program returning search tablesample unique variadic");
   private static final Set<String> TABLE_CLAUSE_WORDS =
-      splitWords("as collate default like match on partition randomly tablespace using with");
+      splitWords("collate like match on partition randomly tablespace using with");
   private static final Map<String, String> HINTS =
       Map.of(
-          "update",
-          "Use INSERT ... ON CONFLICT (key) DO UPDATE, or COPY with ON_CONFLICT update.",
           "truncate",
           "Use DELETE, or drop the table and create it again.",
           "index",
           "Queries use the primary key, the join index and block statistics.",
           "tablesample",
           "SET cohash.sample_percent, which also gives confidence intervals.",
-          "as",
-          "Use CREATE TABLE and INSERT ... SELECT, or CREATE TEMP TABLE ... AS.",
           "unique",
-          "Only the primary key can be unique.",
-          "default",
-          "A column that a load omits is NULL.");
+          "Only the primary key can be unique.");
 
   private SyntaxErrors() {}
 
@@ -65,10 +59,7 @@ final class SyntaxErrors {
     String construct = token.getType() == Token.EOF ? null : findUnsupportedConstruct(words);
     if (construct != null) {
       return createUnsupportedError(
-          construct,
-          HINTS.getOrDefault(
-              Ascii.toLowerCase(construct.equals("DEFAULT") ? construct : token.getText()),
-              DEFAULT_HINT));
+          construct, HINTS.getOrDefault(Ascii.toLowerCase(token.getText()), DEFAULT_HINT));
     }
     if (token.getType() == Token.EOF) {
       return createError(SqlState.SYNTAX_ERROR, "syntax error at end of input");
@@ -113,10 +104,12 @@ final class SyntaxErrors {
     }
     if (CLAUSE_WORDS.contains(last)
         || (first.equals("CREATE") && TABLE_CLAUSE_WORDS.contains(last) && !words.contains("VIEW"))
-        || (first.equals("CREATE") && previous.equals("DEFAULT"))
         || ((first.equals("EXPLAIN") || first.equals("WITH"))
             && Set.of("INSERT", "UPDATE", "DELETE").contains(last))) {
-      return previous.equals("DEFAULT") ? previous : last + " in " + first;
+      return last + " in " + first;
+    }
+    if (previous.equals("SET") && last.equals("(") && words.contains("UPDATE")) {
+      return "assigning a list of columns";
     }
     if (last.equals("WITH") && previous.startsWith("ROW")) {
       return "FETCH WITH TIES";

@@ -29,6 +29,14 @@ public sealed interface Command {
       Map<String, ParsedExpression> assignments,
       @Nullable ParsedExpression where) {}
 
+  record Update(
+      QualifiedName table,
+      String alias,
+      Map<String, ParsedExpression> assignments,
+      List<TableReference> from,
+      @Nullable ParsedExpression where)
+      implements Command {}
+
   record Delete(
       QualifiedName table,
       String alias,
@@ -54,11 +62,13 @@ public sealed interface Command {
   /** CREATE TEMPORARY TABLE with column definitions. */
   record CreateTemporaryTable(CreateTable definition) implements Command {}
 
-  record CreateTemporaryTableAs(
-      QualifiedName name, boolean ifNotExists, List<String> columnNames, ParsedQuery query)
+  /** {@code definition} has no columns or constraints. */
+  record CreateTableAs(
+      CreateTable definition, boolean temporary, List<String> columnNames, ParsedQuery query)
       implements Command {}
 
-  record ColumnDefinition(String name, TypeName type, boolean notNull) {}
+  record ColumnDefinition(
+      String name, TypeName type, boolean notNull, @Nullable String defaultSql) {}
 
   sealed interface Constraint {}
 
@@ -82,8 +92,21 @@ public sealed interface Command {
 
   record ColocateWith(References parentKey) implements DistributionClause {}
 
-  record AddColumn(QualifiedName table, ColumnDefinition column, boolean ifNotExists)
+  record AlterTable(QualifiedName table, boolean ifExists, Alteration alteration)
       implements Command {}
+
+  sealed interface Alteration {}
+
+  record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
+
+  record DropColumn(String name, boolean ifExists) implements Alteration {}
+
+  /** {@code defaultSql} is null for DROP DEFAULT. */
+  record SetDefault(String columnName, @Nullable String defaultSql) implements Alteration {}
+
+  record RenameTable(String newName) implements Alteration {}
+
+  record RenameColumn(String name, String newName) implements Alteration {}
 
   record CreateView(
       QualifiedName name,

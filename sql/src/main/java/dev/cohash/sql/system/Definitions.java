@@ -48,7 +48,9 @@ public final class Definitions {
   /** Returns the names of the columns in parentheses. */
   public static String listColumns(Table table, List<Integer> columnIndexes) {
     return columnIndexes.stream()
-        .map(index -> quoteName(table.columns().get(index).name()))
+        .map(table.columns()::get)
+        .filter(column -> !column.isDropped())
+        .map(column -> quoteName(column.name()))
         .collect(joining(", ", "(", ")"));
   }
 

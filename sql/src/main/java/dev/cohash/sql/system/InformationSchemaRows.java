@@ -82,13 +82,15 @@ final class InformationSchemaRows {
   }
 
   private static Stream<Row> describeColumns(Relation relation) {
-    return IntStream.range(0, relation.columns().size())
+    return relation
+        .streamColumnIndexes()
         .mapToObj(
             index -> {
               Column column = relation.columns().get(index);
               return describeType(describeRelation(relation), column.type())
                   .setValue("column_name", column.name())
                   .setValue("ordinal_position", index + 1)
+                  .setValue("column_default", relation.findDefaultSql(index))
                   .setValue("is_nullable", formatFlag(column.nullable()));
             });
   }

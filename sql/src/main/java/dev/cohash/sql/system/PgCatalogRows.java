@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Computes the rows of pg_catalog. A table for a feature that Cohash lacks has none. */
@@ -40,6 +39,7 @@ final class PgCatalogRows {
       case "pg_class" -> catalog.getRelations().stream().map(this::describeRelation);
       case "pg_attribute" ->
           catalog.getRelations().stream().flatMap(PgCatalogRows::describeColumns);
+      case "pg_attrdef" -> catalog.getRelations().stream().flatMap(PgCatalogRows::describeDefaults);
       case "pg_type" -> Arrays.stream(PgType.values()).flatMap(PgCatalogRows::describeType);
       case "pg_constraint" ->
           catalog.getConstraints().stream().map(PgCatalogRows::describeConstraint);
@@ -85,7 +85,8 @@ final class PgCatalogRows {
   }
 
   private static Stream<Row> describeColumns(Relation relation) {
-    return IntStream.range(0, relation.columns().size())
+    return relation
+        .streamColumnIndexes()
         .mapToObj(
             index -> {
               Column column = relation.columns().get(index);
@@ -98,8 +99,22 @@ final class PgCatalogRows {
                   .setValue("atttypid", PgType.getTypeOid(type))
                   .setValue("atttypmod", PgType.getTypeModifier(type))
                   .setValue("attlen", array ? -1 : PgType.fromDataType(type).getByteLength())
+                  .setValue("atthasdef", relation.findDefaultSql(index) != null)
                   .setValue("attnotnull", !column.nullable());
             });
+  }
+
+  /** The expression of a default is its text, which {@code pg_get_expr} returns unchanged. */
+  private static Stream<Row> describeDefaults(Relation relation) {
+    return relation
+        .streamColumnIndexes()
+        .filter(index -> relation.findDefaultSql(index) != null)
+        .mapToObj(
+            index ->
+                new Row()
+                    .setValue("adrelid", relation.oid())
+                    .setValue("adnum", index + 1)
+                    .setValue("adbin", relation.findDefaultSql(index)));
   }
 
   private static Stream<Row> describeType(PgType type) {

@@ -3,6 +3,7 @@ package dev.cohash.sql.system;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,16 @@ public record Relation(
   /** Returns whether the search path finds this relation by its name alone. */
   public boolean isVisible() {
     return isTemporary() || SystemCatalog.SEARCH_PATH.contains(schemaName);
+  }
+
+  /** Omits the dropped columns. */
+  IntStream streamColumnIndexes() {
+    return IntStream.range(0, columns.size()).filter(index -> !columns.get(index).isDropped());
+  }
+
+  @Nullable String findDefaultSql(int columnIndex) {
+    Column.Default defaultValue = columns.get(columnIndex).defaultValue();
+    return defaultValue == null || kind.equals("i") ? null : defaultValue.expressionSql();
   }
 
   boolean isTemporary() {

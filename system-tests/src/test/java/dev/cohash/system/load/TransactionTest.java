@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the statements of one transaction see, count and keep, in a schema without cascades. */
@@ -237,6 +238,135 @@ class TransactionTest {
         connection,
         "DELETE FROM lines WHERE order_id > 1000; DELETE FROM orders WHERE order_id > 1000");
     assertThat(readRows("lines")).hasSize(3);
+  }
+
+  @Test
+  void updatesRowsInOrder() throws SQLException {
+    execute(connection, "BEGIN");
+    assertThat(countChangedRows("UPDATE stage SET note = note || id")).isEqualTo(2);
+    assertThat(countChangedRows("UPDATE stage s SET note = s.note || '+' WHERE note = 'old2'"))
+        .isEqualTo(1);
+    assertThat(
+            countChangedRows(
+                "UPDATE orders SET customer_id = 7 FROM lines WHERE lines.order_id = orders.order_id AND line_id < 200"))
+        .isEqualTo(1);
+    execute(connection, "COMMIT");
+    assertThat(readRows("stage")).containsExactly("1 old1", "2 old2+");
+    assertThat(readRows("lines JOIN orders USING (order_id)"))
+        .containsExactly("10 100 7", "10 101 7", "20 200 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "21000 | UPDATE orders SET customer_id = line_id - 99 FROM lines WHERE lines.order_id = orders.order_id AND line_id < 200",
+        "23503 | UPDATE orders SET customer_id = 99",
+        "0A000 | UPDATE orders SET order_id = 11",
+        "0A000 | UPDATE returns SET reason = NULL",
+        "42803 | UPDATE orders SET customer_id = max(customer_id)",
+        "42703 | UPDATE orders SET absent = 1",
+        "0A000 | ALTER TABLE orders DROP COLUMN customer_id",
+        "2BP01 | ALTER TABLE stage RENAME TO other",
+        "2BP01 | ALTER TABLE stage DROP note",
+        "42P07 | ALTER TABLE orders RENAME TO staged",
+        "42701 | ALTER TABLE orders RENAME customer_id TO order_id",
+        "2BP01 | DROP TABLE customers CASCADE",
+        "22012 | CREATE TABLE other AS SELECT 1 / (order_id - 10) FROM orders",
+        "23503 | CREATE TABLE other AS SELECT 99 AS order_id COLOCATE WITH orders (order_id)"
+      })
+  void rejectsAChangeAndKeepsEverything(String expectedState, String sql) throws SQLException {
+    assertSqlState(expectedState, () -> execute(connection, sql));
+    assertThat(readRows("orders")).containsExactly("10 1", "20 2");
+    assertThat(readRows("pg_tables")).hasSize(6);
+  }
+
+  @Test
+  void keepsADroppedTableUntilTheTransactionCommits() throws SQLException {
+    String replacement =
+        """
+        BEGIN; DROP TABLE stage CASCADE; CREATE TABLE stage (id integer PRIMARY KEY);
+        CREATE VIEW staged AS SELECT -id FROM stage; INSERT INTO stage VALUES (5), (%d)""";
+    execute(connection, replacement.formatted(6));
+    assertThat(readRows("staged")).containsExactly("-5", "-6");
+    execute(connection, "ROLLBACK");
+    assertSqlState("23505", () -> execute(connection, replacement.formatted(5) + "; COMMIT"));
+    assertThat(readRows("staged")).containsExactly("1 old", "2 old");
+    execute(connection, replacement.formatted(7) + "; COMMIT");
+    assertThat(readRows("staged")).containsExactly("-5", "-7");
+    assertThat(readRows("pg_tables")).hasSize(6);
+  }
+
+  @Test
+  void createsATableFromAnExactAnswer() throws SQLException {
+    String create =
+        "CREATE TABLE IF NOT EXISTS totals (order_id) AS SELECT order_id, count(*), avg(line_id), sum(line_id * 0.5) FROM lines GROUP BY 1";
+    assertThat(countChangedRows(create + " COLOCATE WITH orders (order_id)")).isEqualTo(2);
+    execute(
+        connection,
+        create
+            + "; CREATE TABLE copied AS SELECT * FROM totals DISTRIBUTED REPLICATED; CREATE TABLE spread AS TABLE totals");
+    for (String tableName : List.of("totals", "copied", "spread")) {
+      assertThat(readRows(tableName))
+          .containsExactly("10 2 100.5000000000000000 100.5", "20 1 200.0000000000000000 100.0");
+      assertThat(
+              queryColumn(
+                  connection, "SELECT sum(avg * sum) FROM %s WHERE avg > 150".formatted(tableName)))
+          .containsExactly("20000.00000000000000000");
+    }
+    execute(connection, "SET cohash.answer_mode = best_effort; SET cohash.sample_percent = 20");
+    assertThat(countChangedRows("CREATE TABLE everyone AS SELECT * FROM customers")).isEqualTo(20);
+  }
+
+  @Test
+  void renamesAndDropsTablesAndColumns() throws SQLException, IOException {
+    execute(
+        connection,
+        """
+        CREATE TABLE prices (note text NOT NULL, id integer PRIMARY KEY, price integer, final_id integer REFERENCES final);
+        INSERT INTO prices VALUES ('secret', 1, 10, NULL);
+        ALTER TABLE prices DROP COLUMN note; ALTER TABLE prices DROP IF EXISTS note; ALTER TABLE prices DROP final_id;
+        ALTER TABLE prices RENAME price TO amount; ALTER TABLE prices RENAME TO offers;
+        ALTER TABLE IF EXISTS prices RENAME TO absent""");
+    assertSqlState("42P01", () -> readRows("prices"));
+    assertSqlState("42703", () -> execute(connection, "SELECT note FROM offers"));
+    execute(connection, "INSERT INTO offers VALUES (2, 20); UPDATE offers SET amount = amount + 1");
+    copyIn(connection, "COPY offers FROM STDIN (FORMAT csv, ON_CONFLICT update)", "3,30\n");
+    execute(
+        connection,
+        "ALTER TABLE offers ADD note text; CREATE VIEW offered AS SELECT * FROM offers");
+    assertThat(readRows("offered")).containsExactly("1 11 null", "2 21 null", "3 30 null");
+    assertThat(
+            queryColumn(
+                connection,
+                "SELECT column_name FROM information_schema.columns WHERE table_name = 'offers' ORDER BY ordinal_position"))
+        .containsExactly("id", "amount", "note");
+  }
+
+  @Test
+  void fillsOmittedColumnsWithTheirDefaults() throws SQLException, IOException {
+    execute(
+        connection,
+        "CREATE TABLE offers (id integer PRIMARY KEY, status text DEFAULT 'op' || 'en' NOT NULL, rank integer DEFAULT -1, created timestamptz NOT NULL DEFAULT now())");
+    for (int sendCount = 0; sendCount < 2; sendCount++) {
+      execute(
+          connection,
+          "BEGIN; SET LOCAL cohash.batch_id = 'defaults'; INSERT INTO offers VALUES (1, 'sold', NULL), (2, DEFAULT, 2)");
+      copyIn(connection, "COPY offers (id) FROM STDIN", "3\n");
+      execute(connection, "COMMIT");
+    }
+    execute(
+        connection,
+        """
+        ALTER TABLE offers ALTER status SET DEFAULT 'new'; ALTER TABLE offers ALTER COLUMN rank DROP DEFAULT;
+        INSERT INTO offers (id) VALUES (3), (4) ON CONFLICT (id) DO UPDATE SET status = excluded.status || '!';
+        UPDATE offers SET status = DEFAULT WHERE id = 1""");
+    assertThat(readRows("(SELECT id, status, rank FROM offers WHERE created <= now())"))
+        .containsExactly("1 new null", "2 open 2", "3 new! -1", "4 new null");
+    assertThat(
+            queryColumn(
+                connection, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef ORDER BY adnum"))
+        .containsExactly("'new'", "now()");
   }
 
   private int countChangedRows(String sql) throws SQLException {

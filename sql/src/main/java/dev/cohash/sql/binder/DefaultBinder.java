@@ -1,0 +1,84 @@
+package dev.cohash.sql.binder;
+
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Subquery;
+import dev.cohash.common.format.InputSettings;
+import dev.cohash.common.load.ColumnDefaults;
+import dev.cohash.engine.expression.ConstantEvaluator;
+import dev.cohash.sql.ParsedStatement;
+import dev.cohash.sql.SqlParser;
+import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.type.Coercer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the default values of columns. They are constant within a transaction. */
+record DefaultBinder(StatementContext context) {
+  /** Returns {@code column} with the default {@code expressionSql}, after checking that. */
+  Column defineDefault(Column column, @Nullable String expressionSql) {
+    if (expressionSql == null) {
+      return column.withDefault(null);
+    }
+    InputSettings settings = context.getFunctionContext().session().getInputSettings();
+    Column defined =
+        column.withDefault(
+            new Column.Default(expressionSql, settings.timeZone().getId(), settings.dateOrder()));
+    Expression _ = bindDefault(defined);
+    return defined;
+  }
+
+  /** Returns the value that {@code column} has in a row that omits it. */
+  Expression bindDefault(Column column) {
+    Column.Default definition = column.defaultValue();
+    if (definition == null) {
+      return Expressions.createNull(column.type());
+    }
+    ParsedStatement statement =
+        SqlParser.parseStatements("VALUES (%s)".formatted(definition.expressionSql())).getFirst();
+    if (statement.parameterCount() > 0) {
+      throw createUnsupportedError(
+          "a parameter in a DEFAULT expression", "Write the value in the statement.");
+    }
+    ParsedExpression parsed =
+        ((ParsedQuery.Values) ((Command.Query) statement.command()).query().body())
+            .rows()
+            .getFirst()
+            .getFirst();
+    ExpressionBinder binder =
+        new ExpressionBinder(
+            context, Scope.createRoot(null).enterQuery(Namespace.EMPTY, Clause.DEFAULT, null));
+    Coercer coercer = context.getCoercer();
+    Expression value =
+        coercer.applyInputSettings(
+            definition.getInputSettings(),
+            () -> coercer.assignValue(binder.bindExpression(parsed), column));
+    if (Expressions.containsMatch(value, Subquery.class::isInstance)) {
+      throw createUnsupportedError(
+          "a subquery in a DEFAULT expression", "Give the value in INSERT.");
+    }
+    return value;
+  }
+
+  ColumnDefaults evaluateOmittedColumns(Table table, List<Integer> givenIndexes) {
+    Map<Integer, Object> values = new HashMap<>();
+    for (int index : table.listColumnIndexes()) {
+      Column column = table.columns().get(index);
+      if (column.defaultValue() != null && !givenIndexes.contains(index)) {
+        Object value = ConstantEvaluator.evaluateConstant(bindDefault(column));
+        if (value != null) {
+          values.put(index, value);
+        }
+      }
+    }
+    return new ColumnDefaults(values);
+  }
+}

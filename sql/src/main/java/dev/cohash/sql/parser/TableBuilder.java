@@ -1,0 +1,150 @@
+package dev.cohash.sql.parser;
+
+import static dev.cohash.sql.parser.Tokens.readName;
+import static dev.cohash.sql.parser.Tokens.readNames;
+import static dev.cohash.sql.parser.Tokens.readQualifiedName;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.base.Ascii;
+import dev.cohash.common.catalog.DeleteAction;
+import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.ParsedQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the syntax trees of CREATE TABLE and ALTER TABLE. */
+final class TableBuilder {
+  private TableBuilder() {}
+
+  static Command.CreateTable buildCreateTable(SqlGrammar.CreateTableContext create) {
+    List<Command.ColumnDefinition> columns = new ArrayList<>();
+    List<Command.Constraint> constraints = new ArrayList<>();
+    for (SqlGrammar.TableElementContext element : create.tableElement()) {
+      SqlGrammar.TableConstraintContext constraint = element.tableConstraint();
+      if (constraint == null) {
+        columns.add(buildColumn(element.columnDefinition(), constraints));
+      } else {
+        constraints.add(buildConstraint(readNames(constraint.nameList()), constraint.reference()));
+      }
+    }
+    return new Command.CreateTable(
+        readQualifiedName(create.qualifiedName()),
+        create.EXISTS() != null,
+        columns,
+        constraints,
+        buildDistribution(create.distribution()));
+  }
+
+  static Command buildCreateTableAs(SqlGrammar.CreateTableAsContext create, ParsedQuery query) {
+    return new Command.CreateTableAs(
+        new Command.CreateTable(
+            readQualifiedName(create.qualifiedName()),
+            create.EXISTS() != null,
+            List.of(),
+            List.of(),
+            buildDistribution(create.distribution())),
+        create.temporary() != null,
+        readNames(create.nameList()),
+        query);
+  }
+
+  static Command buildAlterTable(SqlGrammar.AlterTableContext alter) {
+    Command.Alteration alteration =
+        switch (alter.alteration()) {
+          case SqlGrammar.AddColumnContext add -> buildAddColumn(add);
+          case SqlGrammar.DropColumnContext drop ->
+              new Command.DropColumn(readName(drop.name()), drop.EXISTS() != null);
+          case SqlGrammar.SetDefaultContext set ->
+              new Command.SetDefault(readName(set.name()), readDefault(set.operand()));
+          case SqlGrammar.RenameTableContext rename ->
+              new Command.RenameTable(readName(rename.name()));
+          case SqlGrammar.RenameColumnContext rename ->
+              new Command.RenameColumn(readName(rename.name(0)), readName(rename.name(1)));
+          default ->
+              throw new IllegalArgumentException("unhandled " + alter.alteration().getClass());
+        };
+    return new Command.AlterTable(
+        readQualifiedName(alter.qualifiedName()), alter.EXISTS() != null, alteration);
+  }
+
+  private static Command.@Nullable DistributionClause buildDistribution(
+      SqlGrammar.@Nullable DistributionContext clause) {
+    if (clause == null) {
+      return null;
+    }
+    return switch (clause.getChild(TerminalNode.class, 1).getSymbol().getType()) {
+      case SqlLexer.REPLICATED -> new Command.Replicated();
+      case SqlLexer.BY ->
+          new Command.DistributedBy(
+              readNames(clause.nameList()),
+              clause.name() == null
+                  ? Map.of()
+                  : Map.of(
+                      readName(clause.name()),
+                      CommandBuilder.readOptionValue(clause.optionValue())));
+      default ->
+          new Command.ColocateWith(
+              new Command.References(
+                  readNames(clause.nameList()),
+                  readQualifiedName(clause.qualifiedName()),
+                  List.of(),
+                  readDeleteAction(clause.onDelete())));
+    };
+  }
+
+  private static Command.Alteration buildAddColumn(SqlGrammar.AddColumnContext add) {
+    List<Command.Constraint> constraints = new ArrayList<>();
+    Command.ColumnDefinition column = buildColumn(add.columnDefinition(), constraints);
+    if (!constraints.isEmpty()) {
+      throw createUnsupportedError("adding a key column", "Keys are declared by CREATE TABLE.");
+    }
+    return new Command.AddColumn(column, add.EXISTS() != null);
+  }
+
+  /** Returns null for the default NULL, which every column has. */
+  private static @Nullable String readDefault(SqlGrammar.@Nullable OperandContext value) {
+    return value == null || Ascii.equalsIgnoreCase(value.getText(), "null")
+        ? null
+        : Tokens.getSourceText(value);
+  }
+
+  /** Returns the column, and adds its key constraints to {@code constraints}. */
+  private static Command.ColumnDefinition buildColumn(
+      SqlGrammar.ColumnDefinitionContext column, List<Command.Constraint> constraints) {
+    String name = readName(column.name(0));
+    boolean notNull = false;
+    String defaultSql = null;
+    for (SqlGrammar.ColumnConstraintContext constraint : column.columnConstraint()) {
+      notNull |= constraint.NOT() != null;
+      if (constraint.DEFAULT() != null) {
+        defaultSql = readDefault(constraint.operand());
+      } else if (constraint.NULL() == null) {
+        constraints.add(buildConstraint(List.of(name), constraint.reference()));
+      }
+    }
+    return new Command.ColumnDefinition(
+        name, Tokens.readTypeName(column.typeName()), notNull, defaultSql);
+  }
+
+  private static Command.Constraint buildConstraint(
+      List<String> columnNames, SqlGrammar.@Nullable ReferenceContext reference) {
+    return reference == null
+        ? new Command.PrimaryKey(columnNames)
+        : new Command.References(
+            columnNames,
+            readQualifiedName(reference.qualifiedName()),
+            readNames(reference.nameList()),
+            readDeleteAction(reference.onDelete()));
+  }
+
+  private static @Nullable DeleteAction readDeleteAction(
+      SqlGrammar.@Nullable OnDeleteContext clause) {
+    if (clause == null) {
+      return null;
+    }
+    return clause.CASCADE() == null ? DeleteAction.RESTRICT : DeleteAction.CASCADE;
+  }
+}
