@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.ManifestTotals;
@@ -22,11 +23,18 @@ final class HeavyKeyDetector {
   private static final long MIN_THRESHOLD = 500;
   private static final double THRESHOLD_TO_MEAN_PARTITION_RATIO = 0.5;
 
+  /**
+   * A key with fewer rows burdens no bucket, however small the others are. Without this limit,
+   * young tables would spend their split keys, which are permanent, on ordinary customers.
+   */
+  private static final long MIN_BUCKET_THRESHOLD = 1 << 15;
+
   /** How many keys one batch may count the stored rows of. */
   private static final int MAX_LOOKUP_COUNT = 16;
 
-  private static final int MIN_BUCKET_COUNT = 1 << 16;
-  private static final int BUCKETS_PER_PARTITION = 16;
+  private static final int MIN_SLOT_COUNT = 1 << 16;
+  private static final int MAX_SLOT_COUNT = 1 << 20;
+  private static final int SLOTS_PER_THRESHOLD = 8;
 
   /** {@code rowCount} is a lower bound of the key's rows in the batch. */
   private record Candidate(Object key, long rowCount, int homePartition) {}
@@ -42,6 +50,7 @@ final class HeavyKeyDetector {
   private final long minBatchRowCount;
 
   private final long batchRowCount;
+  private final int slotCount;
 
   /** {@code chunks} are the rows of one table whose {@code keyColumns} reference {@code root}. */
   HeavyKeyDetector(
@@ -62,16 +71,35 @@ final class HeavyKeyDetector {
     int partitionCount = state.catalog().partitionCount();
     threshold =
         Objects.requireNonNullElse(
-            root.splitThreshold(),
-            rowCount < MIN_TABLE_ROW_COUNT
-                ? Table.SPLITTING_DISABLED
-                : Math.max(
-                    MIN_THRESHOLD,
-                    (long) (THRESHOLD_TO_MEAN_PARTITION_RATIO * rowCount / partitionCount)));
+            root.splitThreshold(), computeThreshold((long) rowCount, partitionCount));
+    slotCount =
+        (int)
+            Math.min(
+                64 * batchRowCount,
+                Math.clamp(
+                    (long) (SLOTS_PER_THRESHOLD * rowCount / threshold),
+                    MIN_SLOT_COUNT,
+                    MAX_SLOT_COUNT));
     long maxStoredCount =
         IntStream.range(0, partitionCount).mapToLong(this::getMaxStoredCount).max().orElseThrow();
     long proportionalCount = (long) (threshold * (batchRowCount / rowCount) / 2);
     minBatchRowCount = Math.max(Math.max(1, proportionalCount), threshold - maxStoredCount);
+  }
+
+  /**
+   * Returns the rows at which a key is split in a child table of {@code rowCount} rows: half of a
+   * small partition's mean, or the mean of a large partition's bucket. It never falls as rows
+   * arrive.
+   */
+  static long computeThreshold(long rowCount, int partitionCount) {
+    if (rowCount < MIN_TABLE_ROW_COUNT) {
+      return Table.SPLITTING_DISABLED;
+    }
+    long partitionThreshold =
+        (long) (THRESHOLD_TO_MEAN_PARTITION_RATIO * rowCount / partitionCount);
+    long bucketThreshold =
+        Math.max(MIN_BUCKET_THRESHOLD, rowCount / partitionCount / Buckets.COUNT);
+    return Math.clamp(partitionThreshold, MIN_THRESHOLD, bucketThreshold);
   }
 
   /**
@@ -110,19 +138,14 @@ final class HeavyKeyDetector {
 
   /**
    * Returns the most frequent keys in descending order, from a Boyer-Moore majority vote in each of
-   * many hash buckets. A bucket's share of the batch is far below that of a heavy key.
+   * many hash slots. A slot's share of the batch is far below that of a heavy key.
    */
   private List<Candidate> findCandidates(Set<Object> splitKeys, int maxKeyCount) {
     int partitionCount = state.catalog().partitionCount();
-    int bucketCount =
-        (int)
-            Math.min(
-                64 * batchRowCount,
-                Math.max(MIN_BUCKET_COUNT, (long) BUCKETS_PER_PARTITION * partitionCount));
-    long[] hashes = new long[bucketCount];
-    long[] votes = new long[bucketCount];
-    int[] chunkIndexes = new int[bucketCount];
-    int[] rowIndexes = new int[bucketCount];
+    long[] hashes = new long[slotCount];
+    long[] votes = new long[slotCount];
+    int[] chunkIndexes = new int[slotCount];
+    int[] rowIndexes = new int[slotCount];
     for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
       context.checkCancellation();
       Batch keys = readKeys(chunkIndex);
@@ -132,30 +155,30 @@ final class HeavyKeyDetector {
             || (!splitKeys.isEmpty() && splitKeys.contains(keys.getValue(rowIndex, 0)))) {
           continue;
         }
-        int bucket = (int) Math.unsignedMultiplyHigh(rowHashes[rowIndex], bucketCount);
-        if (votes[bucket] == 0) {
-          hashes[bucket] = rowHashes[rowIndex];
-          chunkIndexes[bucket] = chunkIndex;
-          rowIndexes[bucket] = rowIndex;
+        int slot = (int) Math.unsignedMultiplyHigh(rowHashes[rowIndex], slotCount);
+        if (votes[slot] == 0) {
+          hashes[slot] = rowHashes[rowIndex];
+          chunkIndexes[slot] = chunkIndex;
+          rowIndexes[slot] = rowIndex;
         }
-        votes[bucket] += hashes[bucket] == rowHashes[rowIndex] ? 1 : -1;
+        votes[slot] += hashes[slot] == rowHashes[rowIndex] ? 1 : -1;
       }
     }
     Map<Integer, Batch> keysByChunk = new HashMap<>();
-    return IntStream.range(0, bucketCount)
-        .filter(bucket -> votes[bucket] >= minBatchRowCount)
+    return IntStream.range(0, slotCount)
+        .filter(slot -> votes[slot] >= minBatchRowCount)
         .boxed()
-        .sorted(Comparator.comparingLong(bucket -> -votes[bucket]))
+        .sorted(Comparator.comparingLong(slot -> -votes[slot]))
         .limit(maxKeyCount)
         .map(
-            bucket -> {
+            slot -> {
               Batch key =
                   keysByChunk
-                      .computeIfAbsent(chunkIndexes[bucket], this::readKeys)
-                      .selectRows(new int[] {rowIndexes[bucket]});
+                      .computeIfAbsent(chunkIndexes[slot], this::readKeys)
+                      .selectRows(new int[] {rowIndexes[slot]});
               return new Candidate(
                   Objects.requireNonNull(key.getValue(0, 0)),
-                  votes[bucket],
+                  votes[slot],
                   PartitionHash.computePartitions(key, partitionCount)[0]);
             })
         .toList();
