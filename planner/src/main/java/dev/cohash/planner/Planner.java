@@ -36,7 +36,7 @@ public final class Planner {
   /** These rules choose the same plan whether or not keys are split. */
   private static final List<Rule> LOGICAL_RULES =
       List.of(
-          (plan, _) -> OrderInheritance.inheritOrders(plan),
+          OrderInheritance::inheritOrders,
           SubqueryRewriter::rewriteSubqueries,
           RepeatedSubplans::addBarriers,
           ColumnPruner::pruneColumns,

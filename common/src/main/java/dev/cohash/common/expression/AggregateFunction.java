@@ -18,8 +18,8 @@ public enum AggregateFunction {
   /** The value of the group's only row; SQLSTATE 21000 if it has several. */
   SINGLE_VALUE,
   /**
-   * (value, constant fraction[, bigint weight]), in ascending order of value. A row counts as
-   * {@code weight} rows.
+   * (value, constant fraction[, bigint weight]), in ascending order of value, or in descending
+   * order if the fraction has a negative sign (-0 included). A row counts as {@code weight} rows.
    */
   PERCENTILE_CONT,
   PERCENTILE_DISC,

@@ -88,6 +88,16 @@ public enum ScalarFunction {
   POWER,
   /** (float) -> float. */
   CBRT,
+  /**
+   * (double precision) -> the numeric with exactly its value, or 0 if it is not finite. A SUM of
+   * this call, or of the product of two, does not convert each row.
+   */
+  EXACT_NUMERIC,
+  /**
+   * (key, distance, fallback), all double precision: the bound of a RANGE frame. It is the sum of
+   * the first two, which overflows to infinity, or the fallback if they are opposite infinities.
+   */
+  FRAME_BOUND,
   /** (value, low, high, int count) -> integer; the first three are all numeric or all float. */
   WIDTH_BUCKET,
 
@@ -185,6 +195,8 @@ public enum ScalarFunction {
   ARRAY_LENGTH,
   /** (array) -> integer. */
   CARDINALITY,
+  /** (float[]) -> the sum of the elements that are not NULL, added from first to last. */
+  ARRAY_SUM,
   /** (array, array) -> array; ignores a NULL argument. */
   ARRAY_CONCAT,
   /** (array, element) -> the array without the elements that are not distinct from it. */

@@ -112,7 +112,7 @@ final class DateTimeParser {
     }
     LocalDateTime timestamp = date.atStartOfDay().plus(getMicrosOfDay(fields), ChronoUnit.MICROS);
     String zoneName = fields.group("zone");
-    ZoneId zone = zoneName == null ? sessionZone : parseZone(zoneName);
+    ZoneId zone = zoneName == null ? sessionZone : parseZone(zoneName, timestamp);
     return switch (type.kind()) {
       case DATE -> date;
       case TIMESTAMP -> timestamp;
@@ -120,9 +120,9 @@ final class DateTimeParser {
     };
   }
 
-  private ZoneId parseZone(String name) {
+  private ZoneId parseZone(String name, LocalDateTime localTime) {
     try {
-      return TimeZones.parseTimestampSuffix(name);
+      return TimeZones.parseTimestampSuffix(name, localTime);
     } catch (SqlException exception) {
       throw name.contains("/") ? exception : TextFormat.createSyntaxError(type, text);
     }

@@ -7,6 +7,8 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -115,6 +117,16 @@ final class NumberText {
     BigDecimal decimal =
         new BigDecimal(isReal ? Float.toString((float) magnitude) : Double.toString(magnitude))
             .stripTrailingZeros();
+    double spacing = isReal ? Math.ulp((float) magnitude) : Math.ulp(magnitude);
+    if (spacing > 1) {
+      // Java's text may lie exactly between two values; PostgreSQL then writes more digits.
+      BigDecimal exact = new BigDecimal(magnitude);
+      for (int digits = decimal.precision() + 1;
+          decimal.subtract(exact).abs().compareTo(new BigDecimal(spacing / 2)) >= 0;
+          digits++) {
+        decimal = exact.round(new MathContext(digits, RoundingMode.HALF_EVEN)).stripTrailingZeros();
+      }
+    }
     int exponent = decimal.precision() - decimal.scale() - 1;
     if (exponent >= MIN_POSITIONAL_EXPONENT && exponent < (isReal ? REAL_DIGITS : DOUBLE_DIGITS)) {
       return sign + decimal.toPlainString();

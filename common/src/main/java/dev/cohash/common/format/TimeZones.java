@@ -27,11 +27,13 @@ public final class TimeZones {
           .withKeyValueSeparator('=')
           .split(
               "z=Z est=-5 edt=-4 cst=-6 cdt=-5 mst=-7 mdt=-6 pst=-8 pdt=-7 akst=-9 akdt=-8 hst=-10"
-                  + " wet=Z bst=+1 cet=+1 cest=+2 met=+1 mest=+2 eet=+2 eest=+3 msk=+3 jst=+9 kst=+9 aest=+10"
+                  + " wet=Z bst=+1 cet=+1 cest=+2 met=+1 mest=+2 eet=+2 eest=+3 jst=+9 kst=+9 aest=+10"
                   + " aedt=+11 nzst=+12 nzdt=+13");
   private static final Map<String, String> REGIONS_BY_LOWER_CASE_NAME =
       ZoneId.getAvailableZoneIds().stream()
           .collect(toUnmodifiableMap(id -> id.toLowerCase(Locale.ROOT), id -> id));
+
+  private static final ZoneId MOSCOW = ZoneId.of("Europe/Moscow");
 
   private TimeZones() {}
 
@@ -45,7 +47,35 @@ public final class TimeZones {
    * counts west of Greenwich, as in POSIX.
    */
   public static ZoneId parseZone(String name) {
+    if (isMoscowAbbreviation(name)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "time zone MSK, whose offset has changed, is not supported here",
+          "Use Europe/Moscow.");
+    }
     return parseZone(name, POSIX_OFFSET, -1);
+  }
+
+  /** As {@link #parseZone}, with the meaning that an abbreviation had at {@code localTime}. */
+  public static ZoneId parseZoneAt(String name, LocalDateTime localTime) {
+    return isMoscowAbbreviation(name)
+        ? findMoscowOffset(toInstant(localTime, MOSCOW))
+        : parseZone(name);
+  }
+
+  /** As {@link #parseZone}, with the meaning that an abbreviation had at {@code instant}. */
+  public static ZoneId parseZoneAt(String name, Instant instant) {
+    return isMoscowAbbreviation(name) ? findMoscowOffset(instant) : parseZone(name);
+  }
+
+  private static boolean isMoscowAbbreviation(String name) {
+    return name.strip().equalsIgnoreCase("msk");
+  }
+
+  /** MSK is Moscow's standard time, except where that was behind UTC+3 and had another name. */
+  private static ZoneOffset findMoscowOffset(Instant instant) {
+    ZoneOffset standard = MOSCOW.getRules().getStandardOffset(instant);
+    return ZoneOffset.ofTotalSeconds(Math.max(standard.getTotalSeconds(), 3 * 3600));
   }
 
   /**
@@ -83,8 +113,10 @@ public final class TimeZones {
   }
 
   /** Parses the zone at the end of a timestamp, in which a bare offset counts east. */
-  public static ZoneId parseTimestampSuffix(String name) {
-    return Character.isLetter(name.charAt(0)) ? parseZone(name) : parseZone(name, ISO_OFFSET, 1);
+  public static ZoneId parseTimestampSuffix(String name, LocalDateTime localTime) {
+    return Character.isLetter(name.charAt(0))
+        ? parseZoneAt(name, localTime)
+        : parseZone(name, ISO_OFFSET, 1);
   }
 
   private static ZoneId parseZone(String name, Pattern offsetPattern, int positiveDirection) {

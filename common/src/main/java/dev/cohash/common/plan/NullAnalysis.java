@@ -38,6 +38,7 @@ public final class NullAnalysis {
           ScalarFunction.ROUND,
           ScalarFunction.TRUNC,
           ScalarFunction.SQRT,
+          ScalarFunction.EXACT_NUMERIC,
           ScalarFunction.LIKE,
           ScalarFunction.ILIKE,
           ScalarFunction.LENGTH,

@@ -10,6 +10,7 @@ import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Representations;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
@@ -259,7 +260,9 @@ public final class PropertyDeriver {
       if (!properties.isNullable(expression)) {
         properties.nonNullVariables.add(output);
       }
-      properties.addDependency(Expressions.getVariables(expression), List.of(output));
+      if (Representations.preservesEquality(expression)) {
+        properties.addDependency(Expressions.getVariables(expression), List.of(output));
+      }
       if (expression instanceof Call call && call.function() == ScalarFunction.COALESCE) {
         addCoalescedPartitionKey(properties, call.arguments(), output);
       }

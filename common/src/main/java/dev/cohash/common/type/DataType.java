@@ -59,6 +59,16 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     };
   }
 
+  /**
+   * Returns whether equal values are identical. They are not for 0 and -0, 1.0 and 1.00, or 1 month
+   * and 30 days, so one such value must not stand in for an equal one.
+   */
+  public boolean hasIdenticalEquals() {
+    return elementType == null
+        ? hasLongEncoding() || kind.isText()
+        : elementType.hasIdenticalEquals();
+  }
+
   /** The generated method calls through method handles, which C1 does not inline. */
   @Override
   public boolean equals(@Nullable Object other) {

@@ -103,7 +103,8 @@ final class SessionSettings {
     if (value != null && !local) {
       checkSessionScope(setting);
     }
-    Optional<String> normalized = Optional.ofNullable(value).map(setting::normalizeValue);
+    Optional<String> normalized =
+        Optional.ofNullable(value).map(text -> normalizeValue(setting, text));
     localValues.remove(setting);
     (local || setting == Setting.TRANSACTION_READ_ONLY ? localValues : uncommittedValues)
         .put(setting, normalized);
@@ -225,7 +226,13 @@ final class SessionSettings {
   private void setStartupValue(String name, String value) {
     Setting setting = Setting.parseName(name);
     checkSessionScope(setting);
-    startupValues.put(setting, setting.normalizeValue(value));
+    startupValues.put(setting, normalizeValue(setting, value));
+  }
+
+  /** A DateStyle that names no field order, such as the ISO that drivers send, keeps the order. */
+  private String normalizeValue(Setting setting, String value) {
+    boolean keepsOrder = setting == Setting.DATE_STYLE && value.strip().equalsIgnoreCase("ISO");
+    return keepsOrder ? getValue(setting) : setting.normalizeValue(value);
   }
 
   /** A batch id that outlived its transaction would make the next batch fail or vanish. */

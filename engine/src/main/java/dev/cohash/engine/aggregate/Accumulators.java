@@ -23,7 +23,8 @@ final class Accumulators {
 
   /** Returns what the accumulator of {@code call} reads: the arguments, then the sort keys. */
   static List<Expression> getInputs(AggregateCall call) {
-    List<Expression> inputs = new ArrayList<>(call.arguments());
+    List<Expression> factors = ExactFloatSumAccumulator.findFactors(call);
+    List<Expression> inputs = new ArrayList<>(factors.isEmpty() ? call.arguments() : factors);
     inputs.addAll(Plans.getSortVariables(call.orderBy()));
     return inputs;
   }
@@ -41,8 +42,10 @@ final class Accumulators {
           case SUM ->
               outputType.kind().isFloatingPoint()
                   ? new FloatSumAccumulator(outputType, limits)
-                  : new ExactSumAccumulator(inputTypes.getFirst(), outputType, limits);
-          case REPRODUCIBLE_SUM -> new ReproducibleSumAccumulator(outputType, limits);
+                  : inputTypes.getFirst().kind().isFloatingPoint()
+                      ? new ExactFloatSumAccumulator(outputType, inputTypes.size(), limits)
+                      : new ExactSumAccumulator(inputTypes.getFirst(), outputType, limits);
+          case REPRODUCIBLE_SUM -> new ExactFloatSumAccumulator(outputType, 1, limits);
           case MIN -> new ExtremeAccumulator(outputType, false, limits);
           case MAX -> new ExtremeAccumulator(outputType, true, limits);
           case ANY_VALUE, SINGLE_VALUE, PERCENTILE_CONT, PERCENTILE_DISC, ARRAY_AGG ->

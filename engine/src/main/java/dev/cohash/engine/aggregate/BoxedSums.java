@@ -5,6 +5,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.engine.expression.scalar.DateTimeArithmetic;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -18,18 +19,14 @@ public final class BoxedSums {
       return left == null ? right : left;
     }
     return switch (left) {
-      case Double value -> value + (Double) right;
-      case Interval value -> addIntervals(value, (Interval) right);
+      case Interval value -> DateTimeArithmetic.addIntervals(value, (Interval) right);
       default -> toNumeric(left).add(toNumeric(right));
     };
   }
 
   /** Converts a result of {@link #addValues} to the boxed class of {@code type}. */
   public static @Nullable Object convertSum(@Nullable Object sum, DataType type) {
-    if (sum instanceof Double value) {
-      return type.kind() == TypeKind.REAL ? (double) value.floatValue() : value;
-    }
-    if (sum == null || sum instanceof Interval) {
+    if (sum == null || sum instanceof Double || sum instanceof Interval) {
       return sum;
     }
     BigDecimal numeric = toNumeric(sum);
@@ -46,17 +43,5 @@ public final class BoxedSums {
 
   private static BigDecimal toNumeric(Object value) {
     return value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) value;
-  }
-
-  private static Interval addIntervals(Interval left, Interval right) {
-    try {
-      return new Interval(
-          Math.addExact(left.months(), right.months()),
-          Math.addExact(left.days(), right.days()),
-          Math.addExact(left.micros(), right.micros()));
-    } catch (ArithmeticException e) {
-      throw new SqlException(
-          SqlState.DATETIME_FIELD_OVERFLOW, "sum of intervals is out of range", null, e);
-    }
   }
 }

@@ -47,7 +47,7 @@ final class ExtremeAccumulator implements Accumulator {
       case LongVector longs -> addLongs(rows, longs);
       case DoubleVector doubles -> {
         encodedDoubles = limits.growArray(encodedDoubles, rows.rowCount());
-        addLongs(rows, LongValues.encodeDoubles(doubles, rows.rowCount(), encodedDoubles));
+        addLongs(rows, LongValues.encodeSignedDoubles(doubles, rows.rowCount(), encodedDoubles));
       }
       case TextVector _, ObjectVector _ -> {
         boxedExtremes.addRows(rows, input, type);

@@ -7,6 +7,7 @@ import dev.cohash.engine.column.ColumnAppender;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatherBuffer;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.group.GroupRuns;
 
 /**
  * ANY_VALUE without a filter. Groups are numbered in order of first appearance, so the first row of
@@ -25,17 +26,6 @@ final class FirstValueAccumulator implements Accumulator {
     values = new ColumnAppender(type, limits);
   }
 
-  /** Selects the first row of each group from {@code firstGroup} on, and returns their count. */
-  static int selectFirstRows(GroupedRows rows, int firstGroup, int[] selection) {
-    int[] groups = rows.getGroups();
-    int selectedCount = 0;
-    for (int row = 0; row < rows.rowCount(); row++) {
-      selection[selectedCount] = row;
-      selectedCount += groups[row] == firstGroup + selectedCount ? 1 : 0;
-    }
-    return selectedCount;
-  }
-
   @Override
   public void addRows(GroupedRows rows, ColumnSource arguments) {
     int newGroupCount = rows.groupCount() - values.getRowCount();
@@ -43,7 +33,7 @@ final class FirstValueAccumulator implements Accumulator {
       values.appendRows(arguments.getColumn(0), newGroupCount);
     } else if (newGroupCount > 0) {
       firstRows = limits.growArray(firstRows, rows.rowCount());
-      selectFirstRows(rows, values.getRowCount(), firstRows);
+      GroupRuns.selectFirstRows(rows.getGroups(), rows.rowCount(), values.getRowCount(), firstRows);
       values.appendRows(
           buffer.gatherRows(arguments.getColumn(0), firstRows, newGroupCount), newGroupCount);
     }

@@ -1,23 +1,31 @@
 package dev.cohash.engine.aggregate;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.ColumnSource;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** SUM of floating-point values, accumulated in double precision. */
 final class FloatSumAccumulator implements Accumulator {
-  private final boolean isReal;
+  private final DataType outputType;
   private final ExecutionLimits limits;
   private final EmptyGroups emptyGroups;
+
+  /** The groups with an input that is NaN or infinite. In any other, such a sum is an overflow. */
+  private final BitSet nonFiniteGroups = new BitSet();
+
   private double[] sums = {};
 
   FloatSumAccumulator(DataType outputType, ExecutionLimits limits) {
     this.limits = limits;
-    isReal = outputType.kind() == TypeKind.REAL;
+    this.outputType = outputType;
     emptyGroups = new EmptyGroups(limits);
   }
 
@@ -31,6 +39,13 @@ final class FloatSumAccumulator implements Accumulator {
     boolean[] nulls = input.nulls();
     int[] groups = rows.getGroups();
     int rowCount = rows.rowCount();
+    if (LongValues.containsNonFinite(values, rowCount)) {
+      for (int row = 0; row < rowCount; row++) {
+        if (!Double.isFinite(values[row]) && !input.isNull(row)) {
+          nonFiniteGroups.set(groups[row]);
+        }
+      }
+    }
     if (nulls != null) {
       for (int row = 0; row < rowCount; row++) {
         output[groups[row]] += nulls[row] ? 0 : values[row];
@@ -51,8 +66,12 @@ final class FloatSumAccumulator implements Accumulator {
   @Override
   public Vector computeResults(int groupCount) {
     sums = limits.growArray(sums, groupCount);
-    for (int group = 0; isReal && group < groupCount; group++) {
-      sums[group] = (float) sums[group];
+    for (int group = 0; group < groupCount; group++) {
+      sums[group] = outputType.kind() == TypeKind.REAL ? (float) sums[group] : sums[group];
+      if (!Double.isFinite(sums[group]) && !nonFiniteGroups.get(group)) {
+        throw new SqlException(
+            SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "sum is out of range for type " + outputType);
+      }
     }
     return new DoubleVector(sums, emptyGroups.getNulls(groupCount));
   }
@@ -61,5 +80,6 @@ final class FloatSumAccumulator implements Accumulator {
   public void clearGroups(int groupCount) {
     Arrays.fill(sums, 0, Math.min(groupCount, sums.length), 0);
     emptyGroups.clearGroups();
+    nonFiniteGroups.clear();
   }
 }

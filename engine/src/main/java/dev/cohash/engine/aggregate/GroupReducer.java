@@ -1,12 +1,17 @@
 package dev.cohash.engine.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.type.Interval;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.expression.scalar.DateTimeArithmetic;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the aggregate functions that need all rows of a group, in order. */
@@ -63,8 +68,8 @@ final class GroupReducer {
     if (!(tuples.getValue(order[start], FRACTION_COLUMN) instanceof Number number)) {
       return null;
     }
-    double fraction = number.doubleValue();
-    if (!(fraction >= 0 && fraction <= 1)) {
+    double fraction = Math.abs(number.doubleValue());
+    if (!(fraction <= 1)) {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           "percentile value %s is not between 0 and 1".formatted(number));
@@ -76,13 +81,17 @@ final class GroupReducer {
     if (totalWeight == 0) {
       return null;
     }
+    long lastRank = totalWeight - 1;
+    boolean isDescending = Math.copySign(1, number.doubleValue()) < 0;
+    LongFunction<@Nullable Object> findRanked =
+        rank -> findValue(start, isDescending ? lastRank - rank : rank);
     if (!interpolates) {
-      return findValue(start, Math.max(0, (long) Math.ceil(fraction * (double) totalWeight) - 1));
+      return findRanked.apply(Math.max(0, (long) Math.ceil(fraction * (double) totalWeight) - 1));
     }
-    double rank = fraction * (double) (totalWeight - 1);
+    double rank = fraction * (double) lastRank;
     return interpolateValues(
-        findValue(start, (long) rank),
-        findValue(start, (long) Math.ceil(rank)),
+        requireNonNull(findRanked.apply((long) rank)),
+        requireNonNull(findRanked.apply((long) Math.ceil(rank))),
         rank - Math.floor(rank));
   }
 
@@ -107,17 +116,11 @@ final class GroupReducer {
     return getValue(position);
   }
 
-  private static Object interpolateValues(
-      @Nullable Object low, @Nullable Object high, double proportion) {
-    if (low instanceof Number lowNumber && high instanceof Number highNumber) {
-      double lowValue = lowNumber.doubleValue();
-      return proportion == 0
-          ? lowValue
-          : lowValue + proportion * (highNumber.doubleValue() - lowValue);
+  private static Object interpolateValues(Object first, Object second, double proportion) {
+    if (first instanceof Interval interval) {
+      return DateTimeArithmetic.interpolateIntervals(interval, (Interval) second, proportion);
     }
-    throw new SqlException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "percentile_cont is supported only for numbers",
-        "Use percentile_disc, or extract the epoch of an interval.");
+    double value = ((Number) first).doubleValue();
+    return proportion == 0 ? value : value + proportion * (((Number) second).doubleValue() - value);
   }
 }

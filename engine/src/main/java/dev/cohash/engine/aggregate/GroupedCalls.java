@@ -73,7 +73,8 @@ final class GroupedCalls {
       }
     }
     if (rows.groupCount() > groupCount && !firstRowCalls.isEmpty()) {
-      int selectedCount = FirstValueAccumulator.selectFirstRows(rows, groupCount, selection);
+      int selectedCount =
+          GroupRuns.selectFirstRows(rows.getGroups(), rows.rowCount(), groupCount, selection);
       if (selectedCount < rows.rowCount()) {
         input.retainRows(selection, selectedCount);
       }

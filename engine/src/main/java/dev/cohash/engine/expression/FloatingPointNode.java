@@ -5,12 +5,12 @@ import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.scalar.NumberFunctions;
 import org.jspecify.annotations.Nullable;
 
 /** Floating-point arithmetic and functions. Only non-finite results are checked for errors. */
 final class FloatingPointNode extends CallNode {
-  private static final long LOWEST_EXPONENT_BIT = 1L << 52;
 
   FloatingPointNode(NodeFactory factory, Call call) {
     super(factory, call);
@@ -30,7 +30,7 @@ final class FloatingPointNode extends CallNode {
       }
     }
     boolean[] nulls = buffers.mergeNulls(left.nulls(), right.nulls(), rowCount);
-    if (containsNonFinite(result, rowCount)) {
+    if (LongValues.containsNonFinite(result, rowCount)) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         if (!Double.isFinite(result[rowIndex]) && (nulls == null || !nulls[rowIndex])) {
           computeRow(rowIndex);
@@ -70,15 +70,5 @@ final class FloatingPointNode extends CallNode {
         }
       }
     }
-  }
-
-  /** Incrementing the exponent carries into the sign bit only if all of its bits are set. */
-  private static boolean containsNonFinite(double[] values, int rowCount) {
-    long carries = 0;
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      carries |=
-          (Double.doubleToRawLongBits(values[rowIndex]) & Long.MAX_VALUE) + LOWEST_EXPONENT_BIT;
-    }
-    return carries < 0;
   }
 }

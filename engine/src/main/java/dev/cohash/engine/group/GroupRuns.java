@@ -88,4 +88,14 @@ public final class GroupRuns {
       rowGroups[row] = group;
     }
   }
+
+  /** Selects the first row of each group from {@code firstGroup} on, and returns their count. */
+  public static int selectFirstRows(int[] groups, int rowCount, int firstGroup, int[] selection) {
+    int selectedCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      selection[selectedCount] = row;
+      selectedCount += groups[row] == firstGroup + selectedCount ? 1 : 0;
+    }
+    return selectedCount;
+  }
 }

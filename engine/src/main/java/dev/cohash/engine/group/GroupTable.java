@@ -24,6 +24,7 @@ public final class GroupTable {
   private final List<DataType> keyTypes;
   private final ExecutionLimits limits;
   private final KeyDictionary[] dictionaries;
+  private final FirstKeys firstKeys;
   private final PackedKeyIndex index;
   private final ChunkEncoder insertEncoder;
   private final GroupRuns insertedGroups = new GroupRuns();
@@ -50,7 +51,8 @@ public final class GroupTable {
         keyTypes.stream()
             .map(type -> new KeyDictionary(type, limits))
             .toArray(KeyDictionary[]::new);
-    index = new PackedKeyIndex(assignsIds, limits);
+    firstKeys = new FirstKeys(keyTypes, limits);
+    index = new PackedKeyIndex(assignsIds || firstKeys.hasColumns(), limits);
     layout = KeyLayout.createEmpty(keyTypes.size());
     insertEncoder = new ChunkEncoder(true);
     unpackedCodes = new long[keyTypes.size()][0];
@@ -68,6 +70,7 @@ public final class GroupTable {
   /** Removes all groups, in time proportional to their count. */
   public void clearGroups() {
     index.clearKeys();
+    firstKeys.clearGroups();
     for (KeyDictionary dictionary : dictionaries) {
       dictionary.releaseCodes();
     }
@@ -87,6 +90,7 @@ public final class GroupTable {
         || (outcome == SlotPacker.Outcome.MAY_HAVE_OUTLIERS
             && !SlotPacker.containsOutlier(slots, rowCount, index.getEmptySlot()))) {
       index.insertSlots(slots, rowCount, insertedGroups);
+      firstKeys.appendNewGroups(keys, rowCount, insertedGroups, getGroupCount());
       return insertedGroups;
     }
     LongVector[] codes = insertEncoder.encodeKeys(keys, rowCount);
@@ -96,6 +100,7 @@ public final class GroupTable {
     }
     index.insertKeys(
         insertEncoder.packKeys(rowCount), rowCount, insertedGroups, insertEncoder.buffers);
+    firstKeys.appendNewGroups(keys, rowCount, insertedGroups, getGroupCount());
     return insertedGroups;
   }
 
@@ -108,7 +113,11 @@ public final class GroupTable {
   public Batch getKeys() {
     List<Vector> columns = new ArrayList<>(dictionaries.length);
     for (int keyIndex = 0; keyIndex < dictionaries.length; keyIndex++) {
-      columns.add(dictionaries[keyIndex].decodeKeys(unpackKey(keyIndex), getGroupCount()));
+      Vector firstValues = firstKeys.findValues(keyIndex);
+      columns.add(
+          firstValues != null
+              ? firstValues
+              : dictionaries[keyIndex].decodeKeys(unpackKey(keyIndex), getGroupCount()));
     }
     return new Batch(keyTypes, columns, getGroupCount());
   }

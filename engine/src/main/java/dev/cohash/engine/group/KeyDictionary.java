@@ -36,7 +36,7 @@ final class KeyDictionary {
   private final Map<Object, Integer> objectIds = new TreeMap<>(ValueOrder::compareValues);
   private @Nullable Object[] objectsById = {};
   private int[] decodedCodes = {};
-  private double[] decodedDoubles = {};
+
   private @Nullable Object[] decodedObjects = {};
 
   KeyDictionary(DataType type, ExecutionLimits limits) {
@@ -51,7 +51,7 @@ final class KeyDictionary {
     objectIds.clear();
   }
 
-  /** Returns the values of {@code codes}, valid until the next call. */
+  /** Returns the values of {@code codes}, valid until the next call. Equal values are identical. */
   Vector decodeKeys(LongVector codes, int rowCount) {
     if (type.kind().isText()) {
       decodedCodes = limits.growArray(decodedCodes, rowCount);
@@ -59,10 +59,6 @@ final class KeyDictionary {
         decodedCodes[row] = (int) codes.values()[row];
       }
       return new TextVector(decodedCodes, codes.nulls(), interner.getDictionary());
-    }
-    if (type.kind().isFloatingPoint()) {
-      decodedDoubles = limits.growArray(decodedDoubles, rowCount);
-      return LongValues.decodeDoubles(codes, rowCount, decodedDoubles);
     }
     if (type.hasLongEncoding() && objectIds.isEmpty()) {
       return codes;

@@ -7,6 +7,7 @@ import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.aggregate.BoxedSums;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.ValueOrder;
+import dev.cohash.engine.expression.scalar.NumberFunctions;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates one column over the frame of each row. */
@@ -50,7 +51,12 @@ final class FrameAggregates {
       return new LongVector(subtractPrefixes(prefixSums), nulls);
     }
     VectorBuilder results = new VectorBuilder(outputType);
-    for (Object sum : reduceFrames(input, inputType, BoxedSums::addValues)) {
+    Reducer adder =
+        (left, right) ->
+            left instanceof Double first && right instanceof Double second
+                ? (Object) NumberFunctions.addFloats(first, second, outputType)
+                : BoxedSums.addValues(left, right);
+    for (Object sum : reduceFrames(input, inputType, adder)) {
       results.appendValue(BoxedSums.convertSum(sum, outputType));
     }
     return results.build();

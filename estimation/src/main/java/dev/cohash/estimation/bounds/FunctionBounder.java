@@ -165,6 +165,7 @@ final class FunctionBounder {
       case NEGATE -> negateEnds(first);
       case ABS -> getAbsoluteEnds(first);
       case CAST -> boundCast(first);
+      case EXACT_NUMERIC -> first;
       case FLOOR, CEIL, ROUND, TRUNC -> boundRounding(first);
       case SIGN, CBRT -> mapEnds(first, end -> applyFunction(call.function(), end));
       case SQRT -> mapEnds(first, end -> applyFunction(call.function(), createGreatest(end, ZERO)));

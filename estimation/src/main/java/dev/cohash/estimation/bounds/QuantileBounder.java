@@ -104,11 +104,15 @@ public final class QuantileBounder {
         context);
   }
 
-  /** Returns the fraction of a percentile call, unless it is NULL or another function. */
+  /**
+   * Returns the fraction of a percentile call in ascending order, unless it is NULL or another
+   * function.
+   */
   public static OptionalDouble findFraction(AggregateCall call) {
     return call.arguments().size() >= 2
             && ConstantEvaluator.evaluateConstant(call.arguments().get(1)) instanceof Number number
-        ? OptionalDouble.of(number.doubleValue())
+        ? OptionalDouble.of(
+            number.doubleValue() + (Math.copySign(1, number.doubleValue()) < 0 ? 1 : 0))
         : OptionalDouble.empty();
   }
 

@@ -310,7 +310,7 @@ public final class RowSource {
     Expression last = operands.getLast();
     double byOperands =
         switch (call.function()) {
-          case NEGATE, ABS -> sumOf.applyAsDouble(first);
+          case NEGATE, ABS, EXACT_NUMERIC -> sumOf.applyAsDouble(first);
           case CAST -> ValueEncoding.isSmoothCast(call) ? sumOf.applyAsDouble(first) : byRowCount;
           case ADD, SUBTRACT, COALESCE, GREATEST, LEAST ->
               operands.stream().mapToDouble(sumOf).sum();

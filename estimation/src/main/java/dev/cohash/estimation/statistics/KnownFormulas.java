@@ -160,7 +160,7 @@ final class KnownFormulas {
     }
     Expression first = call.arguments().isEmpty() ? value : call.arguments().getFirst();
     return switch (call.function()) {
-      case CAST, MULTIPLY ->
+      case CAST, EXACT_NUMERIC, MULTIPLY ->
           Sets.union(findNullSources(first), findNullSources(call.arguments().getLast()));
       case CASE ->
           call.arguments().size() == 3

@@ -63,6 +63,9 @@ final class ComparisonSimplifier {
     if (mirrored == null) {
       return call;
     }
+    if (call.arguments().stream().allMatch(Literal.class::isInstance)) {
+      return ExpressionSimplifier.simplifyExpression(call);
+    }
     if (call.arguments().getFirst() instanceof Literal) {
       return simplifyComparison(
           new Call(call.type(), mirrored, List.copyOf(call.arguments().reversed())));

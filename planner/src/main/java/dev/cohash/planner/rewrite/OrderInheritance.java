@@ -5,20 +5,17 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.plan.AggregateCall;
-import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.WindowCall;
-import java.util.LinkedHashSet;
+import dev.cohash.planner.support.PlannerContext;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 
 /**
- * Gives an array aggregate or a window that has no order the order of its sorted input. SQL leaves
- * it open, but queries written for PostgreSQL rely on it. Once it is explicit, decorrelation and
- * distribution keep it, and estimation knows when it depends on estimates.
+ * Makes the order of a sorted subquery explicit where it is read: by an array aggregate or a window
+ * that has no order, by a limit, and by the client. SQL leaves it open, but queries written for
+ * PostgreSQL rely on it. Once it is explicit, decorrelation and distribution keep it, and
+ * estimation knows when it depends on estimates.
  */
 public final class OrderInheritance {
   /** Without an order all rows are peers, so a RANGE frame is this one. */
@@ -28,34 +25,56 @@ public final class OrderInheritance {
           new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
           new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, null));
 
-  /** {@code plan} outputs the variables of {@code keys}. */
-  private record SortedPlan(PlanNode plan, List<SortKey> keys) {}
+  private final PlannerContext context;
 
-  private OrderInheritance() {}
-
-  public static PlanNode inheritOrders(PlanNode plan) {
-    return Plans.transformBottomUp(
-        plan, node -> rewriteNode(Plans.mapExpressions(node, OrderInheritance::rewriteSubqueries)));
+  private OrderInheritance(PlannerContext context) {
+    this.context = context;
   }
 
-  private static Expression rewriteSubqueries(Expression expression) {
+  public static PlanNode inheritOrders(PlanNode plan, PlannerContext context) {
+    OrderInheritance rule = new OrderInheritance(context);
+    return rule.restoreOrder(rule.rewritePlan(plan));
+  }
+
+  private PlanNode rewritePlan(PlanNode plan) {
+    return Plans.transformBottomUp(
+        plan, node -> rewriteNode(Plans.mapExpressions(node, this::rewriteSubqueries)));
+  }
+
+  private Expression rewriteSubqueries(Expression expression) {
     return Expressions.transformBottomUp(
         expression,
         operand ->
             operand instanceof Subquery subquery
-                ? subquery.replacePlan(inheritOrders(subquery.plan()))
+                ? subquery.replacePlan(rewritePlan(subquery.plan()))
                 : operand);
   }
 
-  private static PlanNode rewriteNode(PlanNode node) {
+  private PlanNode rewriteNode(PlanNode node) {
     return switch (node) {
       case PlanNode.Aggregate aggregate
           when aggregate.calls().stream().anyMatch(OrderInheritance::needsOrder) ->
-          exposeOrder(aggregate.input()).map(input -> orderArrays(aggregate, input)).orElse(node);
+          SortedPlan.exposeOrder(aggregate.input(), context)
+              .map(input -> orderArrays(aggregate, input))
+              .orElse(node);
       case PlanNode.Window window when needsOrder(window) ->
-          exposeOrder(window.input()).map(input -> orderWindow(window, input)).orElse(node);
+          SortedPlan.exposeOrder(window.input(), context)
+              .map(input -> orderWindow(window, input))
+              .orElse(node);
+      case PlanNode.Limit _ -> Plans.mapInputs(node, this::restoreOrder);
       default -> node;
     };
+  }
+
+  /** Sorts the rows of {@code node} again if an operator above their Sort loses its order. */
+  private PlanNode restoreOrder(PlanNode node) {
+    return SortedPlan.exposeOrder(node, context)
+        .filter(sorted -> !sorted.isPreserved())
+        .map(
+            sorted ->
+                Plans.selectOutputs(
+                    new PlanNode.Sort(sorted.plan(), sorted.keys()), node.getOutputs()))
+        .orElse(node);
   }
 
   private static boolean needsOrder(AggregateCall call) {
@@ -109,26 +128,5 @@ public final class OrderInheritance {
     return Plans.selectOutputs(
         new PlanNode.Window(input.plan(), window.partitionBy(), input.keys(), calls),
         window.getOutputs());
-  }
-
-  /** Returns {@code node} with its sort keys among its outputs, or empty if it is not sorted. */
-  private static Optional<SortedPlan> exposeOrder(PlanNode node) {
-    return switch (node) {
-      case PlanNode.Sort sort -> Optional.of(new SortedPlan(sort, sort.keys()));
-      case PlanNode.Filter _, PlanNode.Limit _ ->
-          exposeOrder(node.getInputs().getFirst())
-              .map(
-                  input -> new SortedPlan(node.replaceInputs(List.of(input.plan())), input.keys()));
-      case PlanNode.Project project ->
-          exposeOrder(project.input()).map(input -> projectKeys(project, input));
-      default -> Optional.empty();
-    };
-  }
-
-  private static SortedPlan projectKeys(PlanNode.Project project, SortedPlan input) {
-    Set<Assignment> assignments = new LinkedHashSet<>(project.assignments());
-    assignments.addAll(Plans.createIdentityAssignments(Plans.getSortVariables(input.keys())));
-    return new SortedPlan(
-        new PlanNode.Project(input.plan(), List.copyOf(assignments)), input.keys());
   }
 }

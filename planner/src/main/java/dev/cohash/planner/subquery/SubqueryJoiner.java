@@ -8,6 +8,7 @@ import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Representations;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.expression.Variable;
@@ -29,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Joins subqueries, which contain no further subqueries, to the plan whose rows evaluate them. */
 final class SubqueryJoiner {
@@ -277,12 +279,40 @@ final class SubqueryJoiner {
               conjuncts.replaceAll(item -> replaceOuterOperand(item, outerVariables, projected));
               return Plans.createFilter(filter.input(), createAnd(conjuncts));
             });
+    rewritten = correlateOnRepresentations(rewritten, outerVariables, projected);
     plan =
         Plans.appendAssignments(
             plan,
             Rewrites.createAssignments(
                 List.copyOf(projected.values()), List.copyOf(projected.keySet())));
     return rewritten;
+  }
+
+  /**
+   * Decorrelation lets a value stand in for an equal one. Where that could change the result,
+   * {@code inner} reads a copy of the outer variable, which no equality binds, and also its text,
+   * which keeps 1 month and 30 days apart in the domain.
+   */
+  private PlanNode correlateOnRepresentations(
+      PlanNode inner, List<Variable> outerVariables, Map<Expression, Variable> projected) {
+    Function<Expression, Variable> project =
+        value ->
+            projected.computeIfAbsent(
+                value, _ -> context.createVariable("correlation", value.type()));
+    Function<Variable, Expression> readExactly =
+        variable ->
+            outerVariables.contains(variable)
+                ? Expressions.createCase(
+                    Expressions.createIsNull(
+                        project.apply(Expressions.createCast(variable, DataType.TEXT))),
+                    Expressions.createNull(variable.type()),
+                    project.apply(variable))
+                : variable;
+    return Plans.transformBottomUp(
+        inner,
+        node ->
+            Plans.mapExpressions(
+                node, item -> Representations.replaceExposedVariables(item, false, readExactly)));
   }
 
   private Expression replaceOuterOperand(

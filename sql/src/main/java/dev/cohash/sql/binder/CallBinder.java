@@ -147,9 +147,18 @@ final class CallBinder {
     SelectCalls calls = getAggregateOwner(inputs, "aggregate functions");
     AggregateSink sink =
         (function, type, values) ->
-            calls
-                .aggregates()
-                .computeIfAbsent(
+            // Rounding makes a floating-point sum depend on the order of its terms.
+            function == AggregateFunction.SUM && type.kind().isFloatingPoint() && !order.isEmpty()
+                ? createCall(
+                    type,
+                    ScalarFunction.ARRAY_SUM,
+                    addAggregate(
+                        calls,
+                        new SelectCalls.Aggregate(
+                            AggregateFunction.ARRAY_AGG, values, call.distinct(), filter, order),
+                        DataType.createArray(type)))
+                : addAggregate(
+                    calls,
                     new SelectCalls.Aggregate(
                         function,
                         values,
@@ -160,9 +169,7 @@ final class CallBinder {
                         function == AggregateFunction.ARRAY_AGG
                             ? getArrayOrder(call, order, values)
                             : List.of()),
-                    _ ->
-                        context.createAggregateVariable(
-                            function.name().toLowerCase(Locale.ROOT), type));
+                    type);
     AggregateFunctions functions = new AggregateFunctions(sink, context.getCoercer());
     if (!call.withinGroup()) {
       return functions.lowerAggregate(name, arguments, call.distinct());
@@ -174,11 +181,21 @@ final class CallBinder {
         name, arguments, order.getFirst().value(), order.getFirst().descending());
   }
 
+  private Variable addAggregate(SelectCalls calls, SelectCalls.Aggregate aggregate, DataType type) {
+    return calls
+        .aggregates()
+        .computeIfAbsent(
+            aggregate,
+            _ ->
+                context.createAggregateVariable(
+                    aggregate.function().name().toLowerCase(Locale.ROOT), type));
+  }
+
   /** Returns a text that is never NULL, and is equal for two rows only if they are not distinct. */
   private Expression encodeRow(List<Expression> fields) {
     List<Expression> parts = new ArrayList<>();
     for (Expression field : fields) {
-      if (!field.type().hasLongEncoding() && !field.type().kind().isText()) {
+      if (!field.type().hasIdenticalEquals()) {
         // Equal values of these types can have different texts, such as 1.0 and 1.00.
         throw createUnsupportedError(
             "counting rows with a field of type " + Types.describeType(field.type()),
@@ -220,8 +237,9 @@ final class CallBinder {
     Set<Variable> variables = new HashSet<>();
     inputs.forEach(input -> Expressions.collectVariables(input, variables));
     Scope owner = scope.findDefiningScope(variables);
-    if (owner.calls() == null || !owner.clause().allowsAggregates()) {
-      throw owner.clause() == Clause.AGGREGATE_ARGUMENT
+    boolean isNested = owner.clause() == Clause.AGGREGATE_ARGUMENT || owner.computesAny(variables);
+    if (isNested || owner.calls() == null || !owner.clause().allowsAggregates()) {
+      throw isNested
           ? createError(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested")
           : createError(
               SqlState.GROUPING_ERROR,

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Binds operators, logical predicates, and comparisons with rows, lists, arrays and subqueries. */
@@ -185,18 +186,25 @@ final class PredicateBinder {
               .map(candidate -> binder.bindExpression(compareRows("=", row, candidate)))
               .toList());
     }
-    List<Expression> bound = binder.bindExpressions(candidates);
-    return createInList(
-        binder.bindExpression(value),
-        bound,
-        bound.stream()
-            .anyMatch(
-                item -> !Expressions.getVariables(item).isEmpty() && !Coercer.isUnknown(item)));
+    Expression operand = binder.bindExpression(value);
+    Map<Boolean, List<Expression>> byConstancy =
+        binder.bindExpressions(candidates).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    item -> Expressions.getVariables(item).isEmpty() || Coercer.isUnknown(item)));
+    List<Expression> tests = new ArrayList<>();
+    byConstancy.forEach(
+        (areConstants, items) -> {
+          if (!items.isEmpty()) {
+            tests.add(createInList(operand, items, !areConstants));
+          }
+        });
+    return Expressions.createOr(tests);
   }
 
   /**
-   * PostgreSQL converts a list of constants to real to compare it with a real. It compares columns
-   * and array elements by operator, which uses double precision for real and another number type.
+   * PostgreSQL converts a list of constants and the value to one type. It compares columns and
+   * array elements by operator, which differs for real with another number and for char with text.
    */
   private Expression createInList(
       Expression value, List<Expression> candidates, boolean byOperator) {
@@ -204,16 +212,15 @@ final class PredicateBinder {
       return operators.applyOperator("=", List.of(value, candidates.getFirst()));
     }
     List<Expression> operands = new ArrayList<>(List.of(value));
+    operands.addAll(candidates);
+    if (byOperator && operands.stream().anyMatch(item -> item.type().kind() == TypeKind.CHAR)) {
+      return compareEach(value, "=", false, candidates);
+    }
     for (Expression candidate : candidates) {
       if (!Coercer.isUnknown(value) && !Coercer.isUnknown(candidate)) {
         // Reports a type mismatch as a missing operator, as PostgreSQL does.
         operators.convertForComparison("=", value, candidate);
       }
-      // A char value decides that trailing spaces in the candidates do not count.
-      operands.add(
-          value.type().kind() == TypeKind.CHAR
-              ? operators.convertForComparison("=", value, candidate).getLast()
-              : candidate);
     }
     if (byOperator) {
       operands.replaceAll(

@@ -9,6 +9,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,11 +99,22 @@ record Scope(
   /** Returns the innermost scope that defines one of {@code variables}, or else this one. */
   Scope findDefiningScope(Set<Variable> variables) {
     for (Scope scope = this; scope != null; scope = scope.parent) {
-      if (scope.namespace.streamAllFields().anyMatch(field -> variables.contains(field.value()))) {
+      if (scope.computesAny(variables)
+          || scope
+              .namespace
+              .streamAllFields()
+              .anyMatch(field -> variables.contains(field.value()))) {
         return scope;
       }
     }
     return this;
+  }
+
+  /** Returns whether one of {@code variables} is an aggregate or GROUPING call of this query. */
+  boolean computesAny(Set<Variable> variables) {
+    return calls != null
+        && !(Collections.disjoint(variables, calls.aggregates().values())
+            && Collections.disjoint(variables, calls.groupingMasks().values()));
   }
 
   private static SqlException createUndefinedError(

@@ -3,6 +3,7 @@ package dev.cohash.sql.binder;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Call;
@@ -51,6 +52,9 @@ final class SelectBinder {
 
   /** The select items by their text, so that a subquery that is repeated is recognized. */
   private final Map<ParsedExpression, Expression> itemValues = new HashMap<>();
+
+  /** The select item that each key of the grouping sets stands for. */
+  private final Map<Expression, Integer> itemIndexesByKey = new HashMap<>();
 
   SelectBinder(StatementContext context, Select select, Scope outer) {
     this.context = context;
@@ -232,7 +236,30 @@ final class SelectBinder {
       fields.replaceAll(field -> field.value().equals(value) ? field.replaceValue(typed) : field);
       return typed;
     }
-    return value;
+    return select.groupingSets().size() > 1 ? separateEqualItems(key, namesInput, value) : value;
+  }
+
+  /**
+   * Two select items with one value are two keys if GROUP BY names both. The later one is hidden
+   * behind a cast, so that it is NULL outside its own grouping sets.
+   */
+  private Expression separateEqualItems(
+      ParsedExpression key, boolean namesInput, Expression value) {
+    int index =
+        key instanceof NumberLiteral position
+            ? Integer.parseInt(position.text()) - 1
+            : !namesInput && key instanceof ColumnReference(List<String> names) && names.size() == 1
+                ? Lists.transform(fields, Field::name).indexOf(names.getFirst())
+                : Field.getValues(fields).indexOf(value);
+    if (index < 0) {
+      return value;
+    }
+    Expression separate = value;
+    while (itemIndexesByKey.computeIfAbsent(separate, _ -> index) != index) {
+      separate = Call.createCall(value.type(), ScalarFunction.CAST, separate);
+    }
+    fields.set(index, fields.get(index).replaceValue(separate));
+    return separate;
   }
 
   /**

@@ -4,9 +4,11 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -245,8 +247,8 @@ final class WindowBinder {
           new SelectCalls.WindowOrder(partitionBy, orderBy), WindowCall.DEFAULT_FRAME);
     }
     checkFrame(frame, orderBy.size());
-    Expression start = bindOffset(frame.start(), frame.unit(), orderBy);
-    Expression end = bindOffset(frame.end(), frame.unit(), orderBy);
+    Expression start = bindOffset(frame.start(), /* isEnd= */ false, frame.unit(), orderBy);
+    Expression end = bindOffset(frame.end(), /* isEnd= */ true, frame.unit(), orderBy);
     if (frame.unit() == Unit.RANGE && (start != null || end != null)) {
       // The key and its bounds get one type: a date minus an interval is a timestamp.
       Expression key = orderBy.getFirst().value();
@@ -290,7 +292,7 @@ final class WindowBinder {
   }
 
   private @Nullable Expression bindOffset(
-      WindowDefinition.Bound bound, Unit unit, List<SortExpression> orderBy) {
+      WindowDefinition.Bound bound, boolean isEnd, Unit unit, List<SortExpression> orderBy) {
     if (bound.offset() == null) {
       return null;
     }
@@ -303,7 +305,9 @@ final class WindowBinder {
     DataType distanceType =
         kind.isInteger()
             ? DataType.BIGINT
-            : kind.isNumber() ? Types.removeModifiers(key.value().type()) : DataType.INTERVAL;
+            : kind.isFloatingPoint()
+                ? DataType.DOUBLE
+                : kind.isNumber() ? DataType.NUMERIC : DataType.INTERVAL;
     if ((!kind.isNumber() && !kind.isTemporal() && kind != TypeKind.INTERVAL)
         || !Types.canCast(offset.type(), distanceType, Types.CastContext.IMPLICIT)) {
       throw createUnsupportedError(
@@ -311,17 +315,29 @@ final class WindowBinder {
               .formatted(kind.getSqlName(), Types.describeType(offset.type())),
           "Cast the offset to " + distanceType + ", or use ROWS.");
     }
-    return context
-        .getOperators()
-        .applyOperator(
-            (bound.kind() == BoundKind.PRECEDING) == key.descending() ? "+" : "-",
-            List.of(key.value(), evaluateOffset(coercer.convertValue(offset, distanceType))));
+    Literal distance = evaluateOffset(coercer.convertValue(offset, distanceType));
+    boolean adds = (bound.kind() == BoundKind.PRECEDING) == key.descending();
+    if (kind.isFloatingPoint()) {
+      // Every number is within an infinite distance of an infinite key.
+      double farEnd =
+          isEnd == key.descending() ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+      return Call.createCall(
+          DataType.DOUBLE,
+          ScalarFunction.FRAME_BOUND,
+          Expressions.createCast(key.value(), DataType.DOUBLE),
+          adds ? distance : Call.createCall(DataType.DOUBLE, ScalarFunction.NEGATE, distance),
+          Expressions.createDouble(farEnd));
+    }
+    // The bound of an integer key may lie outside bigint.
+    Expression value =
+        kind.isInteger() ? coercer.convertValue(key.value(), DataType.NUMERIC) : key.value();
+    return context.getOperators().applyOperator(adds ? "+" : "-", List.of(value, distance));
   }
 
   private Literal evaluateOffset(Expression offset) {
     Object value = Constants.requireConstant(offset, "a frame offset");
     if ((value == null && context.getParameters().hasValues())
-        || (value instanceof Number number && number.doubleValue() < 0)
+        || (value instanceof Number number && !(number.doubleValue() >= 0))
         || (value instanceof Interval interval && interval.getComparisonMicros().signum() < 0)) {
       throw createError(
           SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,

@@ -8,7 +8,6 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
@@ -82,16 +81,11 @@ public final class AggregateFunctions {
           "mode()", "Use GROUP BY value ORDER BY count(*) DESC LIMIT 1.");
     }
     boolean continuous = name.equals("percentile_cont");
-    boolean negatable = value.type().kind().isNumber() || value.type().equals(DataType.INTERVAL);
-    if (arguments.size() != 1 || (continuous && !negatable)) {
+    boolean interpolable = value.type().kind().isNumber() || value.type().equals(DataType.INTERVAL);
+    if (arguments.size() != 1 || (continuous && !interpolable)) {
       List<Expression> allArguments = new ArrayList<>(arguments);
       allArguments.add(value);
       throw ScalarFunctions.createUndefinedError(name, allArguments);
-    }
-    if (descending && !negatable) {
-      throw Errors.createUnsupportedError(
-          "a descending percentile of type " + Types.describeType(value.type()),
-          "Use ascending order.");
     }
     Expression sorted =
         continuous && value.type().kind().isNumber()
@@ -135,17 +129,9 @@ public final class AggregateFunctions {
         fraction == null
             ? List.of(Expressions.createNull(value.type()), Expressions.createDouble(0))
             : List.of(
-                descending ? negateValue(value) : value, new Literal(DataType.DOUBLE, fraction));
-    Expression result = sink.addAggregate(function, Types.removePrecision(value.type()), arguments);
-    return descending ? negateValue(result) : result;
-  }
-
-  private static Expression negateValue(Expression value) {
-    DataType type = Types.removePrecision(value.type());
-    // Subtracting from zero, unlike negation, does not turn 0 into -0.
-    return type.kind().isFloatingPoint()
-        ? createCall(type, ScalarFunction.SUBTRACT, new Literal(type, 0.0), value)
-        : createCall(type, ScalarFunction.NEGATE, value);
+                value,
+                Expressions.createDouble(Math.copySign((Double) fraction, descending ? -1 : 1)));
+    return sink.addAggregate(function, Types.removePrecision(value.type()), arguments);
   }
 
   private @Nullable Expression lowerUnaryAggregate(String name, Expression value) {

@@ -118,7 +118,9 @@ public final class ArrayFunctions {
       converted.set(
           0, coercer.convertValue(arguments.getFirst(), DataType.createArray(DataType.TEXT)));
     }
-    converted.subList(1, converted.size()).replaceAll(coercer::formatValue);
+    converted
+        .subList(1, converted.size())
+        .replaceAll(item -> coercer.convertValue(item, DataType.TEXT));
     return new Call(DataType.TEXT, ScalarFunction.ARRAY_TO_STRING, List.copyOf(converted));
   }
 

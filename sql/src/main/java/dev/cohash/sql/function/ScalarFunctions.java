@@ -10,6 +10,7 @@ import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Constants;
 import dev.cohash.sql.type.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -82,12 +83,18 @@ public final class ScalarFunctions {
         yield Optional.of(
             new Call(unified.getFirst().type(), ScalarFunction.valueOf(construct), unified));
       }
-      case "concat", "concat_ws" ->
-          Optional.of(
-              new Call(
-                  DataType.TEXT,
-                  name.equals("concat") ? ScalarFunction.CONCAT : ScalarFunction.CONCAT_WS,
-                  arguments.stream().map(coercer::formatValue).toList()));
+      case "concat", "concat_ws" -> {
+        List<Expression> texts =
+            new ArrayList<>(arguments.stream().map(coercer::formatValue).toList());
+        if (name.equals("concat_ws")) {
+          texts.set(0, coercer.convertValue(arguments.getFirst(), DataType.TEXT));
+        }
+        yield Optional.of(
+            new Call(
+                DataType.TEXT,
+                name.equals("concat") ? ScalarFunction.CONCAT : ScalarFunction.CONCAT_WS,
+                List.copyOf(texts)));
+      }
       case "format" -> Optional.of(TextFunctions.createFormatCall(arguments, coercer));
       // SQLAlchemy's reflection applies it to the rows of system tables that are always empty.
       case "json_build_object" ->

@@ -5,9 +5,11 @@ import static dev.cohash.common.expression.Expressions.createArithmetic;
 import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.sql.type.Constants.createInteger;
 
+import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lowers variance, covariance and regression to sums of values and products. {@code n·Σxy − Σx·Σy}
- * cancels catastrophically in floating point, so the sums are exact numerics, even of floats.
+ * cancels catastrophically in floating point, so the sums are exact numerics, even of floats. A
+ * further aggregate finds the inputs that are not finite, which make the result NaN.
  */
 final class Statistics {
   private static final Set<String> UNARY_NAMES =
@@ -38,6 +41,8 @@ final class Statistics {
           "regr_slope",
           "regr_intercept",
           "regr_r2");
+
+  private static final Literal NAN = Expressions.createDouble(Double.NaN);
 
   private final AggregateSink sink;
   private final boolean distinct;
@@ -65,13 +70,20 @@ final class Statistics {
       throw Errors.createUnsupportedError(
           name + "(DISTINCT ...)", "Select the distinct pairs in a subquery.");
     }
-    Expression y = convertToNumeric(arguments.getFirst());
-    Expression x = convertToNumeric(arguments.getLast());
-    return lowerRegression(name, keepIfPaired(y, x), keepIfPaired(x, y));
+    List<Expression> pair = arguments.stream().map(Statistics::stripDoubleCast).toList();
+    if (!pair.stream().allMatch(value -> value.type().hasLongEncoding())) {
+      pair = arguments.stream().map(value -> createCast(value, DataType.DOUBLE)).toList();
+    }
+    Expression y = keepIfPaired(pair.getFirst(), pair.getLast());
+    Expression x = keepIfPaired(pair.getLast(), pair.getFirst());
+    return x.type().kind().isFloatingPoint()
+        ? lowerFloatRegression(name, y, x)
+        : lowerRegression(name, convertToNumeric(y), convertToNumeric(x));
   }
 
   private Expression lowerVariance(String name, Expression value) {
-    Expression x = convertToNumeric(value);
+    Expression input = stripDoubleCast(value);
+    Expression x = convertToNumeric(input);
     Expression count = addCount(x);
     Expression numerator = computeComoment(count, x, x);
     Expression denominator =
@@ -80,12 +92,67 @@ final class Statistics {
         value.type().kind().isFloatingPoint()
             ? divideAsDouble(numerator, denominator)
             : createArithmetic(ScalarFunction.DIVIDE, numerator, replaceZeroByNull(denominator));
-    return name.startsWith("stddev") ? computeRoot(variance) : variance;
+    Expression result = name.startsWith("stddev") ? computeRoot(variance) : variance;
+    return input.type().kind().isFloatingPoint()
+        ? Expressions.createCase(addNonFiniteTest(input), divideAsDouble(NAN, denominator), result)
+        : result;
+  }
+
+  private Expression lowerFloatRegression(String name, Expression y, Expression x) {
+    if (name.equals("regr_avgx") || name.equals("regr_avgy")) {
+      Expression value = name.equals("regr_avgx") ? x : y;
+      return divideAsDouble(sink.addSum(value), sink.addCount(value));
+    }
+    Expression result = lowerRegression(name, convertToNumeric(y), convertToNumeric(x));
+    Expression hasNonFinite =
+        switch (name) {
+          case "regr_count" -> Literal.FALSE;
+          case "regr_sxx" -> addNonFiniteTest(x);
+          case "regr_syy" -> addNonFiniteTest(y);
+          default -> Expressions.createOr(addNonFiniteTest(x), addNonFiniteTest(y));
+        };
+    Expression undefined = Expressions.createNull(DataType.DOUBLE);
+    Expression nonFiniteResult =
+        switch (name) {
+          case "covar_samp" -> divideAsDouble(NAN, subtractOne(addCount(convertToNumeric(x))));
+          case "regr_slope", "regr_intercept" ->
+              Expressions.createCase(addConstantTest(x), undefined, NAN);
+          case "corr", "regr_r2" ->
+              Expressions.createCase(
+                  addConstantTest(x),
+                  undefined,
+                  Expressions.createCase(
+                      addConstantTest(y),
+                      name.equals("corr") ? undefined : Expressions.createDouble(1),
+                      NAN));
+          default -> NAN;
+        };
+    return hasNonFinite.equals(Literal.FALSE)
+        ? result
+        : Expressions.createCase(hasNonFinite, nonFiniteResult, result);
+  }
+
+  /** Returns whether any row has NaN or an infinity, whose product with 0 is the greatest value. */
+  private Expression addNonFiniteTest(Expression value) {
+    Expression product = multiplyValues(value, Expressions.createDouble(0));
+    return Expressions.createComparison(
+        ScalarFunction.EQUAL,
+        sink.addAggregate(AggregateFunction.MAX, DataType.DOUBLE, List.of(product)),
+        NAN);
+  }
+
+  /** Returns whether all rows have the same finite value. */
+  private Expression addConstantTest(Expression value) {
+    Expression x = convertToNumeric(value);
+    return Expressions.createAnd(
+        Expressions.createNot(addNonFiniteTest(value)),
+        Expressions.createComparison(
+            ScalarFunction.EQUAL, computeComoment(addCount(x), x, x), createInteger(0)));
   }
 
   private Expression lowerRegression(String name, Expression y, Expression x) {
     if (name.equals("regr_count")) {
-      return sink.addCount(x);
+      return addRowCount(x);
     }
     Expression count = addCount(x);
     return switch (name) {
@@ -148,19 +215,31 @@ final class Statistics {
   }
 
   private Expression addCount(Expression value) {
-    return createCast(sink.addCount(value), Types.createNumeric(0));
+    return createCast(addRowCount(value), Types.createNumeric(0));
+  }
+
+  /** Counts a float itself, so that no row is converted. */
+  private Expression addRowCount(Expression value) {
+    return sink.addCount(
+        value instanceof Call call && call.function() == ScalarFunction.EXACT_NUMERIC
+            ? call.arguments().getFirst()
+            : value);
+  }
+
+  /** price::float8 is as good as price, which has a fixed scale and is faster to sum. */
+  private static Expression stripDoubleCast(Expression value) {
+    return value instanceof Call call
+            && call.function() == ScalarFunction.CAST
+            && call.type().kind() == TypeKind.DOUBLE
+            && call.arguments().getFirst().type().hasLongEncoding()
+        ? call.arguments().getFirst()
+        : value;
   }
 
   private static Expression convertToNumeric(Expression value) {
-    if (value instanceof Call call
-        && call.function() == ScalarFunction.CAST
-        && call.type().kind() == TypeKind.DOUBLE
-        && call.arguments().getFirst().type().kind().isNumber()) {
-      // price::float8 is as good as price, which has a fixed scale.
-      return convertToNumeric(call.arguments().getFirst());
-    }
     if (value.type().kind().isFloatingPoint()) {
-      return createCast(createCast(value, DataType.DOUBLE), DataType.NUMERIC);
+      return createCall(
+          DataType.NUMERIC, ScalarFunction.EXACT_NUMERIC, createCast(value, DataType.DOUBLE));
     }
     return value.type().kind().isInteger() ? createCast(value, Types.createNumeric(0)) : value;
   }

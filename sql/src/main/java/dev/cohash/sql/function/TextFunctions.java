@@ -85,7 +85,13 @@ final class TextFunctions {
       parts.add(
           switch (part) {
             case "%s" -> text;
-            case "%I" -> createCall(TEXT, ScalarFunction.QUOTE_IDENT, text);
+            case "%I" ->
+                Expressions.createCoalesce(
+                    createCall(TEXT, ScalarFunction.QUOTE_IDENT, text),
+                    Errors.createRaisingCall(
+                        TEXT,
+                        SqlState.NULL_VALUE_NOT_ALLOWED,
+                        "null values cannot be formatted as an SQL identifier"));
             case "%L" ->
                 Expressions.createCoalesce(
                     createCall(TEXT, ScalarFunction.QUOTE_LITERAL, text), createText("NULL"));

@@ -253,9 +253,8 @@ public final class Coercer {
       return findCommonType(Types.getElementType(left), Types.getElementType(right))
           .map(DataType::createArray);
     }
-    return left.kind().isText()
-            && (left.kind() == right.kind()
-                || (left.kind() == TypeKind.VARCHAR && right.kind().isText()))
+    // Each kind of string converts implicitly to the others, so the first one stays.
+    return left.kind().isText() && right.kind().isText()
         ? Optional.of(Types.removeModifiers(left))
         : CommonTypes.findCommonType(left, right);
   }

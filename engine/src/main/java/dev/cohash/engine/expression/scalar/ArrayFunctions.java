@@ -28,7 +28,7 @@ final class ArrayFunctions {
               ? null
               : (long) arguments.getArray(0).size();
       case CARDINALITY -> (long) arguments.getArray(0).size();
-      case ARRAY_TO_STRING -> joinElements(arguments);
+      case ARRAY_SUM -> sumElements(arguments.getArray(0), arguments.getResultType());
       default -> throw arguments.createSignatureError();
     };
   }
@@ -71,13 +71,23 @@ final class ArrayFunctions {
     return delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
   }
 
-  private static String joinElements(Arguments arguments) {
+  private static @Nullable Object sumElements(List<?> array, DataType type) {
+    Object sum = null;
+    for (Object element : array) {
+      if (element instanceof Double value) {
+        sum = sum instanceof Double total ? NumberFunctions.addFloats(total, value, type) : value;
+      }
+    }
+    return sum;
+  }
+
+  static String joinElements(Arguments arguments) {
     DataType elementType = requireNonNull(arguments.getType(0).elementType());
     StringJoiner output = new StringJoiner(arguments.getText(1));
     for (Object element : arguments.getArray(0)) {
       if (element != null) {
         output.add(TextFormat.formatValue(elementType, element, ZoneOffset.UTC));
-      } else if (arguments.getCount() > 2) {
+      } else if (arguments.getCount() > 2 && arguments.getNullable(2) != null) {
         output.add(arguments.getText(2));
       }
     }

@@ -22,11 +22,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The date and time templates of to_char. */
 public final class DateTemplate {
   /** A keyword in upper case with its spelling, or an empty keyword with literal text. */
-  record Token(String keyword, String text, boolean isPadded, String ordinalSuffix) {}
+  record Token(
+      String keyword, String text, boolean isPadded, String ordinalSuffix, boolean isQuoted) {}
 
   private static final String TIME_KEYWORDS =
       "HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|AM|PM|A\\.M\\.|P\\.M\\.|TZH|TZM|TZ|OF";
@@ -36,11 +38,11 @@ public final class DateTemplate {
   private static final Pattern TIME_KEYWORD = Pattern.compile(TIME_KEYWORDS);
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?:FX)?(?<fill>FM|TM|fm|tm)?(?<keyword>Month|Mon|Day|Dy|%s|%s)(?<suffix>TH|th)?"
+          "(?<fill>FM|TM|fm|tm)?+(?:(?<keyword>Month|Mon|Day|Dy|FX|fx|%s|%s)(?:(?<suffix>TH|th)|SP)?"
                   .formatted(
                       TIME_KEYWORDS + "|" + DATE_KEYWORDS,
                       Ascii.toLowerCase(TIME_KEYWORDS + "|" + DATE_KEYWORDS))
-              + "|\"(?<quoted>[^\"]*)\"?|\\\\(?<escaped>\")|.",
+              + "|\"(?<quoted>(?:\\\\.|[^\"])*+)\"?|(?:\\\\(?=\"))?(?<literal>.)|\\z)",
           Pattern.DOTALL);
   private static final List<String> ROMAN_MONTHS =
       List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
@@ -60,24 +62,34 @@ public final class DateTemplate {
     while (matcher.find()) {
       String keyword = matcher.group("keyword");
       String quoted = matcher.group("quoted");
+      String fill = Ascii.toUpperCase(Strings.nullToEmpty(matcher.group("fill")));
       if (keyword != null) {
+        String name = Ascii.toUpperCase(keyword);
+        // TM removes the padding only of names.
+        boolean isPadded = fill.isEmpty() || (fill.equals("TM") && !name.matches("MONTH|DAY"));
         String suffix = Strings.nullToEmpty(matcher.group("suffix"));
-        tokens.add(
-            new Token(Ascii.toUpperCase(keyword), keyword, matcher.group("fill") == null, suffix));
-      } else {
-        String literal = matcher.group("escaped") == null ? matcher.group() : "\"";
-        tokens.add(new Token("", quoted == null ? literal : quoted, false, ""));
+        tokens.add(new Token(name, keyword, isPadded, suffix, false));
+      } else if (quoted != null) {
+        quoted
+            .replaceAll("(?s)\\\\(.)", "$1")
+            .codePoints()
+            .forEach(item -> tokens.add(new Token("", Character.toString(item), false, "", true)));
+      } else if (matcher.group("literal") != null) {
+        tokens.add(new Token("", matcher.group("literal"), false, "", false));
       }
     }
     return tokens;
   }
 
-  static String formatValue(Object value, String template, ZoneId zone) {
+  static @Nullable String formatValue(Object value, String template, ZoneId zone) {
     if (value instanceof Interval) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "to_char of an interval is not supported",
           "Use extract, or cast the interval to text.");
+    }
+    if (template.isEmpty()) {
+      return null;
     }
     ZonedDateTime time =
         value instanceof Instant instant
@@ -95,6 +107,7 @@ public final class DateTemplate {
     int offsetMinutes = time.getOffset().getTotalSeconds() / 60;
     return switch (token.keyword()) {
       case "" -> token.text();
+      case "FX" -> "";
       case "MONTH" -> formatName(token, time.getMonth().name(), 9);
       case "MON" -> formatName(token, time.getMonth().name().substring(0, 3), 3);
       case "DAY" -> formatName(token, time.getDayOfWeek().name(), 9);
@@ -105,12 +118,16 @@ public final class DateTemplate {
       case "BC", "AD" -> formatName(token, time.getYear() > 0 ? "AD" : "BC", 0);
       case "B.C.", "A.D." -> formatName(token, time.getYear() > 0 ? "A.D." : "B.C.", 0);
       case "TZ" -> formatName(token, ZONE_NAME.format(time), 0);
-      case "OF" -> DateTimeText.formatOffset(time.getOffset());
+      case "OF" ->
+          (offsetMinutes < 0 ? "-" : "+")
+              + padDigits(token, Math.abs(offsetMinutes) / 60, 2)
+              + (offsetMinutes % 60 == 0 ? "" : ":" + padDigits(Math.abs(offsetMinutes) % 60, 2));
       case "TZH" -> DateTimeText.formatOffset(time.getOffset()).substring(0, 3);
-      case "TZM" -> formatNumber(token, Math.abs(offsetMinutes) % 60, 2);
-      case "Y,YYY" ->
-          String.format(
-              Locale.US, "%,05d", Math.abs(getDateField(DateField.YEAR, time.toLocalDate())));
+      case "TZM" -> padDigits(Math.abs(offsetMinutes) % 60, 2);
+      case "Y,YYY" -> {
+        long year = Math.abs(getDateField(DateField.YEAR, time.toLocalDate()));
+        yield appendOrdinal(token, year / 1000 + "," + padDigits(year % 1000, 3));
+      }
       default ->
           TIME_KEYWORD.matcher(token.keyword()).matches()
               ? formatTimeField(token, time.toLocalDateTime())
@@ -126,9 +143,9 @@ public final class DateTemplate {
       case "MI" -> formatNumber(token, time.getMinute(), 2);
       case "SS" -> formatNumber(token, time.getSecond(), 2);
       case "SSSS", "SSSSS" -> formatNumber(token, time.toLocalTime().toSecondOfDay(), 1);
-      case "MS" -> fraction.substring(0, 3);
-      case "US" -> fraction;
-      default -> fraction.substring(0, token.keyword().charAt(2) - '0');
+      case "MS" -> appendOrdinal(token, fraction.substring(0, 3));
+      case "US" -> appendOrdinal(token, fraction);
+      default -> appendOrdinal(token, fraction.substring(0, token.keyword().charAt(2) - '0'));
     };
   }
 
@@ -170,11 +187,23 @@ public final class DateTemplate {
   }
 
   private static String formatNumber(Token token, long value, int width) {
-    String digits = Strings.padStart(Long.toString(value), token.isPadded() ? width : 0, '0');
+    return appendOrdinal(token, (value < 0 ? "-" : "") + padDigits(token, Math.abs(value), width));
+  }
+
+  private static String padDigits(Token token, long value, int width) {
+    return padDigits(value, token.isPadded() ? width : 0);
+  }
+
+  private static String padDigits(long value, int width) {
+    return Strings.padStart(Long.toString(value), width, '0');
+  }
+
+  private static String appendOrdinal(Token token, String digits) {
     if (token.ordinalSuffix().isEmpty()) {
       return digits;
     }
-    int lastDigit = value / 10 % 10 == 1 ? 0 : (int) (value % 10);
+    boolean isTeen = digits.startsWith("1", digits.length() - 2);
+    int lastDigit = isTeen ? 0 : digits.charAt(digits.length() - 1) - '0';
     String suffix =
         lastDigit >= 1 && lastDigit <= 3 ? List.of("st", "nd", "rd").get(lastDigit - 1) : "th";
     return digits + (token.ordinalSuffix().equals("TH") ? Ascii.toUpperCase(suffix) : suffix);

@@ -2,6 +2,8 @@ package dev.cohash.engine.expression.scalar;
 
 import static dev.cohash.common.type.Interval.MICROS_PER_DAY;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.format.DateField;
 import dev.cohash.common.format.IntervalBuilder;
@@ -17,7 +19,7 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 
 /** The operators on dates, timestamps and intervals. */
-final class DateTimeArithmetic {
+public final class DateTimeArithmetic {
   private static final int SECONDS_PER_DAY = 86_400;
 
   private DateTimeArithmetic() {}
@@ -81,13 +83,27 @@ final class DateTimeArithmetic {
         yield addLocalUnits(afterMonths, interval.days(), ChronoUnit.DAYS, zone)
             .plus(interval.micros(), ChronoUnit.MICROS);
       }
-      case Interval other ->
-          new Interval(
-              Math.addExact(other.months(), interval.months()),
-              Math.addExact(other.days(), interval.days()),
-              Math.addExact(other.micros(), interval.micros()));
+      case Interval other -> addIntervals(other, interval);
       default -> throw arguments.createSignatureError();
     };
+  }
+
+  public static Interval addIntervals(Interval left, Interval right) {
+    try {
+      return new Interval(
+          Math.addExact(left.months(), right.months()),
+          Math.addExact(left.days(), right.days()),
+          Math.addExact(left.micros(), right.micros()));
+    } catch (ArithmeticException e) {
+      throw new SqlException(
+          SqlState.DATETIME_FIELD_OVERFLOW, "sum of intervals is out of range", null, e);
+    }
+  }
+
+  /** Returns the interval at {@code proportion} of the way from {@code first} to {@code second}. */
+  public static Interval interpolateIntervals(Interval first, Interval second, double proportion) {
+    Interval difference = addIntervals(second, scaleInterval(first, -1, false));
+    return addIntervals(first, scaleInterval(difference, proportion, false));
   }
 
   private static Instant addLocalUnits(Instant instant, int count, ChronoUnit unit, ZoneId zone) {

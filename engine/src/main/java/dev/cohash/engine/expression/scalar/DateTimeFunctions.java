@@ -23,6 +23,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Calendar functions, in the proleptic Gregorian calendar, which has no year 0. */
 public final class DateTimeFunctions {
@@ -47,12 +48,12 @@ public final class DateTimeFunctions {
     };
   }
 
-  static Object applyFunction(Arguments arguments) {
+  static @Nullable Object applyFunction(Arguments arguments) {
     Object first = arguments.getValue(0);
     return switch (arguments.getFunction()) {
       case TO_CHAR ->
           first instanceof Number number
-              ? new NumberTemplate(arguments.getText(1)).formatNumber(number)
+              ? new NumberTemplate(arguments.getText(1)).formatNumber(number, arguments.getType(0))
               : DateTemplate.formatValue(first, arguments.getText(1), arguments.getZone(2));
       case TO_DATE, TO_TIMESTAMP ->
           first instanceof String text
@@ -67,7 +68,10 @@ public final class DateTimeFunctions {
           DateTimeArithmetic.computeAge(
               (LocalDateTime) first, (LocalDateTime) arguments.getValue(1));
       case AT_TIME_ZONE -> {
-        ZoneId zone = TimeZones.parseZone(arguments.getText(1));
+        ZoneId zone =
+            first instanceof Instant instant
+                ? TimeZones.parseZoneAt(arguments.getText(1), instant)
+                : TimeZones.parseZoneAt(arguments.getText(1), (LocalDateTime) first);
         yield Casts.castValue(first, arguments.getType(0), arguments.getResultType(), zone);
       }
       default -> throw arguments.createSignatureError();

@@ -4,6 +4,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.format.TypeLimits;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -34,9 +35,19 @@ public final class NumberFunctions {
       case EXP -> Math.exp(left);
       case LN -> Math.log(left);
       case LOG10 -> Math.log10(left);
-      case POWER -> Math.abs(left) == 1 && !Double.isFinite(right) ? 1 : Math.pow(left, right);
+      case POWER ->
+          left == 1 || (left == -1 && Double.isInfinite(right)) ? 1 : Math.pow(left, right);
       default -> throw new IllegalArgumentException(function + " has no floating-point form");
     };
+  }
+
+  /** Adds in the precision of {@code type}; SQLSTATE 22003 if finite operands overflow. */
+  public static double addFloats(double left, double right, DataType type) {
+    double sum = type.kind() == TypeKind.REAL ? (float) (left + right) : left + right;
+    if (Double.isInfinite(sum) && Double.isFinite(left) && Double.isFinite(right)) {
+      throw TypeLimits.createRangeError(type, left + " + " + right);
+    }
+    return sum;
   }
 
   static Object applyFunction(Arguments arguments) {
@@ -145,8 +156,12 @@ public final class NumberFunctions {
   }
 
   private static int getDigitCount(Arguments arguments) {
-    int limit = TypeLimits.MAX_NUMERIC_SCALE;
-    return arguments.getCount() == 1 ? 0 : Math.clamp(arguments.getLong(1), -limit, limit);
+    return arguments.getCount() == 1
+        ? 0
+        : Math.clamp(
+            arguments.getLong(1),
+            -TypeLimits.MAX_NUMERIC_INTEGER_DIGITS - 1,
+            TypeLimits.MAX_NUMERIC_SCALE);
   }
 
   private static void checkDomain(

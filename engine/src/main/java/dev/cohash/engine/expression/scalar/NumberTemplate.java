@@ -4,6 +4,8 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.regex.Matcher;
@@ -11,7 +13,7 @@ import java.util.regex.Pattern;
 
 /** A number template of to_char: digits, separators, FM, a sign and surrounding symbols. */
 final class NumberTemplate {
-  private static final String SYMBOLS = "(?:[^\\w\".,]|\"[^\"]*\")*+";
+  private static final String SYMBOLS = "(?:[^\\w\".,\\\\]|\"[^\"\\\\]*\")*+";
   private static final Pattern SUPPORTED_FORM =
       Pattern.compile(
           ("(?<fill>FM)?(?<prefix>%s)(?<leadingSign>S)?(?<integer>[09,G]*+)"
@@ -25,7 +27,7 @@ final class NumberTemplate {
 
   NumberTemplate(String template) {
     parts = SUPPORTED_FORM.matcher(template);
-    if (!parts.matches()) {
+    if (!parts.matches() || DIGIT.matchesNoneOf(parts.group("integer"))) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "number format \"%s\" is not supported".formatted(template),
@@ -34,20 +36,34 @@ final class NumberTemplate {
     isPadded = parts.group("fill") == null;
   }
 
-  String formatNumber(Number number) {
+  String formatNumber(Number number, DataType type) {
     String integerPattern = parts.group("integer");
     String fractionPattern = parts.group("point") == null ? "" : parts.group("fraction");
-    boolean isFinite = !(number instanceof Double value) || Double.isFinite(value);
-    BigDecimal rounded = isFinite ? roundNumber(number, fractionPattern.length()) : BigDecimal.ZERO;
+    if (number instanceof Double value) {
+      if (!Double.isFinite(value)) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "to_char of %s is not supported".formatted(value),
+            "Cast the value to text.");
+      }
+      // The digits beyond those that the type keeps are dropped from the template.
+      int integerLength = roundNumber(value, 0).precision();
+      int keptCount = (type.kind() == TypeKind.REAL ? 6 : 15) - integerLength;
+      fractionPattern =
+          fractionPattern.substring(0, Math.clamp(keptCount, 0, fractionPattern.length()));
+    }
+    BigDecimal rounded = roundNumber(number, fractionPattern.length());
     String digits = rounded.abs().toPlainString();
     int integerLength = digits.length() - (rounded.scale() > 0 ? rounded.scale() + 1 : 0);
     boolean omitsZero = rounded.scale() > 0 && digits.startsWith("0");
     String integerDigits = omitsZero ? "" : digits.substring(0, integerLength);
-    String point = parts.group("point") == null ? "" : ".";
+    String point = fractionPattern.isEmpty() ? "" : ".";
     String body;
-    if (!isFinite || integerDigits.length() > DIGIT.countIn(integerPattern)) {
+    if (integerDigits.length() > DIGIT.countIn(integerPattern)) {
       String pattern = Ascii.toUpperCase(integerPattern).replace('G', ',');
-      body = DIGIT.replaceFrom(pattern + point + fractionPattern, '#');
+      body =
+          DIGIT.replaceFrom(
+              pattern + (parts.group("point") == null ? "" : ".") + fractionPattern, '#');
     } else {
       String fractionDigits = digits.substring(digits.length() - rounded.scale());
       body =
@@ -56,7 +72,9 @@ final class NumberTemplate {
               + formatFraction(fractionDigits, fractionPattern);
     }
     return parts.group("prefix").replace("\"", "")
-        + addSign(body, rounded.signum() < 0)
+        + addSign(
+            body,
+            number instanceof Double value ? Math.copySign(1, value) < 0 : rounded.signum() < 0)
         + parts.group("suffix").replace("\"", "");
   }
 

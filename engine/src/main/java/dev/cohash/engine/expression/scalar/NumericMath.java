@@ -4,6 +4,7 @@ import ch.obermuhlner.math.big.BigDecimalMath;
 import com.google.common.math.LongMath;
 import dev.cohash.common.format.TypeLimits;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 
@@ -46,6 +47,11 @@ public final class NumericMath {
     return dividend.divide(divisor, scale, RoundingMode.HALF_UP);
   }
 
+  /** Returns all decimal digits of {@code value}, or 0 if it is not finite. */
+  public static BigDecimal convertExactly(double value) {
+    return Double.isFinite(value) ? new BigDecimal(value) : BigDecimal.ZERO;
+  }
+
   static BigDecimal computeRemainder(BigDecimal dividend, BigDecimal divisor) {
     if (divisor.signum() == 0) {
       throw new DivisionByZeroException();
@@ -56,7 +62,9 @@ public final class NumericMath {
   static BigDecimal computeSquareRoot(BigDecimal value) {
     int weight = (getGroupWeight(value) + 1) * DIGITS_PER_GROUP / 2 - 1;
     int scale = chooseScale(weight, value, value);
-    return value.sqrt(createContext(weight, scale)).setScale(scale, RoundingMode.HALF_UP);
+    // The root is truncated to one further digit, which decides the rounding exactly.
+    BigInteger root = value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt();
+    return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
   }
 
   static BigDecimal computeExponential(BigDecimal exponent) {

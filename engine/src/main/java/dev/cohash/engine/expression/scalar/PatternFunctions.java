@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.ScalarFunction;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class PatternFunctions {
   private record PatternKey(String pattern, boolean ignoresCase) {}
 
-  private static final Cache<PatternKey, Pattern> PATTERNS =
+  private static final Cache<PatternKey, RegexMatcher.Compiled> PATTERNS =
       CacheBuilder.newBuilder().maximumSize(256).build();
-  private static final Pattern LAZY_QUANTIFIER = Pattern.compile("(^|[^\\\\])[*+?}]\\?");
+  private static final String IGNORE_CASE_OPTION = "(?i)";
 
   private PatternFunctions() {}
 
@@ -31,10 +29,15 @@ final class PatternFunctions {
       case LIKE, ILIKE -> matchesLike(arguments);
       case SIMILAR_TO -> {
         String escape = arguments.getTextOrDefault(2, LikePattern.DEFAULT_ESCAPE);
-        yield compilePattern(translateSimilarPattern(pattern, escape), "").matches(text);
+        yield compilePattern(translateSimilarPattern(pattern, escape), "")
+            .automaton()
+            .matches(text);
       }
       case REGEXP_LIKE ->
-          compilePattern(pattern, arguments.getTextOrDefault(2, "")).matcher(text).find();
+          compilePattern(pattern, arguments.getTextOrDefault(2, ""))
+              .automaton()
+              .matcher(text)
+              .find();
       case REGEXP_REPLACE ->
           replaceMatches(text, pattern, arguments.getText(2), arguments.getTextOrDefault(3, ""));
       case REGEXP_MATCH -> findGroups(text, pattern, arguments.getTextOrDefault(2, ""));
@@ -63,26 +66,23 @@ final class PatternFunctions {
 
   private static @Nullable List<@Nullable String> findGroups(
       String text, String pattern, String flags) {
-    Matcher matcher = compilePattern(pattern, flags).matcher(text);
-    if (!matcher.find()) {
+    RegexMatcher matcher = new RegexMatcher(compilePattern(pattern, flags), text);
+    if (!matcher.findNextMatch()) {
       return null;
     }
-    List<@Nullable String> groups = new ArrayList<>();
-    for (int group = Math.min(1, matcher.groupCount()); group <= matcher.groupCount(); group++) {
-      groups.add(matcher.group(group));
-    }
-    return groups;
+    List<@Nullable String> groups = matcher.getGroups();
+    return groups.subList(Math.min(1, groups.size() - 1), groups.size());
   }
 
   private static String replaceMatches(
       String text, String pattern, String replacement, String flags) {
-    Matcher matcher = compilePattern(pattern, flags.replace("g", "")).matcher(text);
+    RegexMatcher matcher = new RegexMatcher(compilePattern(pattern, flags.replace("g", "")), text);
     StringBuilder output = new StringBuilder();
     int copiedLength = 0;
-    while (matcher.find()) {
-      output.append(text, copiedLength, matcher.start());
-      appendReplacement(output, matcher, replacement);
-      copiedLength = matcher.end();
+    while (matcher.findNextMatch()) {
+      output.append(text, copiedLength, matcher.getStart());
+      appendReplacement(output, matcher.getGroups(), replacement);
+      copiedLength = matcher.getEnd();
       if (!flags.contains("g")) {
         break;
       }
@@ -90,15 +90,16 @@ final class PatternFunctions {
     return output.append(text, copiedLength, text.length()).toString();
   }
 
-  private static void appendReplacement(StringBuilder output, Matcher matcher, String replacement) {
+  private static void appendReplacement(
+      StringBuilder output, List<@Nullable String> groups, String replacement) {
     for (int index = 0; index < replacement.length(); index++) {
       char character = replacement.charAt(index);
       boolean isEscape = character == '\\' && index + 1 < replacement.length();
       int group = isEscape ? "&123456789".indexOf(replacement.charAt(index + 1)) : -1;
       if (group < 0) {
         output.append(character);
-      } else if (group <= matcher.groupCount() && matcher.group(group) != null) {
-        output.append(matcher.group(group));
+      } else if (group < groups.size() && groups.get(group) != null) {
+        output.append(groups.get(group));
       }
       TextLimit.checkLength(output.length());
       if (group >= 0 || (isEscape && replacement.charAt(index + 1) == '\\')) {
@@ -107,7 +108,7 @@ final class PatternFunctions {
     }
   }
 
-  private static Pattern compilePattern(String pattern, String flags) {
+  private static RegexMatcher.Compiled compilePattern(String pattern, String flags) {
     if (!flags.replace("i", "").replace("c", "").isEmpty()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -120,13 +121,15 @@ final class PatternFunctions {
             new PatternKey(pattern, flags.endsWith("i")), PatternFunctions::createPattern);
   }
 
-  private static Pattern createPattern(PatternKey key) {
-    int flags = Pattern.DOTALL | (key.ignoresCase() ? Pattern.CASE_INSENSITIVE : 0);
-    if (!LAZY_QUANTIFIER.matcher(key.pattern()).find()) {
-      flags |= Pattern.LONGEST_MATCH;
-    }
+  private static RegexMatcher.Compiled createPattern(PatternKey key) {
+    boolean hasOption = key.pattern().startsWith(IGNORE_CASE_OPTION);
+    int flags = Pattern.DOTALL | (key.ignoresCase() || hasOption ? Pattern.CASE_INSENSITIVE : 0);
+    String pattern =
+        translateEscapes(key.pattern().substring(hasOption ? IGNORE_CASE_OPTION.length() : 0));
     try {
-      return Pattern.compile(translateEscapes(key.pattern()), flags);
+      return new RegexMatcher.Compiled(
+          Pattern.compile(pattern, flags | Pattern.LONGEST_MATCH),
+          RegexParser.parsePattern(pattern, flags));
     } catch (PatternSyntaxException exception) {
       throw new SqlException(
           SqlState.INVALID_REGULAR_EXPRESSION,
@@ -148,7 +151,7 @@ final class PatternFunctions {
               case 'y' -> "b";
               case 'Y' -> "B";
               case 'Z' -> "z";
-              case 'b' -> "x08";
+              case 'b' -> "010";
               case 'B' -> "\\";
               default -> String.valueOf(escaped);
             });

@@ -85,6 +85,10 @@ public final class ScalarFunctions {
           arguments.getNullable(0) instanceof List<?> array
               ? ArrayFunctions.removeElements(array, arguments.getNullable(1))
               : null;
+      case ARRAY_TO_STRING ->
+          arguments.getNullable(0) == null || arguments.getNullable(1) == null
+              ? null
+              : ArrayFunctions.joinElements(arguments);
       case STRING_TO_ARRAY ->
           arguments.getNullable(0) instanceof String text
               ? ArrayFunctions.splitText(text, (String) arguments.getNullable(1))
@@ -112,6 +116,13 @@ public final class ScalarFunctions {
               : DateTimeArithmetic.applyOperator(arguments);
       case ABS, SIGN, FLOOR, CEIL, ROUND, TRUNC, SQRT, EXP, LN, LOG10, LOG, POWER, CBRT ->
           NumberFunctions.applyFunction(arguments);
+      case EXACT_NUMERIC -> NumericMath.convertExactly(arguments.getDouble(0));
+      case FRAME_BOUND -> {
+        double bound = arguments.getDouble(0) + arguments.getDouble(1);
+        yield Double.isNaN(bound) && !Double.isNaN(arguments.getDouble(0))
+            ? arguments.getDouble(2)
+            : bound;
+      }
       case BIT_AND -> arguments.getLong(0) & arguments.getLong(1);
       case BIT_OR -> arguments.getLong(0) | arguments.getLong(1);
       case WIDTH_BUCKET -> NumberFunctions.findBucket(arguments);
@@ -120,7 +131,7 @@ public final class ScalarFunctions {
       case TO_CHAR, TO_DATE, TO_TIMESTAMP, DATE_TRUNC, EXTRACT, AGE, AT_TIME_ZONE ->
           DateTimeFunctions.applyFunction(arguments);
       case MAKE_DATE, MAKE_TIMESTAMP, MAKE_INTERVAL -> DateTimeFunctions.constructValue(arguments);
-      case ARRAY_SUBSCRIPT, ARRAY_LENGTH, CARDINALITY, ARRAY_TO_STRING ->
+      case ARRAY_SUBSCRIPT, ARRAY_LENGTH, CARDINALITY, ARRAY_SUM ->
           ArrayFunctions.applyFunction(arguments);
       default -> TextFunctions.applyFunction(arguments);
     };

@@ -2,17 +2,41 @@ package dev.cohash.engine.expression.scalar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** String functions. Positions and lengths count code points. */
 final class TextFunctions {
   private static final int MAX_GENERATED_LENGTH = 1 << 20;
+
+  /** The keywords of PostgreSQL 15 that are not names in every position. */
+  private static final Set<String> QUOTED_KEYWORDS =
+      Set.copyOf(
+          Splitter.on(CharMatcher.whitespace())
+              .splitToList(
+                  """
+              all analyse analyze and any array as asc asymmetric authorization between bigint
+              binary bit boolean both case cast char character check coalesce collate collation
+              column concurrently constraint create cross current_catalog current_date
+              current_role current_schema current_time current_timestamp current_user dec decimal
+              default deferrable desc distinct do else end except exists extract false fetch float
+              for foreign freeze from full grant greatest group grouping having ilike in initially
+              inner inout int integer intersect interval into is isnull join lateral leading least
+              left like limit localtime localtimestamp national natural nchar none normalize not
+              notnull null nullif numeric offset on only or order out outer overlaps overlay
+              placing position precision primary real references returning right row select
+              session_user setof similar smallint some substring symmetric table tablesample then
+              time timestamp to trailing treat trim true union unique user using values varchar
+              variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists
+              xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable"""));
 
   private TextFunctions() {}
 
@@ -29,7 +53,9 @@ final class TextFunctions {
       case REVERSE -> new StringBuilder(text).reverse().toString();
       case MD5 -> computeMd5(text);
       case QUOTE_IDENT ->
-          text.matches("[a-z_][a-z0-9_]*") ? text : '"' + text.replace("\"", "\"\"") + '"';
+          text.matches("[a-z_][a-z0-9_]*") && !QUOTED_KEYWORDS.contains(text)
+              ? text
+              : '"' + text.replace("\"", "\"\"") + '"';
       case QUOTE_LITERAL ->
           (text.contains("\\") ? "E'" : "'") + text.replace("'", "''").replace("\\", "\\\\") + "'";
       case SUBSTRING -> getSubstring(text, arguments);

@@ -1,0 +1,38 @@
+package dev.cohash.engine.aggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.engine.column.ExecutionLimits;
+import java.math.BigDecimal;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExactFloatSumsTest {
+  /** The widest range of exponents reaches the boxed remainder, overflow and underflow. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40, 1020})
+  void sumsValuesAndProductsExactly(int maxExponent) {
+    ExactFloatSums sums =
+        new ExactFloatSums(
+            new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openReservation()));
+    sums.reserveGroups(2);
+    Random random = new Random(maxExponent);
+    BigDecimal expectedSum = BigDecimal.ZERO;
+    BigDecimal expectedProductSum = BigDecimal.ZERO;
+    for (int row = 0; row < 5_000; row++) {
+      double left = Math.scalb(random.nextDouble(-1, 1), random.nextInt(-maxExponent, maxExponent));
+      double right =
+          Math.scalb(random.nextDouble(-1, 1), random.nextInt(-maxExponent, maxExponent));
+      sums.addValue(0, left);
+      sums.addProduct(1, left, right);
+      expectedSum = expectedSum.add(new BigDecimal(left));
+      expectedProductSum =
+          expectedProductSum.add(new BigDecimal(left).multiply(new BigDecimal(right)));
+    }
+    assertThat(sums.getExactSum(0)).isEqualByComparingTo(expectedSum);
+    assertThat(sums.roundSum(0)).isEqualTo(expectedSum.doubleValue());
+    assertThat(sums.getExactSum(1)).isEqualByComparingTo(expectedProductSum);
+  }
+}
