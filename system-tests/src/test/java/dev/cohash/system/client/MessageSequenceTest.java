@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import dev.cohash.system.TestCluster;
+import dev.cohash.system.sql.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,9 +31,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MessageSequenceTest {
   private static final Path SEQUENCE_FILE = Path.of("src/test/resources/message-sequences.txt");
   private static final String REPLY_PREFIX = "\n-> ";
-  private static final String POSTGRES_URL =
-      System.getProperty("postgres.url", "")
-          .replaceFirst("jdbc:postgresql://(.*)\\?user=(.*)", "postgresql://$2@$1");
   private static final List<String> RANDOM_STATEMENTS =
       List.of(
           "INSERT",
@@ -87,18 +85,27 @@ class MessageSequenceTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "postgres.url", matches = ".+")
+  @EnabledIfSystemProperty(named = "sql.writeExpectedResults", matches = "true")
   void writeExpectedReplies() throws IOException, GeneralSecurityException {
     List<String> records = new ArrayList<>();
-    for (String record : readRecords()) {
-      records.add(runRecord(POSTGRES_URL, record, nextSequenceId++));
+    try (PostgresServer postgres = new PostgresServer()) {
+      for (String record : readRecords()) {
+        records.add(runRecord(postgres.getSqlUrl(), record, nextSequenceId++));
+      }
     }
     Files.writeString(SEQUENCE_FILE, String.join("\n\n", records) + "\n");
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "postgres.url", matches = ".+")
+  @EnabledIfSystemProperty(named = "sql.writeExpectedResults", matches = "true")
   void repliesToRandomSequencesAsPostgresDoes() throws IOException, GeneralSecurityException {
+    try (PostgresServer postgres = new PostgresServer()) {
+      compareRandomSequences(postgres.getSqlUrl());
+    }
+  }
+
+  private void compareRandomSequences(String postgresUrl)
+      throws IOException, GeneralSecurityException {
     List<String> differences = new ArrayList<>();
     for (int seed = 0; seed < Integer.getInteger("sequence.count", 2000); seed++) {
       String record = generateSequence(new Random(seed));

@@ -315,6 +315,9 @@ final class ApproximateAnswerTest {
         "SELECT corr(amount, customer_id) AS n FROM orders",
         "SELECT regr_slope(order_id, amount) AS n FROM orders",
         "SELECT var_samp(amount) AS n FROM orders",
+        "SELECT stddev(sqrt(amount::float8)) AS n FROM orders",
+        "SELECT corr(sqrt(amount::float8), customer_id) AS n FROM orders",
+        "SELECT percentile_disc(0.1) WITHIN GROUP (ORDER BY amount DESC) AS n FROM orders",
         "SELECT count(*) AS n FROM (SELECT count(*) AS size FROM orders GROUP BY customer_id) sizes WHERE size = 5 GROUP BY size"
       })
   void smallestSampleHasClosedBounds(String sql) {

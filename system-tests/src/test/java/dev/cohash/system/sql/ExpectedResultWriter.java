@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -14,13 +13,14 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
  * Rewrites the expected types, rows and SQLSTATEs of the SQL test files with the results of a
- * PostgreSQL server. {@code system-tests/write-expected-results} starts one and runs this class.
+ * PostgreSQL server. {@code system-tests/write-expected-results} runs this class.
  */
-@EnabledIfSystemProperty(named = "postgres.url", matches = ".+")
+@EnabledIfSystemProperty(named = "sql.writeExpectedResults", matches = "true")
 final class ExpectedResultWriter {
   @Test
   void writeExpectedResults() throws IOException, SQLException {
-    try (Connection postgres = DriverManager.getConnection(System.getProperty("postgres.url"))) {
+    try (PostgresServer server = new PostgresServer();
+        Connection postgres = server.openConnection()) {
       SyntheticSchema.createRetailSchema(SqlLogicRecord.RETAIL_SEED).loadTables(postgres, false);
       for (Path file : SqlLogicRecord.listFiles()) {
         List<String> records = new ArrayList<>();
