@@ -53,7 +53,7 @@ final class ExactFloatSumAccumulator implements Accumulator {
       }
       factors.add(exact.arguments().getFirst());
     }
-    return factors;
+    return List.copyOf(factors);
   }
 
   @Override

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -60,12 +59,13 @@ class MessageSequenceTest {
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException, GeneralSecurityException {
     cluster = TestCluster.start(directory, 2, 2);
-    for (String url :
-        Stream.of(cluster.getSqlUrl(), POSTGRES_URL).filter(url -> !url.isEmpty()).toList()) {
-      try (WireClient client = new WireClient(url)) {
-        client.runQuery(
-            "DROP TABLE IF EXISTS written; CREATE TABLE written (sequence_id integer, n integer)");
-      }
+    createTable(cluster.getSqlUrl());
+  }
+
+  private static void createTable(String url) throws IOException, GeneralSecurityException {
+    try (WireClient client = new WireClient(url)) {
+      client.runQuery(
+          "DROP TABLE IF EXISTS written; CREATE TABLE written (sequence_id integer, n integer)");
     }
   }
 
@@ -89,6 +89,7 @@ class MessageSequenceTest {
   void writeExpectedReplies() throws IOException, GeneralSecurityException {
     List<String> records = new ArrayList<>();
     try (PostgresServer postgres = new PostgresServer()) {
+      createTable(postgres.getSqlUrl());
       for (String record : readRecords()) {
         records.add(runRecord(postgres.getSqlUrl(), record, nextSequenceId++));
       }
@@ -100,6 +101,7 @@ class MessageSequenceTest {
   @EnabledIfSystemProperty(named = "sql.writeExpectedResults", matches = "true")
   void repliesToRandomSequencesAsPostgresDoes() throws IOException, GeneralSecurityException {
     try (PostgresServer postgres = new PostgresServer()) {
+      createTable(postgres.getSqlUrl());
       compareRandomSequences(postgres.getSqlUrl());
     }
   }
@@ -111,7 +113,7 @@ class MessageSequenceTest {
       String record = generateSequence(new Random(seed));
       int sequenceId = nextSequenceId++;
       String actual = runRecord(cluster.getSqlUrl(), record, sequenceId);
-      String expected = runRecord(POSTGRES_URL, record, sequenceId);
+      String expected = runRecord(postgresUrl, record, sequenceId);
       // Cohash refuses a savepoint after a write.
       if (!normalizeErrors(actual).equals(normalizeErrors(expected))
           && !actual.contains("error 0A000")) {
