@@ -45,10 +45,12 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.store = store;
     eventLoop = transport.getEventLoop();
     reader = new QuorumReader(transport, config.coordinatorAddresses());
+    RaftDirectory directory = new RaftDirectory(RatisLog.getGroupDirectory(config));
     RatisStateMachine stateMachine =
         new RatisStateMachine(
-            store, index -> eventLoop.execute(() -> reader.setAppliedIndex(index)));
+            directory, store, index -> eventLoop.execute(() -> reader.setAppliedIndex(index)));
     try {
+      directory.recoverFiles();
       log = new RatisLog(config, transport, stateMachine);
     } catch (IOException | RuntimeException exception) {
       throw new SqlException(

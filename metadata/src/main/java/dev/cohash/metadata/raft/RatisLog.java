@@ -49,16 +49,15 @@ final class RatisLog implements AutoCloseable {
   RatisLog(MetadataConfig config, Transport transport, RatisStateMachine stateMachine)
       throws IOException {
     this.stateMachine = stateMachine;
-    Path logDirectory = config.dataDirectory().resolve("raft");
+    Path groupDirectory = getGroupDirectory(config);
     int coordinatorCount = config.coordinatorAddresses().size();
-    RecoveryGuard recoveryGuard =
-        new RecoveryGuard(logDirectory.resolve(GROUP_ID.getUuid().toString()), coordinatorCount);
+    RecoveryGuard recoveryGuard = new RecoveryGuard(groupDirectory, coordinatorCount);
     guard = recoveryGuard;
     List<RaftPeer> peers =
         IntStream.range(0, coordinatorCount)
             .mapToObj(index -> RaftPeer.newBuilder().setId(TransportRpc.getPeerId(index)).build())
             .toList();
-    RaftProperties properties = RatisSettings.createProperties(logDirectory);
+    RaftProperties properties = RatisSettings.createProperties(groupDirectory.resolveSibling(""));
     server =
         RaftServer.newBuilder()
             .setServerId(TransportRpc.getPeerId(config.coordinatorIndex()))
@@ -80,6 +79,10 @@ final class RatisLog implements AutoCloseable {
       server.close();
       throw exception;
     }
+  }
+
+  static Path getGroupDirectory(MetadataConfig config) {
+    return config.dataDirectory().resolve("raft").resolve(GROUP_ID.getUuid().toString());
   }
 
   RecoveryGuard getGuard() {

@@ -8,6 +8,7 @@ import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.MetadataStore;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -34,12 +35,15 @@ final class RatisStateMachine extends BaseStateMachine {
   private record LogEntry(int formatVersion, Command command) {}
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final RaftDirectory directory;
   private final MetadataStore store;
   private final LongConsumer appliedIndexListener;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
 
-  RatisStateMachine(MetadataStore store, LongConsumer appliedIndexListener) {
+  RatisStateMachine(
+      RaftDirectory directory, MetadataStore store, LongConsumer appliedIndexListener) {
+    this.directory = directory;
     this.store = store;
     this.appliedIndexListener = appliedIndexListener;
   }
@@ -62,6 +66,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void reinitialize() throws IOException {
+    directory.finishInstallation();
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
       store.loadSnapshot(snapshot.getFile().getPath());
@@ -72,9 +77,26 @@ final class RatisStateMachine extends BaseStateMachine {
     lifeCycleState = LifeCycle.State.RUNNING;
   }
 
+  /** Ratis calls this between receiving a snapshot and installing it. */
   @Override
   public void pause() {
+    try {
+      directory.keepReceivedSnapshot();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
     lifeCycleState = LifeCycle.State.PAUSED;
+  }
+
+  /** Ratis calls this before each sync of the log, and stops if it fails. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      directory.syncLogDirectory();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
   }
 
   @Override
