@@ -1,5 +1,8 @@
 package dev.cohash.rpc;
 
+import java.util.ArrayList;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -130,6 +133,30 @@ class NettyTransportTest {
   }
 
   @Test
+void stopsReadingBulkRequestsUntilEarlierOnesAreHandled() {
+byte[] bytes = new byte[4 << 20];
+AtomicInteger receivedCount = new AtomicInteger();
+CompletableFuture<Transfer> response = new CompletableFuture<>();
+server.registerRequestHandler(Transfer.class, _ -> {
+receivedCount.incrementAndGet();
+return response;
+});
+List<CompletableFuture<Transfer>> responses = new ArrayList<>();
+
+// Each request is sent when the previous one has arrived, or has had two seconds to.
+while (responses.size() < 20) {
+responses.add(client.sendRequest(server.getLocalAddress(), new Transfer(bytes), TIMEOUT));
+for (int attempt = 0; attempt < 200 && receivedCount.get() == responses.size() - 1; attempt++) {
+Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+}
+}
+
+assertThat(receivedCount.get()).isLessThanOrEqualTo(Transport.MAX_MESSAGE_BYTES / bytes.length + 1);
+response.complete(new Transfer(new byte[0]));
+responses.forEach(CompletableFuture::join);
+}
+
+@Test
   void transfersBulkDataAndRefusesAnOversizedMessage() {
     server.registerBlockingHandler(Transfer.class, request -> request);
     byte[] bytes = new byte[20 << 20];
