@@ -1,5 +1,7 @@
 package dev.cohash.node.load;
 
+import dev.cohash.rpc.EventLoop;
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalNotification;
@@ -19,23 +21,32 @@ public final class StagingService {
 
   private final int nodeId;
   private final ReplicaStore store;
-  private final Cache<Long, Transfer> transfers =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .expireAfterAccess(TRANSFER_IDLE_TIMEOUT)
-          .removalListener(
-              (RemovalNotification<Long, Transfer> removal) ->
-                  Objects.requireNonNull(removal.getValue()).close())
-          .build();
+  private final Cache<Long, Transfer> transfers;
 
-  private StagingService(int nodeId, ReplicaStore store) {
-    this.nodeId = nodeId;
-    this.store = store;
+private StagingService(int nodeId, ReplicaStore store, EventLoop eventLoop) {
+this.nodeId = nodeId;
+this.store = store;
+transfers = CacheBuilder.newBuilder().concurrencyLevel(1)
+.ticker(new Ticker() {
+@Override
+public long read() {
+return eventLoop.getTimeNanos();
+}
+})
+.expireAfterAccess(TRANSFER_IDLE_TIMEOUT)
+.removalListener((RemovalNotification<Long, Transfer> removal) -> Objects.requireNonNull(removal.getValue()).close())
+.build();
+// The cache evicts only when it is used, and closing a transfer blocks.
+eventLoop.scheduleRepeatedly(TRANSFER_IDLE_TIMEOUT.dividedBy(4), () -> {
+if (transfers.size() > 0) {
+Thread.startVirtualThread(transfers::cleanUp);
+}
+});
   }
 
   public static void registerHandler(Transport transport, int nodeId, ReplicaStore store) {
     transport.registerBlockingHandler(
-        StageDeltas.class, new StagingService(nodeId, store)::stagePiece);
+        StageDeltas.class, new StagingService(nodeId, store, transport.getEventLoop())::stagePiece);
   }
 
   private Acknowledgement stagePiece(StageDeltas piece) {
