@@ -1,5 +1,7 @@
 package dev.cohash.storage;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionStatistics;
@@ -112,8 +114,9 @@ public final class PartitionSnapshot {
               ? PartitionStatistics.EMPTY
               : StatisticsCodec.readStatistics(readFrame(extent));
       statistics = result;
-    }
-    return result;
+}
+// The next version's statistics derive from these, so a dropped table leaves them with the next batch.
+return result.tables().keySet().stream().noneMatch(this::isTableDropped) ? result : new PartitionStatistics(ImmutableMap.copyOf(Maps.filterKeys(result.tables(), id -> !isTableDropped(id))));
   }
 
   /** Returns a table, which is empty if this partition has none of its rows. */
