@@ -41,8 +41,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean isCheckScheduled;
   private boolean owesKeepalive;
   private boolean awaitsBytes;
-private boolean isRetired;
-private boolean isRetiredByPeer;
+  private boolean isRetired;
+  private boolean isRetiredByPeer;
   private int silentCheckCount;
 
   Connection(Channel channel, BiConsumer<Connection, Frame> receiver) {
@@ -118,12 +118,12 @@ private boolean isRetiredByPeer;
   private void checkLiveness() {
     isCheckScheduled = false;
     boolean isReading = channel.config().isAutoRead();
-if (owesKeepalive || !isReading) {
-writeFrame(Frame.KEEPALIVE);
-}
-if (!isReading && channel.isOpen()) {
-scheduleCheck();
-} else if (awaitsBytes && ++silentCheckCount >= MAX_SILENT_CHECK_COUNT) {
+    if (owesKeepalive || !isReading) {
+      writeFrame(Frame.KEEPALIVE);
+    }
+    if (!isReading && channel.isOpen()) {
+      scheduleCheck();
+    } else if (awaitsBytes && ++silentCheckCount >= MAX_SILENT_CHECK_COUNT) {
       closeConnection();
     } else if (awaitsBytes) {
       scheduleCheck();
@@ -131,30 +131,34 @@ scheduleCheck();
   }
 
   /** While reading is off, keepalives tell the peer that this process is slow, not dead. */
-void setReading(boolean isReading) {
-channel.config().setAutoRead(isReading);
-channel.eventLoop().execute(this::scheduleCheck);
-}
+  void setReading(boolean isReading) {
+    channel.config().setAutoRead(isReading);
+    channel.eventLoop().execute(this::scheduleCheck);
+  }
 
-/**
- * Closes the connection once the peer has retired it too, or proves dead. After two peers have
- * connected to each other at once, each keeps sending on the connection that the other has replaced.
- */
-void retireConnection() {
-channel.eventLoop().execute(() -> {
-isRetired = true;
-writeFrame(Frame.RETIRE);
-closeIfUnused();
-});
-}
+  /**
+   * Closes the connection once the peer has retired it too, or proves dead. After two peers have
+   * connected to each other at once, each keeps sending on the connection that the other has
+   * replaced.
+   */
+  void retireConnection() {
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              isRetired = true;
+              writeFrame(Frame.RETIRE);
+              closeIfUnused();
+            });
+  }
 
-private void closeIfUnused() {
-if (isRetired && isRetiredByPeer) {
-closeConnection();
-}
-}
+  private void closeIfUnused() {
+    if (isRetired && isRetiredByPeer) {
+      closeConnection();
+    }
+  }
 
-@SuppressWarnings("FutureReturnValueIgnored")
+  @SuppressWarnings("FutureReturnValueIgnored")
   void closeConnection() {
     channel.close();
   }
@@ -170,9 +174,9 @@ closeConnection();
   protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
     Frame frame = Frame.readFrame(buffer);
     if (frame.kind() == Frame.Kind.RETIRE) {
-isRetiredByPeer = true;
-closeIfUnused();
-} else if (frame.kind() != Frame.Kind.KEEPALIVE) {
+      isRetiredByPeer = true;
+      closeIfUnused();
+    } else if (frame.kind() != Frame.Kind.KEEPALIVE) {
       receiver.accept(this, frame);
     }
   }

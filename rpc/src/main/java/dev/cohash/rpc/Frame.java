@@ -28,9 +28,9 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
     REQUEST,
     RESPONSE,
     ERROR,
-/** The sender has replaced the connection, and awaits no response on it. */
-RETIRE,
-}
+    /** The sender has replaced the connection, and awaits no response on it. */
+    RETIRE,
+  }
 
   /** The payload of a {@code HELLO}: the address at which the client accepts connections. */
   record Hello(int protocolVersion, Address address, boolean isBulk) {}
@@ -39,8 +39,8 @@ RETIRE,
   static final int HEADER_BYTES = 17;
   static final Frame KEEPALIVE = new Frame(Kind.KEEPALIVE, 0, 0, new byte[0]);
 
-/** Has a payload, so that a live peer answers it with a keepalive. */
-static final Frame RETIRE = new Frame(Kind.RETIRE, 0, 0, new byte[1]);
+  /** Has a payload, so that a live peer answers it with a keepalive. */
+  static final Frame RETIRE = new Frame(Kind.RETIRE, 0, 0, new byte[1]);
 
   /** Up to one TLS record, a copy costs less than a composite buffer. */
   private static final int MAX_COPIED_BYTES = 16_000;

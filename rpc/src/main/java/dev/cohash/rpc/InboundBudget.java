@@ -1,14 +1,15 @@
 package dev.cohash.rpc;
 
-import java.util.HashSet;
-import com.google.common.collect.Multiset;
-import java.util.Set;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+
 /**
- * Bounds the bytes of the bulk calls that a process has received and not yet handled. Past the limit
- * it stops reading from the connections that have any, so TCP holds their senders back, and a peer
- * without one is still served. Thread-safe.
+ * Bounds the bytes of the bulk calls that a process has received and not yet handled. Past the
+ * limit it stops reading from the connections that have any, so TCP holds their senders back, and a
+ * peer without one is still served. Thread-safe.
  */
 final class InboundBudget {
   private final long maxByteCount;

@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class NettyTransport implements Transport {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
-private static final Duration RETIREMENT_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETIREMENT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   /** {@code connection} is null for a request to this process. */
   private record PendingRequest<R>(
@@ -65,8 +65,9 @@ private static final Duration RETIREMENT_CHECK_INTERVAL = Duration.ofSeconds(1);
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final Map<Route, Connection> connections = new ConcurrentHashMap<>();
   private final Map<Route, Connection> acceptedBulkConnections = new ConcurrentHashMap<>();
-private final InboundBudget inboundBudget = new InboundBudget(Math.min(MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 16));
-private final Map<Long, PendingRequest<?>> pendingRequests = new ConcurrentHashMap<>();
+  private final InboundBudget inboundBudget =
+      new InboundBudget(Math.min(MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 16));
+  private final Map<Long, PendingRequest<?>> pendingRequests = new ConcurrentHashMap<>();
   private final List<Consumer<Address>> disconnectListeners = new CopyOnWriteArrayList<>();
   private final AtomicLong lastRequestId = new AtomicLong();
   private final ChannelSecurity security;
@@ -293,7 +294,7 @@ private final Map<Long, PendingRequest<?>> pendingRequests = new ConcurrentHashM
       return;
     }
     acceptedBulkConnections.remove(route, connection);
-if (connections.remove(route, connection) && !route.isBulk()) {
+    if (connections.remove(route, connection) && !route.isBulk()) {
       disconnectListeners.forEach(listener -> listener.accept(route.destination()));
     }
     for (PendingRequest<?> pending : pendingRequests.values()) {
@@ -309,38 +310,41 @@ if (connections.remove(route, connection) && !route.isBulk()) {
     if (route == null) {
       acceptHello(connection, frame);
     } else if (!route.isBulk() || bulkGroup.next().inEventLoop()) {
-var _ = decodeFrame(connection, route.destination(), frame);
-} else {
-Runnable release = inboundBudget.admitCall(connection, frame.payload().length);
-bulkLoop.execute(() -> {
-var _ = decodeBulkFrame(connection, route.destination(), frame).whenComplete((_, _) -> release.run());
-});
-}
-}
+      var _ = decodeFrame(connection, route.destination(), frame);
+    } else {
+      Runnable release = inboundBudget.admitCall(connection, frame.payload().length);
+      bulkLoop.execute(
+          () -> {
+            var _ =
+                decodeBulkFrame(connection, route.destination(), frame)
+                    .whenComplete((_, _) -> release.run());
+          });
+    }
+  }
 
-/** Completes when the frame has been handled. */
-private CompletableFuture<?> decodeFrame(Connection connection, Address peer, Frame frame) {
-if (frame.kind() == Kind.MESSAGE || frame.kind() == Kind.REQUEST) {
-return receiveCall(connection, peer, frame);
-}
-PendingRequest<?> pending = pendingRequests.get(frame.requestId());
-if (pending != null && pending.connection() == connection) {
-receiveResponse(pending, frame);
-}
-return CompletableFuture.completedFuture(null);
-}
+  /** Completes when the frame has been handled. */
+  private CompletableFuture<?> decodeFrame(Connection connection, Address peer, Frame frame) {
+    if (frame.kind() == Kind.MESSAGE || frame.kind() == Kind.REQUEST) {
+      return receiveCall(connection, peer, frame);
+    }
+    PendingRequest<?> pending = pendingRequests.get(frame.requestId());
+    if (pending != null && pending.connection() == connection) {
+      receiveResponse(pending, frame);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
 
-/** Closes the connection of an undecodable frame, as its own thread would. */
-private CompletableFuture<?> decodeBulkFrame(Connection connection, Address peer, Frame frame) {
-try {
-return decodeFrame(connection, peer, frame);
-} catch (RuntimeException | StackOverflowError e) {
-connection.getChannel().pipeline().fireExceptionCaught(e);
-return CompletableFuture.failedFuture(e);
-}
-}
+  /** Closes the connection of an undecodable frame, as its own thread would. */
+  private CompletableFuture<?> decodeBulkFrame(Connection connection, Address peer, Frame frame) {
+    try {
+      return decodeFrame(connection, peer, frame);
+    } catch (RuntimeException | StackOverflowError e) {
+      connection.getChannel().pipeline().fireExceptionCaught(e);
+      return CompletableFuture.failedFuture(e);
+    }
+  }
 
-private void acceptHello(Connection connection, Frame frame) {
+  private void acceptHello(Connection connection, Frame frame) {
     checkState(frame.kind() == Kind.HELLO, "the first frame is %s, not HELLO", frame.kind());
     Hello hello = WireCodec.decodeValue(frame.payload(), Hello.class);
     checkState(
@@ -349,49 +353,55 @@ private void acceptHello(Connection connection, Frame frame) {
         hello.protocolVersion(),
         Frame.PROTOCOL_VERSION);
     Route route = new Route(hello.address(), hello.isBulk());
-connection.setRoute(route);
-// The newest connection wins, because an older one may lead to a previous incarnation.
-Connection replaced;
-synchronized (connections) {
-replaced = (route.isBulk() ? acceptedBulkConnections : connections).put(route, connection);
-}
-if (replaced != null) {
-retireWhenIdle(replaced);
-}
-}
+    connection.setRoute(route);
+    // The newest connection wins, because an older one may lead to a previous incarnation.
+    Connection replaced;
+    synchronized (connections) {
+      replaced = (route.isBulk() ? acceptedBulkConnections : connections).put(route, connection);
+    }
+    if (replaced != null) {
+      retireWhenIdle(replaced);
+    }
+  }
 
-/** Waits first, since another thread may be about to send on the connection. */
-private void retireWhenIdle(Connection connection) {
-eventLoop.scheduleTask(RETIREMENT_CHECK_INTERVAL, () -> {
-if (pendingRequests.values().stream().anyMatch(pending -> pending.connection() == connection)) {
-retireWhenIdle(connection);
-} else {
-connection.retireConnection();
-}
-});
-}
+  /** Waits first, since another thread may be about to send on the connection. */
+  private void retireWhenIdle(Connection connection) {
+    eventLoop.scheduleTask(
+        RETIREMENT_CHECK_INTERVAL,
+        () -> {
+          if (pendingRequests.values().stream()
+              .anyMatch(pending -> pending.connection() == connection)) {
+            retireWhenIdle(connection);
+          } else {
+            connection.retireConnection();
+          }
+        });
+  }
 
-private CompletableFuture<?> receiveCall(Connection connection, Address peer, Frame frame) {
-Handler handler = handlers.findHandler(frame.typeId());
-if (handler == null) {
-if (frame.kind() == Kind.REQUEST) {
-RemoteError error = createMissingHandlerError(frame.typeId());
-connection.writeFrame(Frame.encodeFrame(Kind.ERROR, frame.requestId(), error));
-}
-return CompletableFuture.completedFuture(null);
-}
-Object value = WireCodec.decodeValue(frame.payload(), handler.type());
-long requestId = frame.requestId();
-if (frame.kind() == Kind.MESSAGE) {
-return CompletableFuture.runAsync(() -> handleMessage(handler, peer, value), this::runOnEventLoop);
-}
-Class<?> responseType = HandlerRegistry.getResponseType((Request<?>) value);
-return CompletableFuture.supplyAsync(() -> handler.invokeHandler(peer, value), this::runOnEventLoop)
-.thenCompose(response -> response)
-.thenApply(response -> Frame.encodeFrame(Kind.RESPONSE, requestId, response, responseType))
-.exceptionally(failure -> Frame.encodeFrame(Kind.ERROR, requestId, RemoteError.fromThrowable(failure)))
-.thenAccept(connection::writeFrame);
-}
+  private CompletableFuture<?> receiveCall(Connection connection, Address peer, Frame frame) {
+    Handler handler = handlers.findHandler(frame.typeId());
+    if (handler == null) {
+      if (frame.kind() == Kind.REQUEST) {
+        RemoteError error = createMissingHandlerError(frame.typeId());
+        connection.writeFrame(Frame.encodeFrame(Kind.ERROR, frame.requestId(), error));
+      }
+      return CompletableFuture.completedFuture(null);
+    }
+    Object value = WireCodec.decodeValue(frame.payload(), handler.type());
+    long requestId = frame.requestId();
+    if (frame.kind() == Kind.MESSAGE) {
+      return CompletableFuture.runAsync(
+          () -> handleMessage(handler, peer, value), this::runOnEventLoop);
+    }
+    Class<?> responseType = HandlerRegistry.getResponseType((Request<?>) value);
+    return CompletableFuture.supplyAsync(
+            () -> handler.invokeHandler(peer, value), this::runOnEventLoop)
+        .thenCompose(response -> response)
+        .thenApply(response -> Frame.encodeFrame(Kind.RESPONSE, requestId, response, responseType))
+        .exceptionally(
+            failure -> Frame.encodeFrame(Kind.ERROR, requestId, RemoteError.fromThrowable(failure)))
+        .thenAccept(connection::writeFrame);
+  }
 
   private static void handleMessage(Handler handler, Address sender, Object message) {
     CompletableFuture<?> outcome = handler.invokeHandler(sender, message);

@@ -106,21 +106,24 @@ class MalformedFrameTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void closesAReplacedConnectionOnceBothPeersHaveRetiredIt(boolean isBulk) throws IOException {
-byte[] greeting = Bytes.concat(encodeHello(isBulk), encodeFrame(Frame.encodeFrame(Kind.REQUEST, 1, createEcho(1))));
-try (Socket first = connectToServer(); Socket second = connectToServer()) {
-for (Socket socket : List.of(first, second)) {
-socket.getOutputStream().write(greeting);
-assertThat(socket.getInputStream().read()).isNotNegative();
-}
-first.getOutputStream().write(encodeFrame(Frame.RETIRE));
+  @ValueSource(booleans = {false, true})
+  void closesAReplacedConnectionOnceBothPeersHaveRetiredIt(boolean isBulk) throws IOException {
+    byte[] greeting =
+        Bytes.concat(
+            encodeHello(isBulk), encodeFrame(Frame.encodeFrame(Kind.REQUEST, 1, createEcho(1))));
+    try (Socket first = connectToServer();
+        Socket second = connectToServer()) {
+      for (Socket socket : List.of(first, second)) {
+        socket.getOutputStream().write(greeting);
+        assertThat(socket.getInputStream().read()).isNotNegative();
+      }
+      first.getOutputStream().write(encodeFrame(Frame.RETIRE));
 
-assertThat(first.getInputStream().readAllBytes()).endsWith(encodeFrame(Frame.RETIRE));
-}
-}
+      assertThat(first.getInputStream().readAllBytes()).endsWith(encodeFrame(Frame.RETIRE));
+    }
+  }
 
-/** Has every vector encoding; a batch of many rows is packed. */
+  /** Has every vector encoding; a batch of many rows is packed. */
   private static Echo createEcho(int rowCount) {
     List<DataType> types =
         List.of(

@@ -1,12 +1,10 @@
 package dev.cohash.rpc;
 
-import java.util.ArrayList;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.query.PartialResult;
@@ -16,9 +14,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -133,30 +133,35 @@ class NettyTransportTest {
   }
 
   @Test
-void stopsReadingBulkRequestsUntilEarlierOnesAreHandled() {
-byte[] bytes = new byte[4 << 20];
-AtomicInteger receivedCount = new AtomicInteger();
-CompletableFuture<Transfer> response = new CompletableFuture<>();
-server.registerRequestHandler(Transfer.class, _ -> {
-receivedCount.incrementAndGet();
-return response;
-});
-List<CompletableFuture<Transfer>> responses = new ArrayList<>();
+  void stopsReadingBulkRequestsUntilEarlierOnesAreHandled() {
+    byte[] bytes = new byte[4 << 20];
+    AtomicInteger receivedCount = new AtomicInteger();
+    CompletableFuture<Transfer> response = new CompletableFuture<>();
+    server.registerRequestHandler(
+        Transfer.class,
+        _ -> {
+          receivedCount.incrementAndGet();
+          return response;
+        });
+    List<CompletableFuture<Transfer>> responses = new ArrayList<>();
 
-// Each request is sent when the previous one has arrived, or has had two seconds to.
-while (responses.size() < 20) {
-responses.add(client.sendRequest(server.getLocalAddress(), new Transfer(bytes), TIMEOUT));
-for (int attempt = 0; attempt < 200 && receivedCount.get() == responses.size() - 1; attempt++) {
-Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
-}
-}
+    // Each request is sent when the previous one has arrived, or has had two seconds to.
+    while (responses.size() < 20) {
+      responses.add(client.sendRequest(server.getLocalAddress(), new Transfer(bytes), TIMEOUT));
+      for (int attempt = 0;
+          attempt < 200 && receivedCount.get() == responses.size() - 1;
+          attempt++) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+      }
+    }
 
-assertThat(receivedCount.get()).isLessThanOrEqualTo(Transport.MAX_MESSAGE_BYTES / bytes.length + 1);
-response.complete(new Transfer(new byte[0]));
-responses.forEach(CompletableFuture::join);
-}
+    assertThat(receivedCount.get())
+        .isLessThanOrEqualTo(Transport.MAX_MESSAGE_BYTES / bytes.length + 1);
+    response.complete(new Transfer(new byte[0]));
+    responses.forEach(CompletableFuture::join);
+  }
 
-@Test
+  @Test
   void transfersBulkDataAndRefusesAnOversizedMessage() {
     server.registerBlockingHandler(Transfer.class, request -> request);
     byte[] bytes = new byte[20 << 20];

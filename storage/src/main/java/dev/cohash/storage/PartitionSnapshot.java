@@ -114,9 +114,13 @@ public final class PartitionSnapshot {
               ? PartitionStatistics.EMPTY
               : StatisticsCodec.readStatistics(readFrame(extent));
       statistics = result;
-}
-// The next version's statistics derive from these, so a dropped table leaves them with the next batch.
-return result.tables().keySet().stream().noneMatch(this::isTableDropped) ? result : new PartitionStatistics(ImmutableMap.copyOf(Maps.filterKeys(result.tables(), id -> !isTableDropped(id))));
+    }
+    // The next version's statistics derive from these, so a dropped table leaves them with the next
+    // batch.
+    return result.tables().keySet().stream().noneMatch(this::isTableDropped)
+        ? result
+        : new PartitionStatistics(
+            ImmutableMap.copyOf(Maps.filterKeys(result.tables(), id -> !isTableDropped(id))));
   }
 
   /** Returns a table, which is empty if this partition has none of its rows. */

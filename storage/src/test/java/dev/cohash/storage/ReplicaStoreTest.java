@@ -1,6 +1,5 @@
 package dev.cohash.storage;
 
-import dev.cohash.storage.file.Extent;
 import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.file.Extent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -118,16 +118,23 @@ class ReplicaStoreTest {
   }
 
   @Test
-void storesNoStatisticsOfDroppedTables() {
-loader.loadBatch(store, Map.of(0, model.insertRows(50)));
-store.dropTables(Set.of(TestSchema.ORDERS, TestSchema.LINES, TestSchema.RETURNS));
-loader.loadBatch(store, Map.of(0, List.of(new DeltaEncoder(TestSchema.createSingleTable(DataType.BIGINT)).encodeDelta(Map.of()))));
+  void storesNoStatisticsOfDroppedTables() {
+    loader.loadBatch(store, Map.of(0, model.insertRows(50)));
+    store.dropTables(Set.of(TestSchema.ORDERS, TestSchema.LINES, TestSchema.RETURNS));
+    loader.loadBatch(
+        store,
+        Map.of(
+            0,
+            List.of(
+                new DeltaEncoder(TestSchema.createSingleTable(DataType.BIGINT))
+                    .encodeDelta(Map.of()))));
 
-Extent stored = loader.getSnapshot(store, 0).getVersion().statistics();
-assertThat(StatisticsCodec.readStatistics(stored.readFrame()).tables()).containsOnlyKeys(TestSchema.CUSTOMERS, TestSchema.NOTES);
-}
+    Extent stored = loader.getSnapshot(store, 0).getVersion().statistics();
+    assertThat(StatisticsCodec.readStatistics(stored.readFrame()).tables())
+        .containsOnlyKeys(TestSchema.CUSTOMERS, TestSchema.NOTES);
+  }
 
-@Test
+  @Test
   void findsKeysOfLiveRowsOnly() {
     Catalog catalog = TestSchema.createSingleTable(DataType.BIGINT);
     DeltaEncoder encoder = new DeltaEncoder(catalog);

@@ -1,6 +1,5 @@
 package dev.cohash.node.load;
 
-import dev.cohash.rpc.EventLoop;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -8,6 +7,7 @@ import com.google.common.cache.RemovalNotification;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Acknowledgement;
+import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.StageDeltas;
 import dev.cohash.storage.ReplicaStore;
@@ -23,25 +23,32 @@ public final class StagingService {
   private final ReplicaStore store;
   private final Cache<Long, Transfer> transfers;
 
-private StagingService(int nodeId, ReplicaStore store, EventLoop eventLoop) {
-this.nodeId = nodeId;
-this.store = store;
-transfers = CacheBuilder.newBuilder().concurrencyLevel(1)
-.ticker(new Ticker() {
-@Override
-public long read() {
-return eventLoop.getTimeNanos();
-}
-})
-.expireAfterAccess(TRANSFER_IDLE_TIMEOUT)
-.removalListener((RemovalNotification<Long, Transfer> removal) -> Objects.requireNonNull(removal.getValue()).close())
-.build();
-// The cache evicts only when it is used, and closing a transfer blocks.
-eventLoop.scheduleRepeatedly(TRANSFER_IDLE_TIMEOUT.dividedBy(4), () -> {
-if (transfers.size() > 0) {
-Thread.startVirtualThread(transfers::cleanUp);
-}
-});
+  private StagingService(int nodeId, ReplicaStore store, EventLoop eventLoop) {
+    this.nodeId = nodeId;
+    this.store = store;
+    transfers =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .ticker(
+                new Ticker() {
+                  @Override
+                  public long read() {
+                    return eventLoop.getTimeNanos();
+                  }
+                })
+            .expireAfterAccess(TRANSFER_IDLE_TIMEOUT)
+            .removalListener(
+                (RemovalNotification<Long, Transfer> removal) ->
+                    Objects.requireNonNull(removal.getValue()).close())
+            .build();
+    // The cache evicts only when it is used, and closing a transfer blocks.
+    eventLoop.scheduleRepeatedly(
+        TRANSFER_IDLE_TIMEOUT.dividedBy(4),
+        () -> {
+          if (transfers.size() > 0) {
+            Thread.startVirtualThread(transfers::cleanUp);
+          }
+        });
   }
 
   public static void registerHandler(Transport transport, int nodeId, ReplicaStore store) {

@@ -1,17 +1,18 @@
 package dev.cohash.node.load;
 
-import dev.cohash.rpc.load.StageDeltas;
-import java.time.Duration;
-import dev.cohash.rpc.Transport;
-import dev.cohash.storage.ReplicaStore;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.cohash.rpc.Address;
-import dev.cohash.rpc.simulation.Simulation;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.load.StageDeltas;
+import dev.cohash.rpc.simulation.Simulation;
+import dev.cohash.storage.ReplicaStore;
 import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class StagingServiceTest {
   @TempDir Path directory;
@@ -24,7 +25,11 @@ class StagingServiceTest {
     File stagedDirectory = directory.resolve("staged").toFile();
     try (ReplicaStore store = ReplicaStore.open(directory)) {
       StagingService.registerHandler(node, 0, store);
-      var response = loader.sendRequest(node.getLocalAddress(), new StageDeltas(0, 1, 1, 0, false, List.of()), Duration.ofSeconds(10));
+      var response =
+          loader.sendRequest(
+              node.getLocalAddress(),
+              new StageDeltas(0, 1, 1, 0, false, List.of()),
+              Duration.ofSeconds(10));
       simulation.runFor(Duration.ofMinutes(1));
       assertThat(response).isCompleted();
       assertThat(stagedDirectory).isNotEmptyDirectory();
