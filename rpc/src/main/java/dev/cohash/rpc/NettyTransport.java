@@ -394,9 +394,8 @@ public final class NettyTransport implements Transport {
           () -> handleMessage(handler, peer, value), this::runOnEventLoop);
     }
     Class<?> responseType = HandlerRegistry.getResponseType((Request<?>) value);
-    return CompletableFuture.supplyAsync(
-            () -> handler.invokeHandler(peer, value), this::runOnEventLoop)
-        .thenCompose(response -> response)
+    return CompletableFuture.completedFuture(value)
+        .thenComposeAsync(request -> handler.invokeHandler(peer, request), this::runOnEventLoop)
         .thenApply(response -> Frame.encodeFrame(Kind.RESPONSE, requestId, response, responseType))
         .exceptionally(
             failure -> Frame.encodeFrame(Kind.ERROR, requestId, RemoteError.fromThrowable(failure)))
