@@ -10,6 +10,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.node.replication.ReplicaStorage;
+import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -31,6 +32,8 @@ import java.util.function.Consumer;
 public final class MemoryReplicaStorage implements ReplicaStorage {
   /** Small, so that an export takes several chunks. */
   private static final int MAX_CHUNK_BYTES = 200;
+
+  private static final String DAMAGED_DELTA = "damaged";
 
   public record Replica(long contentId, List<String> deltas) {
     static final Replica EMPTY = new Replica(0, List.of());
@@ -73,6 +76,13 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   /** The next sync fails, and like the real store returns to the durable replicas. */
   public synchronized void failNextSync() {
     failsNextSync = true;
+  }
+
+  /** Changes the rows of a replica in a way that no checksum shows. */
+  public synchronized void damageReplica(int partitionIndex) {
+    replicas.put(
+        partitionIndex,
+        new Replica(getReplica(partitionIndex).contentId(), List.of(DAMAGED_DELTA)));
   }
 
   public void allowWrites() {
@@ -229,6 +239,17 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     return new DescribeReplica.Description(
         new PartitionEntry(replica.contentId(), PartitionStatistics.EMPTY),
         replica.deltas().size());
+  }
+
+  @Override
+  public Optional<AuditReplica.Audit> auditReplica(AuditReplica request) {
+    return Optional.of(getReplica(request.partitionIndex()))
+        .filter(replica -> replica.contentId() == request.contentId())
+        .map(
+            replica ->
+                new AuditReplica.Audit(
+                    Map.of(Fixtures.TABLE_ID, (long) replica.deltas().hashCode()),
+                    replica.deltas().contains(DAMAGED_DELTA) ? 0.01 : 0));
   }
 
   @Override

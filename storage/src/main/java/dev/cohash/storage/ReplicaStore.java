@@ -122,6 +122,28 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
+   * Returns a hash of each table's live rows, which is equal on all intact replicas of a version.
+   */
+  public Optional<Map<Integer, Long>> hashTables(int partitionIndex, long contentId) {
+    return findSnapshot(partitionIndex, contentId)
+        .map(snapshot -> readSnapshots(() -> ReplicaDigest.hashTables(snapshot)));
+  }
+
+  /**
+   * Returns how far a version's rows are from the statistics that were recorded as they were
+   * loaded.
+   */
+  public Optional<Double> measureDeviation(int partitionIndex, long contentId) {
+    return findSnapshot(partitionIndex, contentId)
+        .flatMap(
+            snapshot ->
+                measureStatistics(partitionIndex, contentId)
+                    .map(
+                        measured ->
+                            ReplicaDigest.computeDeviation(snapshot.getStatistics(), measured)));
+  }
+
+  /**
    * Durably applies a committed batch to each partition in {@code contentIds}, which maps it to its
    * content id after the batch. Idempotent. The deltas stay until {@link #dropStagedBatch}. Queries
    * see the new versions before they are durable, since the staged deltas already are.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.storage.file.Extent;
@@ -115,6 +116,25 @@ class ReplicaStoreTest {
     assertThat(snapshot.getRuns().getFirst().getSegments()).hasSize(2);
     assertThatThrownBy(() -> snapshot.getTable(TestSchema.LINES))
         .hasMessageContaining("was dropped");
+  }
+
+  @Test
+  void tableHashesDependOnTheRowsButNotOnTheirRuns() {
+    loader.loadBatch(store, Map.of(0, model.insertRows(50)));
+    Map<Integer, Long> earlierHashes = store.hashTables(0, loader.getContentId(0)).orElseThrow();
+    PartitionStatistics earlierStatistics = loader.getSnapshot(store, 0).getStatistics();
+    loader.loadBatch(store, Map.of(0, model.changeRows(50)));
+    Map<Integer, Long> hashes = store.hashTables(0, loader.getContentId(0)).orElseThrow();
+
+    store.compactReplicas();
+
+    assertThat(loader.getSnapshot(store, 0).getRuns()).hasSize(1);
+    assertThat(store.hashTables(0, loader.getContentId(0))).contains(hashes);
+    assertThat(hashes).isNotEqualTo(earlierHashes);
+    assertThat(store.measureDeviation(0, loader.getContentId(0)).orElseThrow())
+        .isLessThan(
+            ReplicaDigest.computeDeviation(
+                earlierStatistics, loader.getSnapshot(store, 0).getStatistics()));
   }
 
   @Test

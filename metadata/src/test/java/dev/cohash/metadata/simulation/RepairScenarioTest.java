@@ -185,6 +185,22 @@ class RepairScenarioTest {
             assertThat(cluster.disks.get(nodeId).getReplica(0)).isEqualTo(backup.getReplica(0)));
   }
 
+  @Test
+  void replicaThatDiffersFromItsPeerAndItsStatisticsIsRefilled() {
+    loadBatches(2);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    List<MemoryReplicaStorage> disks =
+        cluster.getState().placement().getReplicaNodeIds(5).stream()
+            .map(cluster.disks::get)
+            .toList();
+    MemoryReplicaStorage.Replica intact = disks.getFirst().getReplica(5);
+
+    disks.getFirst().damageReplica(5);
+
+    cluster.runUntil(() -> disks.getFirst().getReplica(5).equals(intact), Duration.ofHours(1));
+    assertThat(disks.getLast().getImportCount()).isZero();
+  }
+
   private void loadBatches(int batchCount) {
     for (int index = 0; index < batchCount; index++) {
       int acknowledgedCount = loader.getAcknowledgedCount();

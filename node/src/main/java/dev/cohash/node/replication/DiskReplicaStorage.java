@@ -7,6 +7,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -152,6 +153,19 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
                         new PartitionEntry(state.contentId(), snapshot.getStatistics()),
                         state.loadVersion()))
             .orElse(DescribeReplica.Description.ABSENT);
+  }
+
+  @Override
+  public Optional<AuditReplica.Audit> auditReplica(AuditReplica request) {
+    Optional<Double> deviation =
+        request.measuresDeviation()
+            ? store.measureDeviation(request.partitionIndex(), request.contentId())
+            : Optional.of(0.0);
+    return deviation.flatMap(
+        value ->
+            store
+                .hashTables(request.partitionIndex(), request.contentId())
+                .map(hashes -> new AuditReplica.Audit(hashes, value)));
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.FamilyBounds;
 import dev.cohash.rpc.replication.MeasureFamilies;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -94,6 +95,12 @@ final class ReplicaSource {
       }
     }
     return new MeasureFamilies.Measurement(partitionIndexes, bounds);
+  }
+
+  AuditReplica.Audit auditReplica(AuditReplica request) {
+    return storage
+        .auditReplica(request)
+        .orElseThrow(() -> createMissingException("such version", request.partitionIndex()));
   }
 
   /** Lets the files of abandoned exports be unmapped. */

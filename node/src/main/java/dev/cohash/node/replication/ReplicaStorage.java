@@ -2,6 +2,7 @@ package dev.cohash.node.replication;
 
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -71,6 +72,9 @@ public interface ReplicaStorage {
   Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId);
 
   DescribeReplica.Description describeReplica(int partitionIndex);
+
+  /** Empty if the node lacks the requested version. */
+  Optional<AuditReplica.Audit> auditReplica(AuditReplica request);
 
   void dropPartitions(Set<Integer> partitionIndexes);
 

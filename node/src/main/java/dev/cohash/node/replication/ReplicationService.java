@@ -9,6 +9,7 @@ import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MeasureFamilies;
 import dev.cohash.rpc.replication.NodeAssignment;
@@ -94,6 +95,9 @@ public final class ReplicationService implements AutoCloseable {
             context
                 .disk()
                 .runRead(() -> context.storage().describeReplica(request.partitionIndex())));
+    transport.registerRequestHandler(
+        AuditReplica.class, request -> context.disk().runRead(() -> source.auditReplica(request)));
+    new ReplicaComparer(context, source, reconciler::getAssignment).scheduleRound(Duration.ZERO);
     readiness.thenRunAsync(this::refreshAndApply, context.getEventLoop());
     context.getEventLoop().scheduleRepeatedly(IDLE_INTERVAL, this::checkIdle);
   }
