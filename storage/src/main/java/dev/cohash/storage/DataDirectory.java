@@ -1,7 +1,6 @@
 package dev.cohash.storage;
 
 import com.google.common.collect.Sets;
-import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
@@ -30,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class DataDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-  private static final String MANIFEST_NAME = "manifest";
 
   /** Deleted files stay mapped until a garbage collection; this many or this much force one. */
   private static final int MAX_DELETED_FILE_COUNT = 2000;
@@ -52,7 +50,7 @@ final class DataDirectory {
 
   /** Reads the manifest, maps its files as far as they are intact, and deletes all other files. */
   StoreManifest recoverManifest() {
-    Path manifestPath = directory.resolve(MANIFEST_NAME);
+    Path manifestPath = directory.resolve(StoreManifest.FILE_NAME);
     Map<Long, DataFile> files = new HashMap<>();
     StoreManifest manifest = StoreManifest.EMPTY;
     Set<Path> unreferenced = new HashSet<>(disk.openDirectory(directory));
@@ -110,13 +108,7 @@ final class DataDirectory {
   void saveManifest(
       StoreManifest manifest, Set<DataFile> newFiles, Consumer<DataFile> deletionListener) {
     Set<DataFile> referenced = manifest.listFiles();
-    Path temporaryPath = directory.resolve(MANIFEST_NAME + ".tmp");
-    try (ByteOutput output = disk.createFile(temporaryPath)) {
-      FileFormat.MANIFEST.writeHeader(output);
-      manifest.writeManifest(output);
-      output.flushBuffer();
-    }
-    disk.publishFile(temporaryPath, directory.resolve(MANIFEST_NAME));
+    manifest.writeFile(disk, directory);
     Set<DataFile> garbage = durableFiles;
     durableFiles = referenced;
     garbage.addAll(newFiles);

@@ -44,6 +44,7 @@ final class ReplicaSet {
   private final Disk disk;
   private final DataDirectory directory;
   private final DamageDetector damageDetector;
+  private final Quarantine quarantine;
   private volatile List<PartitionVersion> durableVersions;
 
   /** The files published since the manifest was saved; guarded by {@code updateLock}. */
@@ -58,6 +59,7 @@ final class ReplicaSet {
             bucketPolicy);
     this.disk = disk;
     this.directory = new DataDirectory(disk, path);
+    this.quarantine = new Quarantine(disk, path.resolveSibling(""));
     this.damageDetector =
         new DamageDetector(
             disk, () -> replicas.values().stream().flatMap(Replica::streamOpenSnapshots).toList());
@@ -72,6 +74,7 @@ final class ReplicaSet {
             new Replica(new PartitionSnapshot(version, context, null), List.of()));
       } catch (CorruptDataException exception) {
         LOGGER.error("Dropping the replica of partition {}", version.partitionIndex(), exception);
+        quarantine.addVersion(version);
       }
     }
   }
@@ -230,8 +233,10 @@ final class ReplicaSet {
       }
       try {
         syncOrDiscardFiles(manifest);
+        quarantine.linkFiles();
         directory.saveManifest(manifest, files, damageDetector::releaseFile);
         durableVersions = manifest.versions();
+        quarantine.releasePartitions(durableVersions);
       } catch (RuntimeException exception) {
         hasUnsavedChanges.set(true);
         throw exception;
@@ -336,6 +341,7 @@ final class ReplicaSet {
             return replica.removeVersions(version -> version.listExtents().contains(extent));
           }
           LOGGER.error("Dropping the replica of partition {}", partitionIndex, exception);
+          quarantine.addVersion(replica.current().getVersion());
           return null;
         });
     hasUnsavedChanges.set(true);

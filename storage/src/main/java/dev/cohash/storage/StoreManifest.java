@@ -3,10 +3,13 @@ package dev.cohash.storage;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.DataFile;
+import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.file.FileFormat;
 import dev.cohash.storage.file.FrameKind;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.stream.Collectors;
  * </pre>
  */
 record StoreManifest(Set<Integer> droppedTableIds, List<PartitionVersion> versions) {
+  static final String FILE_NAME = "manifest";
   static final StoreManifest EMPTY = new StoreManifest(Set.of(), List.of());
 
   Set<DataFile> listFiles() {
@@ -30,6 +34,17 @@ record StoreManifest(Set<Integer> droppedTableIds, List<PartitionVersion> versio
         .flatMap(version -> version.listExtents().stream())
         .map(Extent::file)
         .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Durably replaces the manifest in {@code directory}. */
+  void writeFile(Disk disk, Path directory) {
+    Path temporaryPath = directory.resolve(FILE_NAME + ".tmp");
+    try (ByteOutput output = disk.createFile(temporaryPath)) {
+      FileFormat.MANIFEST.writeHeader(output);
+      writeManifest(output);
+      output.flushBuffer();
+    }
+    disk.publishFile(temporaryPath, directory.resolve(FILE_NAME));
   }
 
   void writeManifest(ByteOutput output) {
