@@ -78,6 +78,10 @@ final class ReplicaDigest {
     return deviation;
   }
 
+  private static double computeDifference(long expected, long actual) {
+    return computeDifference((double) expected, (double) actual);
+  }
+
   private static double computeDifference(double expected, double actual) {
     double difference = Math.abs(expected - actual) / Math.max(1, Math.abs(expected));
     return Double.isFinite(difference) ? difference : 0;
