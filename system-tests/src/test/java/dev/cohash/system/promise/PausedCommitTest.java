@@ -7,6 +7,7 @@ import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -109,7 +110,11 @@ class PausedCommitTest {
     Table table = metadata.readState(TIMEOUT).state().catalog().tables().getFirst();
     List<List<Object>> rows = LongStream.range(0, 100).mapToObj(List::<Object>of).toList();
     try (LoadBatch batch = loader.openBatch(isCancelled)) {
-      batch.insertRows(table, Batch.fromRows(table.getColumnTypes(), rows), ConflictAction.ERROR);
+      batch.insertRows(
+          table,
+          Batch.fromRows(table.getColumnTypes(), rows),
+          ColumnDefaults.NONE,
+          ConflictAction.ERROR);
       batch.commitBatch(null);
     }
   }
