@@ -4,9 +4,9 @@ import static dev.cohash.storage.TableSnapshot.BLOCK_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.PartitionHash;
-import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.Segment;
@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -56,6 +55,82 @@ final class BucketAssigner {
     }
   }
 
+  /** Assigns the rows of one segment, a block at a time. */
+  private static final class BlockAssigner {
+    private final SegmentSorter rows;
+    private final BucketRanges parentRanges;
+    private final boolean hasKey;
+    private final KeyHashReader ownKeyReader;
+    private final KeyHashReader parentKeyReader;
+    private final long[] splitHashes;
+    private final int[] ordinals;
+    private final int[] parents;
+    private final byte[] buckets;
+
+    BlockAssigner(SegmentSorter rows, RootKeys rootKeys, BucketRanges parentRanges) {
+      this.rows = rows;
+      this.parentRanges = parentRanges;
+      TableLayout layout = rows.layout();
+      List<Integer> ownKey =
+          layout.hasParent()
+              ? layout.primaryKey()
+              : requireNonNull(rootKeys.keysByTableId().get(layout.tableId())).columnIndexes();
+      hasKey = !ownKey.isEmpty();
+      ownKeyReader =
+          new KeyHashReader(
+              rows.source(),
+              layout.types(),
+              hasKey ? ownKey : IntStream.range(0, layout.types().size()).boxed().toList());
+      parentKeyReader = new KeyHashReader(rows.source(), layout.types(), layout.parentKey());
+      splitHashes = Longs.toArray(rootKeys.getSplitHashes(layout.parentTableId()));
+      Arrays.sort(splitHashes);
+      ordinals = new int[Math.min(rows.ordinals().getLength(), BLOCK_ROW_COUNT)];
+      parents = new int[ordinals.length];
+      buckets = new byte[ordinals.length];
+      Arrays.fill(parents, -1);
+    }
+
+    /** Returns the buckets of some rows, and counts each in {@code counts[bucket + 1]}. */
+    byte[] assignBlock(int start, int count, int[] counts) {
+      rows.ordinals().copyTo(start, count, ordinals);
+      if (rows.layout().hasParent()) {
+        rows.parents().copyTo(start, count, parents);
+        detachFromSplitKeys(count);
+      }
+      long[] hashes = hashParentlessRows(count);
+      for (int index = 0, hashIndex = 0; index < count; index++) {
+        int bucketIndex =
+            parents[index] < 0
+                ? PartitionHash.getBucket(hashes[hashIndex++])
+                : parentRanges.findBucket(parents[index]);
+        buckets[index] = (byte) bucketIndex;
+        counts[bucketIndex + 1]++;
+      }
+      return buckets;
+    }
+
+    private void detachFromSplitKeys(int count) {
+      if (splitHashes.length > 0) {
+        long[] parentHashes = parentKeyReader.readHashes(ordinals, count);
+        for (int index = 0; index < count; index++) {
+          parents[index] =
+              Arrays.binarySearch(splitHashes, parentHashes[index]) >= 0 ? -1 : parents[index];
+        }
+      }
+    }
+
+    private long[] hashParentlessRows(int count) {
+      int selectedCount = 0;
+      for (int index = 0; index < count; index++) {
+        ordinals[selectedCount] = ordinals[index];
+        selectedCount += parents[index] < 0 ? 1 : 0;
+      }
+      return hasKey || selectedCount == 0
+          ? ownKeyReader.readHashes(ordinals, selectedCount)
+          : ownKeyReader.readHashesOfNonNullValues(ordinals, selectedCount);
+    }
+  }
+
   private final Map<Integer, BucketRanges> rangesByTableId = new HashMap<>();
 
   /** The new segments follow {@code earlierRuns}, which are all in bucket order. */
@@ -70,66 +145,20 @@ final class BucketAssigner {
   /** Assigns the rows of the next segment of a table. */
   Assignment assignBuckets(SegmentSorter rows, RootKeys rootKeys, Scratch scratch) {
     TableLayout layout = rows.layout();
-    IntArray ordinals = rows.ordinals();
-    int rowCount = ordinals.getLength();
-    List<Integer> ownKey =
-        layout.hasParent()
-            ? layout.primaryKey()
-            : requireNonNull(rootKeys.keysByTableId().get(layout.tableId())).columnIndexes();
-    KeyHashReader ownKeyReader =
-        new KeyHashReader(
-            rows.source(),
-            layout.types(),
-            ownKey.isEmpty() ? IntStream.range(0, layout.types().size()).boxed().toList() : ownKey);
-    KeyHashReader parentKeyReader =
-        new KeyHashReader(rows.source(), layout.types(), layout.parentKey());
-    long[] splitHashes = toSortedArray(rootKeys.getSplitHashes(layout.parentTableId()));
-    BucketRanges parentRanges = getRanges(layout.parentTableId());
+    int rowCount = rows.ordinals().getLength();
+    BlockAssigner assigner = new BlockAssigner(rows, rootKeys, getRanges(layout.parentTableId()));
     MemorySegment buckets = scratch.allocateBytes(rowCount);
     int[] starts = new int[Buckets.COUNT + 1];
-    int[] block = new int[Math.min(rowCount, BLOCK_ROW_COUNT)];
-    int[] hashedIndexes = new int[block.length];
     for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
       int count = Math.min(BLOCK_ROW_COUNT, rowCount - start);
-      ordinals.copyTo(start, count, block);
-      long[] parentHashes =
-          splitHashes.length == 0 ? null : parentKeyReader.readHashes(block, count);
-      int hashedCount = 0;
-      for (int index = 0; index < count; index++) {
-        int parent = layout.hasParent() ? rows.parents().getValue(start + index) : -1;
-        if (parent < 0
-            || (parentHashes != null
-                && Arrays.binarySearch(splitHashes, parentHashes[index]) >= 0)) {
-          block[hashedCount] = block[index];
-          hashedIndexes[hashedCount++] = start + index;
-        } else {
-          setBucket(buckets, starts, start + index, parentRanges.findBucket(parent));
-        }
-      }
-      if (hashedCount > 0) {
-        long[] hashes =
-            ownKey.isEmpty()
-                ? ownKeyReader.readHashesOfNonNullValues(block, hashedCount)
-                : ownKeyReader.readHashes(block, hashedCount);
-        for (int index = 0; index < hashedCount; index++) {
-          setBucket(buckets, starts, hashedIndexes[index], PartitionHash.getBucket(hashes[index]));
-        }
-      }
+      MemorySegment.copy(
+          assigner.assignBlock(start, count, starts), 0, buckets, JAVA_BYTE, start, count);
     }
     for (int bucketIndex = 0; bucketIndex < Buckets.COUNT; bucketIndex++) {
       starts[bucketIndex + 1] += starts[bucketIndex];
     }
     getRanges(layout.tableId()).addSegment(bucketIndex -> starts[bucketIndex]);
     return new Assignment(buckets, starts);
-  }
-
-  private static void setBucket(MemorySegment buckets, int[] counts, int index, int bucketIndex) {
-    buckets.set(JAVA_BYTE, index, (byte) bucketIndex);
-    counts[bucketIndex + 1]++;
-  }
-
-  private static long[] toSortedArray(Set<Long> values) {
-    return values.stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
   private BucketRanges getRanges(int tableId) {

@@ -25,13 +25,26 @@ final class BucketPolicy {
 
   private static final long MIN_ROW_COUNT = 1 << 20;
 
+  /** A run of this many rows is rewritten only to purge deleted rows, or into bucket order. */
+  private static final long SEALED_ROW_COUNT = 1 << 23;
+
   private final long minRowCount;
+  private final long sealedRowCount;
   private final AtomicReference<DistributionKeys> distributionKeys =
       new AtomicReference<>(DistributionKeys.NONE);
 
   /** A partition changes to bucket order at {@code minRowCount} rows, over all its tables. */
   BucketPolicy(long minRowCount) {
+    this(minRowCount, SEALED_ROW_COUNT);
+  }
+
+  BucketPolicy(long minRowCount, long sealedRowCount) {
     this.minRowCount = minRowCount;
+    this.sealedRowCount = sealedRowCount;
+  }
+
+  long getSealedRowCount() {
+    return sealedRowCount;
   }
 
   static long getDefaultMinRowCount() {

@@ -43,7 +43,12 @@ final class ColumnDecoder {
   private @Nullable SharedDictionary sharedDictionary;
   private @Nullable ColumnDecoder spanDecoder;
   private @Nullable TableSnapshot lastTable;
+
+  /** The decoded rows of {@code window}, once random access to them has cost as much. */
   private @Nullable ColumnDecoder decodedColumn;
+
+  /** Rows of {@code lastTable} that contain all that were gathered since the credit was 0. */
+  private OrdinalRange window = OrdinalRange.EMPTY;
 
   /** The rows of {@code lastTable} that could have been decoded in the time that gathers wasted. */
   private long decodingCredit;
@@ -105,9 +110,9 @@ final class ColumnDecoder {
       return true;
     }
     checkIndex(span.max(), table.getOrdinalCount());
-    ColumnDecoder source = findDecodedColumn(table);
+    ColumnDecoder source = findDecodedColumn(table, span);
     if (source != null) {
-      pickRows(source, 0, ordinals, count, span);
+      pickRows(source, window.start(), ordinals, count, span);
       return true;
     }
     if ((span.max() - span.min()) / MAX_DENSE_SPAN_PER_ROW > count) {
@@ -163,29 +168,39 @@ final class ColumnDecoder {
   }
 
   /**
-   * Returns the whole column of {@code table} once random access to it has cost as much as decoding
-   * it, as happens to the customers of orders.
+   * Returns the decoded rows around {@code span} once random access to them has cost as much as
+   * decoding them, as happens to the customers of orders.
    */
   @SuppressWarnings("ReferenceEquality") // A snapshot is identified by its instance.
-  private @Nullable ColumnDecoder findDecodedColumn(TableSnapshot table) {
-    int rowCount = table.getOrdinalCount();
-    if (table != lastTable) {
+  private @Nullable ColumnDecoder findDecodedColumn(TableSnapshot table, RowPicker.Span span) {
+    if (table != lastTable || span.min() < window.start() || span.max() >= window.end()) {
+      boolean startsAgain = table != lastTable || decodedColumn != null;
+      window =
+          startsAgain
+              ? table.findEnclosingRange(span.min(), span.max())
+              : table.findEnclosingRange(
+                  Math.min(span.min(), window.start()), Math.max(span.max(), window.end() - 1));
+      decodingCredit = startsAgain ? 0 : decodingCredit;
       lastTable = table;
       decodedColumn = null;
-      decodingCredit = 0;
-    } else if (decodedColumn == null
+    }
+    int rowCount = window.end() - window.start();
+    if (decodedColumn == null
         && decodingCredit > rowCount
         && rowCount
             <= MAX_DECODED_BYTE_COUNT / (output == Output.LONGS ? Long.BYTES : Integer.BYTES)) {
-      decodedColumn = table.findDecodedColumn(new Key(columnIndex, output));
+      boolean isWhole = rowCount == table.getOrdinalCount();
+      decodedColumn = isWhole ? table.findDecodedColumn(new Key(columnIndex, output)) : null;
       if (decodedColumn == null) {
         ColumnDecoder decoder = new ColumnDecoder(columnIndex, output);
-        if (!decoder.decodeRange(table, 0, rowCount)) {
+        if (!decoder.decodeRange(table, window.start(), rowCount)) {
           decodingCredit = Long.MIN_VALUE;
           return null;
         }
         decodedColumn = decoder;
-        table.shareDecodedColumn(new Key(columnIndex, output), decoder);
+        if (isWhole) {
+          table.shareDecodedColumn(new Key(columnIndex, output), decoder);
+        }
       }
     }
     return decodedColumn;

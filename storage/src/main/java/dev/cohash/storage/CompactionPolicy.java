@@ -4,6 +4,7 @@ import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.Segment;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,9 +26,6 @@ final class CompactionPolicy {
   /** A larger run is merged once the later runs have this multiple of its rows. */
   private static final double LARGE_MERGE_RATIO = 3;
 
-  /** A run of this many rows is rewritten only to purge deleted rows. */
-  private static final long SEALED_ROW_COUNT = 1 << 23;
-
   private static final double MAX_DELETED_FRACTION = 0.2;
 
   private static final long SMALL_FILE_SIZE = 16 << 20;
@@ -47,7 +45,7 @@ final class CompactionPolicy {
     for (int runIndex = runs.size() - 1; runIndex >= 0; runIndex--) {
       long rowCount = countRows(runs.get(runIndex));
       deletedCount += deletedCounts[runIndex];
-      hasSealedRun |= rowCount >= SEALED_ROW_COUNT;
+      hasSealedRun |= rowCount >= snapshot.getBucketPolicy().getSealedRowCount();
       double mergeRatio =
           rowCount < TINY_ROW_COUNT
               ? 0
@@ -61,6 +59,27 @@ final class CompactionPolicy {
       }
     }
     return Math.min(firstRunIndex, snapshot.getBucketPolicy().findFirstUnorderedRun(snapshot));
+  }
+
+  /**
+   * Divides the runs from {@code firstRunIndex} into groups that each become one run, and returns
+   * the end of each group. A group ends once it is large enough to be sealed, which bounds the
+   * sort.
+   */
+  static List<Integer> groupRuns(PartitionSnapshot snapshot, int firstRunIndex) {
+    List<Run> runs = snapshot.getRuns();
+    long[] deletedCounts = countDeletedRows(snapshot);
+    List<Integer> ends = new ArrayList<>();
+    long liveCount = 0;
+    for (int runIndex = firstRunIndex; runIndex < runs.size(); runIndex++) {
+      liveCount += countRows(runs.get(runIndex)) - deletedCounts[runIndex];
+      if (liveCount >= snapshot.getBucketPolicy().getSealedRowCount()
+          || runIndex == runs.size() - 1) {
+        ends.add(runIndex + 1);
+        liveCount = 0;
+      }
+    }
+    return ends;
   }
 
   /** Returns the files that are largely garbage, and the smallest ones if there are too many. */

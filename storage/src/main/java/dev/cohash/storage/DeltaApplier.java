@@ -101,9 +101,7 @@ final class DeltaApplier {
       OrdinalMap map = new OrdinalMap(0, newRows.getOrdinalCount(), scratch);
       try (Scratch tableScratch = scratch.openNested()) {
         IntArray ordinals = tableScratch.allocateInts(newRows.getOrdinalCount());
-        for (int ordinal = 0; ordinal < newRows.getOrdinalCount(); ordinal++) {
-          ordinals.setValue(ordinal, ordinal);
-        }
+        ordinals.fillWithIndexes();
         IntArray parents =
             layout.hasParent()
                 ? resolveParents(layout, newRows, tableScratch)

@@ -29,7 +29,10 @@ final class OrdinalMap {
     return targets.getValue(oldOrdinal - start) - 1;
   }
 
-  void setTarget(int oldOrdinal, int newOrdinal) {
-    targets.setValue(oldOrdinal - start, newOrdinal + 1);
+  /** Maps the first {@code count} {@code oldOrdinals} to consecutive new ones. */
+  void setTargets(int[] oldOrdinals, int count, int firstNewOrdinal) {
+    for (int index = 0; index < count; index++) {
+      targets.setValue(oldOrdinals[index] - start, firstNewOrdinal + index + 1);
+    }
   }
 }

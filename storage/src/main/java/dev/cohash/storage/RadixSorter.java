@@ -3,6 +3,7 @@ package dev.cohash.storage;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.file.Scratch;
 import java.lang.foreign.MemorySegment;
@@ -25,6 +26,29 @@ final class RadixSorter {
       IntArray indexes,
       Scratch scratch) {
     int count = indexes.getLength();
+    ValueBounds bounds = findBounds(keys, count);
+    int indexWidth = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+    int spanWidth = Long.SIZE - Long.numberOfLeadingZeros(bounds.max() - bounds.min());
+    int keyWidth = Math.min(spanWidth, Long.SIZE - indexWidth);
+    packItems(keys, count, bounds.min(), spanWidth - keyWidth, indexWidth);
+    MemorySegment other = scratch.allocateBytes(keys.byteSize());
+    if (buckets == null) {
+      unpackIndexes(
+          sortItems(keys, other, count, indexWidth, keyWidth), count, indexWidth, indexes, 0);
+      return;
+    }
+    // Sorting one bucket at a time keeps the passes in the cache.
+    distributeByBucket(keys, other, count, buckets);
+    for (int bucketIndex = 0; bucketIndex < Buckets.COUNT; bucketIndex++) {
+      int start = buckets.starts()[bucketIndex];
+      int length = buckets.starts()[bucketIndex + 1] - start;
+      MemorySegment items = other.asSlice((long) start * Long.BYTES);
+      unpackIndexes(
+          sortItems(items, keys, length, indexWidth, keyWidth), length, indexWidth, indexes, start);
+    }
+  }
+
+  private static ValueBounds findBounds(MemorySegment keys, int count) {
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
     for (int index = 0; index < count; index++) {
@@ -32,27 +56,33 @@ final class RadixSorter {
       min = Math.min(min, key);
       max = Math.max(max, key);
     }
-    int indexWidth = Integer.SIZE - Integer.numberOfLeadingZeros(count);
-    int spanWidth = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-    int keyWidth = Math.min(spanWidth, Long.SIZE - indexWidth);
-    int[] starts = buckets == null ? new int[] {0, count} : buckets.starts();
-    int[] offsets = starts.clone();
-    MemorySegment items = scratch.allocateBytes(keys.byteSize());
+    return new ValueBounds(min, max, false);
+  }
+
+  private static void packItems(
+      MemorySegment keys, int count, long min, int droppedWidth, int indexWidth) {
     for (int index = 0; index < count; index++) {
-      long key = (keys.getAtIndex(JAVA_LONG, index) - min) >>> (spanWidth - keyWidth);
-      int bucketIndex = buckets == null ? 0 : buckets.buckets().get(JAVA_BYTE, index);
-      items.setAtIndex(JAVA_LONG, offsets[bucketIndex]++, key << indexWidth | index);
+      long key = (keys.getAtIndex(JAVA_LONG, index) - min) >>> droppedWidth;
+      keys.setAtIndex(JAVA_LONG, index, key << indexWidth | index);
     }
-    // Sorting one bucket at a time keeps the passes in the cache.
-    for (int bucketIndex = 0; bucketIndex < starts.length - 1; bucketIndex++) {
-      int start = starts[bucketIndex];
-      int length = starts[bucketIndex + 1] - start;
-      MemorySegment sorted =
-          sortItems(items.asSlice((long) start * Long.BYTES), keys, length, indexWidth, keyWidth);
-      for (int index = 0; index < length; index++) {
-        indexes.setValue(
-            start + index, (int) (sorted.getAtIndex(JAVA_LONG, index) & ~(-1L << indexWidth)));
-      }
+  }
+
+  private static void unpackIndexes(
+      MemorySegment items, int count, int indexWidth, IntArray indexes, int offset) {
+    for (int index = 0; index < count; index++) {
+      indexes.setValue(
+          offset + index, (int) (items.getAtIndex(JAVA_LONG, index) & ~(-1L << indexWidth)));
+    }
+  }
+
+  private static void distributeByBucket(
+      MemorySegment source, MemorySegment target, int count, BucketAssigner.Assignment buckets) {
+    int[] offsets = buckets.starts().clone();
+    for (int index = 0; index < count; index++) {
+      target.setAtIndex(
+          JAVA_LONG,
+          offsets[buckets.buckets().get(JAVA_BYTE, index)]++,
+          source.getAtIndex(JAVA_LONG, index));
     }
   }
 

@@ -32,16 +32,15 @@ public final class ReplicaStore implements AutoCloseable {
   private final Maintenance maintenance;
 
   ReplicaStore(Path directory, Disk disk) {
-    this(directory, disk, BucketPolicy.getDefaultMinRowCount());
+    this(directory, disk, new BucketPolicy(BucketPolicy.getDefaultMinRowCount()));
   }
 
-  ReplicaStore(Path directory, Disk disk, long minBucketedRowCount) {
+  ReplicaStore(Path directory, Disk disk, BucketPolicy bucketPolicy) {
     Path scratchDirectory = directory.resolve("scratch");
     disk.openDirectory(directory);
     disk.openDirectory(scratchDirectory).forEach(disk::deleteFile);
     this.scratchFactory = () -> new Scratch(disk, scratchDirectory);
-    this.replicas =
-        new ReplicaSet(disk, directory.resolve("data"), new BucketPolicy(minBucketedRowCount));
+    this.replicas = new ReplicaSet(disk, directory.resolve("data"), bucketPolicy);
     this.stagingArea = new StagingArea(disk, directory.resolve("staged"));
     this.compactor = new Compactor(replicas, scratchFactory);
     this.maintenance = new Maintenance(replicas, compactor);
@@ -54,7 +53,8 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** Opens a store that keeps partitions of {@code minBucketedRowCount} rows in bucket order. */
   public static ReplicaStore open(Path directory, long minBucketedRowCount) {
-    ReplicaStore store = new ReplicaStore(directory, new Disk(), minBucketedRowCount);
+    ReplicaStore store =
+        new ReplicaStore(directory, new Disk(), new BucketPolicy(minBucketedRowCount));
     store.maintenance.startTasks();
     return store;
   }

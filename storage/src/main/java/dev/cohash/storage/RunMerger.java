@@ -12,7 +12,6 @@ import dev.cohash.storage.segment.RunWriter;
 import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.TableLayout;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +19,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the last runs of a partition into one. Rows of earlier runs keep their ordinals, and no
- * such row has its parent in a later run, so the earlier runs stay as they are.
+ * Merges the last runs of a partition into one, or into several of bounded size. Rows of earlier
+ * runs keep their ordinals, and no such row has its parent in a later run, so the earlier runs stay
+ * as they are.
  *
  * <p>The merge holds no lock. {@link #rebaseVersion} then carries over the batches applied
  * meanwhile, by merging their runs too and translating their ordinals.
@@ -40,6 +40,12 @@ final class RunMerger {
 
     int getOldCount() {
       return maps.isEmpty() ? keptCount : maps.getLast().getEnd();
+    }
+
+    void translateOrdinals(int[] ordinals, int count) {
+      for (int index = 0; index < count; index++) {
+        ordinals[index] = translateOrdinal(ordinals[index]);
+      }
     }
 
     int translateOrdinal(int ordinal) {
@@ -67,18 +73,13 @@ final class RunMerger {
     this.file = file;
     this.scratch = scratch;
     this.runs = new ArrayList<>(base.getVersion().runs().subList(0, firstRunIndex));
-    Map<Integer, Integer> keptCounts = new HashMap<>();
     List<Run> keptRuns = base.getRuns().subList(0, firstRunIndex);
     if (base.getBucketPolicy().isLarge(base, 0) && keptRuns.stream().allMatch(Run::isBucketed)) {
       assigner = new BucketAssigner(keptRuns);
     }
-    for (Run run : keptRuns) {
-      for (Segment segment : run.getSegments()) {
-        keptCounts.merge(segment.getTableId(), segment.getRowCount(), Integer::sum);
-      }
-    }
-    keptCounts.forEach((tableId, count) -> renumberings.put(tableId, new Renumbering(count)));
-    mergeRemainingRows(base);
+    countOrdinals(keptRuns)
+        .forEach((tableId, count) -> renumberings.put(tableId, new Renumbering(count)));
+    mergeRuns(base, firstRunIndex);
   }
 
   /** Returns whether {@code latest} is the base with any further batches applied. */
@@ -93,9 +94,7 @@ final class RunMerger {
 
   /** Returns the content of {@code latest} in the merged runs. */
   PartitionVersion rebaseVersion(PartitionSnapshot latest) {
-    if (latest.getRuns().size() > base.getRuns().size()) {
-      mergeRemainingRows(latest);
-    }
+    mergeRuns(latest, base.getRuns().size());
     PartitionVersion version = latest.getVersion();
     Map<Integer, TableSnapshot> tables = latest.getTables();
     Map<Integer, Extent> deletions = new TreeMap<>();
@@ -117,27 +116,39 @@ final class RunMerger {
         latest.getBucketPolicy().completeRootKeys(latest));
   }
 
-  private void mergeRemainingRows(PartitionSnapshot snapshot) {
-    Map<TableLayout, TableSnapshot> tables =
-        new TreeMap<>(
-            Comparator.comparingInt(TableLayout::depth).thenComparingInt(TableLayout::tableId));
-    snapshot
-        .getTables()
-        .forEach(
-            (tableId, table) -> {
-              if (table.getOrdinalCount() > getRenumbering(tableId).getOldCount()) {
-                tables.put(table.readLayout(), table);
-              }
-            });
+  private void mergeRuns(PartitionSnapshot snapshot, int firstRunIndex) {
     RootKeys rootKeys = snapshot.getBucketPolicy().completeRootKeys(snapshot);
-    if (!BucketPolicy.hasAllRoots(rootKeys.keysByTableId().keySet(), tables.keySet())) {
+    for (int endRunIndex : CompactionPolicy.groupRuns(snapshot, firstRunIndex)) {
+      writeRun(snapshot, countOrdinals(snapshot.getRuns().subList(0, endRunIndex)), rootKeys);
+    }
+  }
+
+  /**
+   * Merges the rows of each table that are not yet merged and precede its ordinal in {@code ends}.
+   */
+  private void writeRun(PartitionSnapshot snapshot, Map<Integer, Integer> ends, RootKeys rootKeys) {
+    List<TableLayout> layouts =
+        snapshot.readLayouts().stream()
+            .filter(
+                layout ->
+                    ends.getOrDefault(layout.tableId(), 0)
+                        > getRenumbering(layout.tableId()).getOldCount())
+            .toList();
+    if (!BucketPolicy.hasAllRoots(rootKeys.keysByTableId().keySet(), layouts)) {
       assigner = null;
     }
     Extent extent =
         file.writeExtent(
             output -> {
               RunWriter run = new RunWriter(output);
-              tables.forEach((layout, table) -> mergeTable(layout, table, rootKeys, run));
+              for (TableLayout layout : layouts) {
+                mergeTable(
+                    layout,
+                    snapshot.getTable(layout.tableId()),
+                    ends.getOrDefault(layout.tableId(), 0),
+                    rootKeys,
+                    run);
+              }
               if (!run.isEmpty()) {
                 run.finishRun();
               }
@@ -148,10 +159,9 @@ final class RunMerger {
   }
 
   private void mergeTable(
-      TableLayout layout, TableSnapshot table, RootKeys rootKeys, RunWriter run) {
+      TableLayout layout, TableSnapshot table, int end, RootKeys rootKeys, RunWriter run) {
     Renumbering renumbering = getRenumbering(layout.tableId());
     int start = renumbering.getOldCount();
-    int end = table.getOrdinalCount();
     OrdinalMap map = new OrdinalMap(start, end, scratch);
     try (Scratch tableScratch = scratch.openNested()) {
       int liveCount = end - start - table.getDeletedRows().countBits(start, end);
@@ -165,9 +175,8 @@ final class RunMerger {
         ordinals.copyFrom(block, offset, count);
         if (layout.hasParent()) {
           int[] oldParents = reader.gatherRows(table, block, count);
-          for (int index = 0; index < count; index++) {
-            parents.setValue(offset + index, parentRenumbering.translateOrdinal(oldParents[index]));
-          }
+          parentRenumbering.translateOrdinals(oldParents, count);
+          parents.copyFrom(oldParents, offset, count);
         }
         offset += count;
       }
@@ -197,6 +206,17 @@ final class RunMerger {
     if (translated.findSetBit(0) >= 0) {
       deletions.put(tableId, file.writeFrame(output -> output.writeMemory(translated.memory())));
     }
+  }
+
+  /** Returns the rows of {@code runs} by table id. */
+  private static Map<Integer, Integer> countOrdinals(List<Run> runs) {
+    Map<Integer, Integer> counts = new HashMap<>();
+    for (Run run : runs) {
+      for (Segment segment : run.getSegments()) {
+        counts.merge(segment.getTableId(), segment.getRowCount(), Integer::sum);
+      }
+    }
+    return counts;
   }
 
   private Renumbering getRenumbering(int tableId) {

@@ -44,10 +44,13 @@ record SegmentSorter(
       bucketStarts = buckets == null ? null : buckets.starts();
     }
     IntArray sortedOrdinals = scratch.allocateInts(rowCount);
-    for (int index = 0; index < rowCount; index++) {
-      int ordinal = ordinals.getValue(order.getValue(index));
-      sortedOrdinals.setValue(index, ordinal);
-      map.setTarget(ordinal, firstOrdinal + index);
+    int[] block = new int[Math.min(rowCount, BLOCK_ROW_COUNT)];
+    for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
+      int count = Math.min(BLOCK_ROW_COUNT, rowCount - start);
+      order.copyTo(start, count, block);
+      ordinals.gatherValues(block, count);
+      sortedOrdinals.copyFrom(block, start, count);
+      map.setTargets(block, count, firstOrdinal + start);
     }
     RunWriter.SegmentSource columns =
         columnIndex ->
@@ -62,26 +65,29 @@ record SegmentSorter(
     }
   }
 
+  /** Returns a column of the rows in their source order, or null if any order will do. */
+  private @Nullable ColumnSource openSortColumn() {
+    int sortColumn = layout.sortColumn();
+    return switch (sortColumn) {
+      case TableLayout.NONE -> null;
+      case TableLayout.PARENT_COLUMN -> openParents(parents::copyTo, false);
+      default ->
+          ColumnSources.gatherColumn(source, sortColumn, layout.types().get(sortColumn), ordinals);
+    };
+  }
+
   private MemorySegment readSortKeys(Scratch scratch) {
     int rowCount = ordinals.getLength();
-    int sortColumn = layout.sortColumn();
     MemorySegment keys = scratch.allocateBytes((long) rowCount * Long.BYTES);
-    if (sortColumn == TableLayout.PARENT_COLUMN) {
-      for (int index = 0; index < rowCount; index++) {
-        keys.setAtIndex(JAVA_LONG, index, parents.getValue(index));
-      }
-    } else if (sortColumn != TableLayout.NONE) {
-      ColumnSource column =
-          ColumnSources.gatherColumn(source, sortColumn, layout.types().get(sortColumn), ordinals);
-      for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
-        int count = Math.min(BLOCK_ROW_COUNT, rowCount - start);
-        LongVector vector = (LongVector) column.readRows(start, count);
-        for (int index = 0; index < count; index++) {
-          // Bounds ignore NULLs, so those rows may go anywhere that keeps the key span small.
-          keys.setAtIndex(
-              JAVA_LONG,
-              start + index,
-              vector.isNull(index) ? vector.min() : vector.values()[index]);
+    ColumnSource column = openSortColumn();
+    for (int start = 0; column != null && start < rowCount; start += BLOCK_ROW_COUNT) {
+      int count = Math.min(BLOCK_ROW_COUNT, rowCount - start);
+      LongVector vector = (LongVector) column.readRows(start, count);
+      MemorySegment.copy(vector.values(), 0, keys, JAVA_LONG, (long) start * Long.BYTES, count);
+      for (int index = 0; vector.nulls() != null && index < count; index++) {
+        // Bounds ignore NULLs, so those rows may go anywhere that keeps the key span small.
+        if (vector.isNull(index)) {
+          keys.setAtIndex(JAVA_LONG, start + index, vector.min());
         }
       }
     }
@@ -89,14 +95,29 @@ record SegmentSorter(
   }
 
   private ColumnSource openJoinIndex(IntArray order) {
-    long[] values = new long[Math.min(order.getLength(), BLOCK_ROW_COUNT)];
-    boolean[] nulls = new boolean[values.length];
+    return openParents(
+        (start, count, block) -> {
+          order.copyTo(start, count, block);
+          parents.gatherValues(block, count);
+        },
+        true);
+  }
+
+  private ColumnSource openParents(BlockReader reader, boolean marksNulls) {
+    int[] block = new int[Math.min(parents.getLength(), BLOCK_ROW_COUNT)];
+    long[] values = new long[block.length];
+    boolean[] nulls = new boolean[block.length];
     return (start, count) -> {
+      reader.readBlock(start, count, block);
       for (int index = 0; index < count; index++) {
-        values[index] = parents.getValue(order.getValue(start + index));
-        nulls[index] = values[index] < 0;
+        values[index] = block[index];
+        nulls[index] = block[index] < 0;
       }
-      return new LongVector(values, nulls);
+      return new LongVector(values, marksNulls ? nulls : null);
     };
+  }
+
+  private interface BlockReader {
+    void readBlock(int start, int count, int[] block);
   }
 }

@@ -1,5 +1,6 @@
 package dev.cohash.storage;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.Segment;
@@ -118,6 +119,29 @@ public final class TableSnapshot {
       index += (length >>> 1) & (starts[index + (length >>> 1)] - ordinal - 1) >> 31;
     }
     return index;
+  }
+
+  /**
+   * Returns the range in which further accesses are likely after those to {@code first} and {@code
+   * last}: their bucket of one segment, their segments, or all rows if those are the larger part.
+   */
+  OrdinalRange findEnclosingRange(int first, int last) {
+    int segmentIndex = findSegment(first);
+    if (segments[segmentIndex].isBucketed()) {
+      int bucketIndex = 0;
+      for (int step = Buckets.COUNT / 2; step > 0; step /= 2) {
+        bucketIndex += getBucketStart(segmentIndex, bucketIndex + step) <= first ? step : 0;
+      }
+      int end = getBucketStart(segmentIndex, bucketIndex + 1);
+      if (last < end) {
+        return new OrdinalRange(getBucketStart(segmentIndex, bucketIndex), end);
+      }
+    }
+    int start = segmentStarts[segmentIndex];
+    int end = segmentStarts[findSegment(last) + 1];
+    return end - start > getOrdinalCount() / 2
+        ? new OrdinalRange(0, getOrdinalCount())
+        : new OrdinalRange(start, end);
   }
 
   /** Returns the first ordinal of the block that holds {@code ordinal}. */

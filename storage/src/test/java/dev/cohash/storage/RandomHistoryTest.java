@@ -35,7 +35,9 @@ class RandomHistoryTest {
     ModelPartition model = new ModelPartition(seed);
     List<Checkpoint> checkpoints = new ArrayList<>();
     long minBucketedRowCount = List.of(Long.MAX_VALUE, 1L, 300L).get((int) (seed % 3));
-    ReplicaStore store = new ReplicaStore(directory, disk, minBucketedRowCount);
+    BucketPolicy policy =
+        new BucketPolicy(minBucketedRowCount, seed % 2 == 0 ? Long.MAX_VALUE : 150);
+    ReplicaStore store = new ReplicaStore(directory, disk, policy);
     for (int step = 0; step < 30; step++) {
       int maxRowCount = random.nextInt(12) == 0 ? 2500 : 1 + random.nextInt(60);
       switch (random.nextInt(12)) {
@@ -45,7 +47,7 @@ class RandomHistoryTest {
                 List.of(DataType.TEXT, DataType.DATE, DataType.DOUBLE).get(random.nextInt(3)));
         case 1 -> {
           store.close();
-          store = new ReplicaStore(directory, disk, minBucketedRowCount);
+          store = new ReplicaStore(directory, disk, policy);
         }
         case 2 -> copyPartition(store, store, 1 + random.nextInt(50_000));
         case 3, 4 -> store.compactReplicas();

@@ -23,6 +23,20 @@ public record IntArray(MemorySegment memory) {
     MemorySegment.copy(memory, JAVA_INT, (long) start * Integer.BYTES, target, 0, count);
   }
 
+  /** Replaces each of the first {@code count} {@code indexes} by the value at that index. */
+  public void gatherValues(int[] indexes, int count) {
+    for (int position = 0; position < count; position++) {
+      indexes[position] = getValue(indexes[position]);
+    }
+  }
+
+  /** Sets each value to its index. */
+  public void fillWithIndexes() {
+    for (int index = 0, length = getLength(); index < length; index++) {
+      setValue(index, index);
+    }
+  }
+
   /** Copies the first {@code count} values of {@code source} to index {@code start}. */
   public void copyFrom(int[] source, int start, int count) {
     MemorySegment.copy(source, 0, memory, JAVA_INT, (long) start * Integer.BYTES, count);

@@ -34,6 +34,7 @@ public final class Scratch implements AutoCloseable {
   }
 
   /** Returns zeroed memory. */
+  @SuppressWarnings("restricted") // The result has the bounds and the arena of the mapping.
   public MemorySegment allocateBytes(long byteCount) {
     if (byteCount <= MAX_ANONYMOUS_SIZE) {
       return arena.allocate(byteCount, Long.BYTES);
@@ -46,7 +47,8 @@ public final class Scratch implements AutoCloseable {
                 output.writeMemory(ZEROS);
               }
             });
-    return memory.asSlice(0, byteCount);
+    // Loops that see only one class of segment are compiled once, with their accesses inlined.
+    return MemorySegment.ofAddress(memory.address()).reinterpret(byteCount, arena, null);
   }
 
   public IntArray allocateInts(int length) {
