@@ -16,6 +16,8 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.ManifestTotals;
 import dev.cohash.common.manifest.SplitKeys;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,11 +27,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives {@link PlanProperties} bottom-up and caches them by node. Not thread-safe. */
 public final class PropertyDeriver {
   /** A {@link PartitionKey} in terms of the column indexes of one table. */
   private record TableKey(int tableId, PartitionKey.Kind kind, List<Integer> columnIndexes) {}
+
+  /** Constant rows are searched for a key up to this count, which the split keys do not exceed. */
+  private static final int MAX_INSPECTED_ROW_COUNT = 256;
 
   private final Catalog catalog;
   private final ManifestTotals totals;
@@ -209,8 +216,24 @@ public final class PropertyDeriver {
     if (values.rows().rowCount() <= 1) {
       properties.rowKey = Set.of();
       properties.addDependency(List.of(), values.outputs());
+    } else if (values.rows().rowCount() <= MAX_INSPECTED_ROW_COUNT) {
+      for (int index = 0; index < values.outputs().size(); index++) {
+        if (isKeyColumn(values.rows(), index)) {
+          properties.rowKey = Set.of(values.outputs().get(index));
+          properties.addDependency(properties.rowKey, values.outputs());
+        }
+      }
     }
     return properties;
+  }
+
+  /** Considers only the types whose values are equal exactly if their Java objects are. */
+  private static boolean isKeyColumn(Batch rows, int columnIndex) {
+    TypeKind kind = rows.types().get(columnIndex).kind();
+    Set<@Nullable Object> values = new HashSet<>();
+    return (kind.isInteger() || kind == TypeKind.TEXT || kind == TypeKind.VARCHAR)
+        && IntStream.range(0, rows.rowCount())
+            .allMatch(rowIndex -> values.add(rows.getValue(rowIndex, columnIndex)));
   }
 
   /** Adds the keys that determine the partition because {@code predicate} rejects split keys. */

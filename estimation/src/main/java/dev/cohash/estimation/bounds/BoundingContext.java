@@ -29,8 +29,15 @@ public final class BoundingContext {
   /** The part of the error rate that may be spent on assuming that a rare event did not happen. */
   public static final double RARE_EVENT_SHARE = 0.8;
 
+  /** Knows how many groups the true rows of a plan can form. */
+  public interface GroupLimits {
+    /** Returns infinity if there is no limit. */
+    double getMaxGroupCount(PlanNode logicalPlan, List<Variable> keys);
+  }
+
   private final VariableAllocator variables;
   private final PropertyDeriver properties;
+  private final GroupLimits groupLimits;
   private final @Nullable ExecutionContext execution;
   private final double errorRate;
   private double selectedShare = 1;
@@ -42,10 +49,12 @@ public final class BoundingContext {
   public BoundingContext(
       VariableAllocator variables,
       PropertyDeriver properties,
+      GroupLimits groupLimits,
       @Nullable ExecutionContext execution,
       double errorRate) {
     this.variables = variables;
     this.properties = properties;
+    this.groupLimits = groupLimits;
     this.execution = execution;
     this.errorRate = errorRate;
   }
@@ -80,6 +89,10 @@ public final class BoundingContext {
 
   boolean isUnique(PlanNode logicalPlan, Collection<Variable> keys) {
     return properties.getProperties(logicalPlan).isUnique(keys);
+  }
+
+  double getMaxGroupCount(PlanNode logicalPlan, List<Variable> keys) {
+    return groupLimits.getMaxGroupCount(logicalPlan, keys);
   }
 
   boolean canExecute() {

@@ -9,6 +9,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
@@ -88,7 +89,8 @@ final class JoinBounder {
     BoundedPlan result;
     if (join.type() == JoinType.FULL) {
       result = boundFullJoin();
-    } else if (join.type() == JoinType.INNER && getMatchableUnseenRows().isEmpty()) {
+    } else if (join.type() == JoinType.INNER
+        && (getMatchableUnseenRows().isEmpty() || !isRightUnique)) {
       result = boundInnerJoin();
     } else {
       result = boundLeftRows();
@@ -100,7 +102,7 @@ final class JoinBounder {
         && !isRightUnique
         && (join.type() == JoinType.INNER || join.type() == JoinType.LEFT)
         && !getMatchableUnseenRows().isEmpty()) {
-      // A left row allows for one unseen match, but it may have any number of them.
+      // A left row may have any number of unseen matches.
       unseenRows.add(UnseenRows.UNKNOWN);
     }
     return result.replaceUnseenRows(unseenRows);
@@ -149,14 +151,16 @@ final class JoinBounder {
     boolean hasCertainMatches =
         right.state().isCertain() && uncertainCondition.equals(Literal.TRUE);
     boolean outputsRight = join.type() == JoinType.INNER || join.type() == JoinType.LEFT;
-    boolean comparesMatches = !isRightUnique && !(hasCertainMatches && outputsRight);
+    boolean comparesMatches = !isRightUnique && !hasCertainMatches;
     Variable leftRow = context.createVariable("left_row", DataType.BIGINT);
     PlanNode leftNode =
         comparesMatches
             ? WindowFrames.appendRowNumber(left.node(), leftRow, List.of(), List.of())
             : left.node();
     PlanNode node =
-        new PlanNode.Join(JoinType.LEFT, leftNode, rightNode, certainKeys, certainCondition);
+        hasCertainMatches && !outputsRight && !isRightUnique
+            ? markMatchedRows(isJoined)
+            : new PlanNode.Join(JoinType.LEFT, leftNode, rightNode, certainKeys, certainCondition);
 
     ProjectionBuilder matchColumns = new ProjectionBuilder(context);
     Match match = bindMatch(isJoined, right.state(), matchColumns);
@@ -182,7 +186,9 @@ final class JoinBounder {
     Expression mayMatchUnseen =
         unseenRows.isEmpty()
             ? Literal.FALSE
-            : negatePredicate(isRightUnique ? isTrue(isJoined) : match.certain());
+            : createAnd(
+                hasMatchableKeys(),
+                negatePredicate(isRightUnique ? isTrue(isJoined) : match.certain()));
     if (outputsRight) {
       extendWithNulls(join.right().getOutputs(), right, match, mayMatchUnseen, unseenRows, columns);
     }
@@ -199,6 +205,34 @@ final class JoinBounder {
             limitDeviations(getLeftRowState(match, mayMatch, isFirst), isJoined, unseenRows));
     return new BoundedPlan(
         Plans.createFilter(columns.buildPlan(node), isKept), values, state, List.of(), List.of());
+  }
+
+  /** Returns each left row once, without the pairs, which may be quadratically many. */
+  private PlanNode markMatchedRows(Variable isJoined) {
+    List<Variable> outputs =
+        Stream.concat(left.node().getOutputs().stream(), Stream.of(isJoined)).toList();
+    List<PlanNode> branches = new ArrayList<>();
+    for (JoinType type : List.of(JoinType.SEMI, JoinType.ANTI)) {
+      branches.add(
+          new PlanNode.Project(
+              new PlanNode.Join(type, left.node(), right.node(), certainKeys, certainCondition),
+              outputs.stream()
+                  .map(
+                      output ->
+                          new Assignment(
+                              context.createVariable(output.name(), output.type()),
+                              output.equals(isJoined) ? toLiteral(type == JoinType.SEMI) : output))
+                  .toList()));
+    }
+    return new PlanNode.UnionAll(branches, outputs);
+  }
+
+  private Expression hasMatchableKeys() {
+    return createAnd(
+        certainKeys.stream()
+            .filter(key -> !key.nullsEqual())
+            .map(key -> negatePredicate(isAbsent(key.left())))
+            .toList());
   }
 
   private RowState getLeftRowState(Match match, Expression mayMatch, Expression isFirst) {

@@ -53,6 +53,11 @@ public final class PlanBounder {
     BoundedPlan input = inputs.getFirst();
     BoundedPlan result =
         switch (node) {
+          case PlanNode.Filter(PlanNode.Window window, Expression predicate) ->
+              boundFilter(
+                  new UnseenWindowRows(window, input, context).limitByRowNumber(predicate),
+                  predicate,
+                  context);
           case PlanNode.Filter filter -> boundFilter(input, filter.predicate(), context);
           case PlanNode.Project project -> boundProject(input, project.assignments());
           case PlanNode.Sort sort -> sortByEstimates(input, sort.keys(), context);

@@ -14,9 +14,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.DoubleStream;
 
 /** The values of the functions of a Window in the unseen rows of its materialized input. */
 record UnseenWindowRows(PlanNode.Window window, BoundedPlan input, BoundingContext context) {
+  private static final int MAX_SEARCHED_LIMIT = 128;
+
   /**
    * Bounds the functions in the unseen rows, so that for example a filter on a rank excludes them.
    */
@@ -44,6 +47,47 @@ record UnseenWindowRows(PlanNode.Window window, BoundedPlan input, BoundingConte
       unseenRows.add(rows.addRanges(ranges));
     }
     return unseenRows;
+  }
+
+  /**
+   * Returns {@code input}, here the result of the window, with no more unseen rows than can satisfy
+   * {@code predicate}: if that limits a row number, few window partitions hold few such rows.
+   */
+  BoundedPlan limitByRowNumber(Expression predicate) {
+    double maxRowNumber =
+        window.calls().stream()
+            .filter(call -> call.function() == WindowCall.Function.ROW_NUMBER)
+            .mapToDouble(call -> findUpperLimit(call.output(), predicate))
+            .min()
+            .orElse(Double.POSITIVE_INFINITY);
+    double maxCount = maxRowNumber * context.getMaxGroupCount(window.input(), window.partitionBy());
+    if (!Double.isFinite(maxCount)) {
+      return input;
+    }
+    return input
+        .dropSample()
+        .replaceUnseenRows(
+            input.unseenRows().stream()
+                .map(
+                    rows ->
+                        rows.replaceFrequency(
+                            UnseenRows.Frequency.createLimited(
+                                Math.min(maxCount, rows.frequency().maxCount()))))
+                .toList());
+  }
+
+  /** Returns a power of two above which {@code variable} fails {@code predicate}, or infinity. */
+  private static double findUpperLimit(Variable variable, Expression predicate) {
+    return DoubleStream.iterate(1, limit -> limit <= MAX_SEARCHED_LIMIT, limit -> 2 * limit)
+        .filter(
+            limit ->
+                RangeEvaluator.evaluateRange(
+                            predicate,
+                            Map.of(variable, new Range(limit + 1, Double.POSITIVE_INFINITY)))
+                        .high()
+                    < 1)
+        .findFirst()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   private static Range getUnseenRange(

@@ -13,6 +13,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
@@ -316,24 +317,48 @@ final class WindowBounder {
         BoundedValue.createInRange(
             estimate, ValueEncoding.isOpaque(estimate.type()) ? Range.UNBOUNDED : unseenRange);
     Expression isTrueNeighbor = hasTrueNeighbors();
+    // Unseen rows can move such a value only from the seen neighbor's toward the row's own.
+    Expression isBetween =
+        readsLeadingSortKey(call)
+            ? after.bindExpression(
+                negatePredicate(createOr(isAbsent(estimate), isAbsent(value.estimate()))))
+            : Literal.FALSE;
     return new BoundedValue(
         estimate,
         selectCase(
             isTrueNeighbor,
             neighbor.low(),
-            createLeast(
-                reducePartition(WindowCall.Function.MIN, value.low()),
-                fallback.low(),
-                unseen.low())),
+            selectCase(
+                isBetween,
+                createLeast(neighbor.low(), value.low()),
+                createLeast(
+                    reducePartition(WindowCall.Function.MIN, value.low()),
+                    fallback.low(),
+                    unseen.low()))),
         selectCase(
             isTrueNeighbor,
             neighbor.high(),
-            createGreatest(
-                reducePartition(WindowCall.Function.MAX, value.high()),
-                fallback.high(),
-                unseen.high())),
-        createOr(neighbor.mayBeNull(), negatePredicate(isTrueNeighbor)),
+            selectCase(
+                isBetween,
+                createGreatest(neighbor.high(), value.high()),
+                createGreatest(
+                    reducePartition(WindowCall.Function.MAX, value.high()),
+                    fallback.high(),
+                    unseen.high()))),
+        createOr(neighbor.mayBeNull(), negatePredicate(createOr(isTrueNeighbor, isBetween))),
         neighbor.unseen());
+  }
+
+  /** Returns whether {@code call} is LAG or LEAD of the first sort key, among certain rows. */
+  private boolean readsLeadingSortKey(WindowCall call) {
+    return (call.function() == WindowCall.Function.LAG
+            || call.function() == WindowCall.Function.LEAD)
+        && input.hasCertainRows()
+        && !window.orderBy().isEmpty()
+        && call.arguments().getFirst().equals(window.orderBy().getFirst().variable())
+        && !ValueEncoding.isOpaque(call.output().type())
+        && call.arguments().getLast() instanceof Literal fallback
+        && fallback.value() == null;
   }
 
   private BoundedValue boundAggregate(WindowCall call) {

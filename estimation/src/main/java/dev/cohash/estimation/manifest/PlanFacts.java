@@ -27,7 +27,7 @@ public final class PlanFacts {
   private final List<Expression> requiredConjuncts = new ArrayList<>();
   private final Map<Variable, Range> filterRanges = new HashMap<>();
 
-  PlanFacts(PlanNode plan) {
+  public PlanFacts(PlanNode plan) {
     collectFacts(plan, true);
   }
 

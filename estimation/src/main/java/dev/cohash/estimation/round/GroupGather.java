@@ -116,6 +116,7 @@ final class GroupGather implements GatherTask {
         new GroupCandidates(aggregate, source, scope, replicatedQueries)
             .findCandidates()
             .orElse(null);
+    double maxGroupCount = scope.getMaxGroupCount(aggregate.input(), aggregate.keys());
     return context -> {
       GroupEstimator estimator =
           new GroupEstimator(
@@ -128,16 +129,17 @@ final class GroupGather implements GatherTask {
       UnseenRows unseen =
           new UnseenRowEstimator(sample, context)
               .describeGroups(aggregate, smoothExpressions, estimator);
-      if (candidates == null) {
-        return groups.addUnseenRows(unseen);
-      }
+      Batch seenRows = context.executePlan(seen.node());
       PlanNode.Values names =
-          findUnseenNames(candidates, context.executePlan(seen.node()), context);
-      int nameCount = names.rows().rowCount();
-      return nameCount == 0
+          candidates == null ? null : findUnseenNames(candidates, seenRows, context);
+      double maxCount =
+          Math.min(
+              maxGroupCount - seenRows.rowCount(),
+              names == null ? Double.POSITIVE_INFINITY : names.rows().rowCount());
+      return maxCount <= 0
           ? groups
           : groups.addUnseenRows(
-              new UnseenRows(unseen.ranges(), unseen.frequency().limitCount(nameCount), names));
+              new UnseenRows(unseen.ranges(), unseen.frequency().limitCount(maxCount), names));
     };
   }
 

@@ -2,17 +2,21 @@ package dev.cohash.estimation.round;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.BucketLoops;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.manifest.PlanFacts;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +38,33 @@ public record QueryScope(
 
   /** See the constructor of {@link BoundingContext}. */
   BoundingContext createContext(@Nullable ExecutionContext execution, double errorRate) {
-    return new BoundingContext(variables, createPropertyDeriver(), execution, errorRate);
+    return new BoundingContext(
+        variables, createPropertyDeriver(), this::getMaxGroupCount, execution, errorRate);
+  }
+
+  /**
+   * Returns the most groups that {@code keys} can form if one of them determines the others and has
+   * listed values, as the split keys are. Otherwise returns infinity.
+   */
+  double getMaxGroupCount(PlanNode plan, List<Variable> keys) {
+    PlanFacts facts = new PlanFacts(plan);
+    PlanProperties properties = createPropertyDeriver().getProperties(plan);
+    double maxCount = Double.POSITIVE_INFINITY;
+    for (Variable key : keys) {
+      if (properties.getDependentVariables(List.of(key)).containsAll(keys)
+          && facts.inlineProjections(key) instanceof Variable source) {
+        Optional<Integer> valueCount =
+            facts.getDefiningNode(source) instanceof PlanNode.Values values
+                ? Optional.of(values.rows().rowCount())
+                : facts
+                    .findRequiredValues(source)
+                    .map(list -> (int) list.stream().filter(item -> item.value() != null).count());
+        if (valueCount.isPresent()) {
+          maxCount = Math.min(maxCount, valueCount.get() + (properties.isNullable(key) ? 1 : 0));
+        }
+      }
+    }
+    return maxCount;
   }
 
   /** Returns a fragment with the definitions of the tables that {@code plan} scans. */

@@ -3,19 +3,25 @@ package dev.cohash.planner.distribution;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,19 +31,53 @@ import java.util.stream.Stream;
 record DistinctKeyCounts(SplitKeyDistributor distributor, PlannerContext context) {
   /** Returns empty if no call of {@code aggregate} counts keys that may be split. */
   Optional<SplitPlan> distributeAggregate(PlanNode.Aggregate aggregate) {
-    PlanProperties input = context.getProperties(aggregate.input());
-    return aggregate.calls().stream()
-        .flatMap(call -> findCountedKey(aggregate, call).stream())
-        .findFirst()
-        .map(
-            key ->
-                aggregate.calls().stream().allMatch(call -> isMergeable(call, key, input))
-                        && distributor.distributeNode().apply(aggregate.input()).hasBothParts()
-                    ? aggregateBranches(aggregate, key)
-                    : filterCalls(aggregate));
+    Optional<Variable> key =
+        aggregate.calls().stream()
+            .flatMap(call -> findCountedKey(aggregate, call).stream())
+            .min(Comparator.comparing(context.getProperties(aggregate.input())::isNullable));
+    if (key.isEmpty()) {
+      return Optional.empty();
+    }
+    if (distributor.distributeNode().apply(aggregate.input()).getStrata(context).size() == 1) {
+      return Optional.of(filterCalls(aggregate));
+    }
+    Predicate<AggregateCall> isMergeable = createMergeTest(aggregate, key.get());
+    List<AggregateCall> mergeableCalls = aggregate.calls().stream().filter(isMergeable).toList();
+    List<AggregateCall> otherCalls =
+        aggregate.calls().stream().filter(isMergeable.negate()).toList();
+    if (mergeableCalls.stream().noneMatch(AggregateCall::distinct)) {
+      return Optional.of(filterCalls(aggregate));
+    }
+    SplitPlan merged =
+        aggregateBranches(
+            new PlanNode.Aggregate(aggregate.input(), aggregate.keys(), mergeableCalls), key.get());
+    return Optional.of(
+        otherCalls.isEmpty() ? merged : joinOtherCalls(merged, aggregate, otherCalls));
   }
 
-  /** Needs one pass, but with a global part the two phases would be grouped by every key. */
+  /**
+   * Computes {@code calls} in a second pass, so that their values do not divide the counted groups.
+   */
+  private SplitPlan joinOtherCalls(
+      SplitPlan merged, PlanNode.Aggregate aggregate, List<AggregateCall> calls) {
+    PlanCopy other =
+        new PlanCopy(new PlanNode.Aggregate(aggregate.input(), aggregate.keys(), calls), context);
+    PlanNode join =
+        new PlanNode.Join(
+            JoinType.INNER,
+            merged.mergeParts(context),
+            distributor.distributeNode().apply(other.getPlan()).mergeParts(context),
+            aggregate.keys().stream()
+                .map(key -> new JoinKey(key, other.getVariable(key), true))
+                .toList(),
+            Literal.TRUE);
+    PlanNode restored =
+        Plans.appendAssignments(
+            join, other.restoreOutputs(calls.stream().map(AggregateCall::output).toList()));
+    return SplitPlan.createGlobal(Plans.selectOutputs(restored, aggregate.getOutputs()));
+  }
+
+  /** Needs one pass, but with several strata the two phases would be grouped by every key. */
   private SplitPlan filterCalls(PlanNode.Aggregate aggregate) {
     List<AggregateCall> calls = new ArrayList<>();
     List<Assignment> totals = new ArrayList<>();
@@ -94,16 +134,33 @@ record DistinctKeyCounts(SplitKeyDistributor distributor, PlannerContext context
     return SplitPlan.createGlobal(Plans.selectOutputs(merged, aggregate.getOutputs()));
   }
 
-  /** Returns whether the results of {@code call} for disjoint sets of {@code key} can be merged. */
-  private static boolean isMergeable(AggregateCall call, Variable key, PlanProperties input) {
-    return switch (call.function()) {
-      case MIN, MAX -> true;
-      case COUNT, SUM ->
-          !call.distinct()
-              || (call.arguments().getFirst() instanceof Variable argument
-                  && input.getDependentVariables(List.of(argument)).contains(key));
-      default -> false;
-    };
+  /** Returns a test of whether the results of a call for regular and other keys can be merged. */
+  private Predicate<AggregateCall> createMergeTest(PlanNode.Aggregate aggregate, Variable key) {
+    PlanProperties input = context.getProperties(aggregate.input());
+    // Variables that each confine a row to one partition belong to the same root key.
+    Optional<PlanProperties> regular =
+        new KeyRestriction(getSplitKeys(aggregate, key), true)
+            .restrictPlan(aggregate.input(), key)
+            .map(distributor.distributeNode())
+            .filter(rows -> rows.global() == null)
+            .map(rows -> context.getProperties(rows.getOnlyPart()));
+    Predicate<Variable> determinesPartition =
+        variable ->
+            regular
+                .filter(rows -> !(rows.getLocality(List.of(variable)) instanceof Locality.Spanning))
+                .isPresent();
+    return call ->
+        switch (call.function()) {
+          case MIN, MAX -> true;
+          case COUNT, SUM ->
+              !call.distinct()
+                  || (Expressions.stripLosslessCasts(call.arguments().getFirst())
+                          instanceof Variable argument
+                      && (input.getDependentVariables(List.of(argument)).contains(key)
+                          || (determinesPartition.test(argument)
+                              && determinesPartition.test(key))));
+          default -> false;
+        };
   }
 
   private Optional<Variable> findCountedKey(PlanNode.Aggregate aggregate, AggregateCall call) {

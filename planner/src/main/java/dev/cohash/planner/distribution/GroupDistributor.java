@@ -26,10 +26,7 @@ record GroupDistributor(PlannerContext context) {
         aggregate,
         aggregate.keys(),
         input,
-        rows ->
-            rows.hasBothParts()
-                ? TwoPhaseAggregation.aggregateParts(aggregate, rows, context)
-                : aggregate.replaceInputs(List.of(rows.mergeParts(context))));
+        rows -> TwoPhaseAggregation.aggregateStrata(aggregate, rows, context));
   }
 
   /** Distributes {@code window}, of whose rows only those within {@code limit} are needed. */

@@ -1,16 +1,22 @@
 package dev.cohash.planner.distribution;
 
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;
+import dev.cohash.planner.support.Rewrites;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +93,60 @@ record SplitPlan(
     return hasBothParts()
         ? List.of(removeGlobal(), new SplitPlan(outputs, null, global, nullInGlobal))
         : List.of(this);
+  }
+
+  /**
+   * Returns the parts, with the local one divided in two if only some of its branches wait for an
+   * earlier round. The others then run in the first round, and are not widened by its intervals.
+   */
+  List<SplitPlan> getStrata(PlannerContext context) {
+    if (local == null) {
+      return List.of(this);
+    }
+    List<SplitPlan> strata = new ArrayList<>();
+    Map<Boolean, List<PlanNode>> branches =
+        listBranches(local).stream().collect(Collectors.partitioningBy(Sites::containsGather));
+    if (branches.containsValue(List.of())) {
+      return getParts();
+    }
+    branches
+        .values()
+        .forEach(
+            plans ->
+                strata.add(
+                    new SplitPlan(outputs, createUnion(plans, outputs, context), null, Set.of())));
+    if (global != null) {
+      strata.add(getParts().getLast());
+    }
+    return List.copyOf(strata);
+  }
+
+  /** Returns plans whose union is {@code plan}; they may define the same variables. */
+  private static List<PlanNode> listBranches(PlanNode plan) {
+    return switch (plan) {
+      case PlanNode.UnionAll union ->
+          union.inputs().stream()
+              .<PlanNode>map(
+                  input ->
+                      new PlanNode.Project(
+                          input, Rewrites.createAssignments(union.outputs(), input.getOutputs())))
+              .flatMap(input -> listBranches(input).stream())
+              .toList();
+      case PlanNode.Filter _, PlanNode.Project _ -> listBranchesOfFirstInput(plan);
+      case PlanNode.Limit limit when Barriers.isBarrier(limit) -> listBranchesOfFirstInput(plan);
+      case PlanNode.Join join when join.type() != JoinType.FULL -> listBranchesOfFirstInput(plan);
+      default -> List.of(plan);
+    };
+  }
+
+  private static List<PlanNode> listBranchesOfFirstInput(PlanNode plan) {
+    List<PlanNode> inputs = plan.getInputs();
+    return listBranches(inputs.getFirst()).stream()
+        .map(
+            branch ->
+                plan.replaceInputs(
+                    Stream.concat(Stream.of(branch), inputs.stream().skip(1)).toList()))
+        .toList();
   }
 
   /** Returns the plan of the only part. */

@@ -6,6 +6,7 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.NullAnalysis;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
@@ -14,24 +15,39 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Aggregates a relation that has both a local and a global part: each part first, so that the local
- * one is an Aggregate directly above its Gather, and then the union of the partial results.
+ * Aggregates a relation that has several strata: each first, so that a local one is an Aggregate
+ * directly above its Gather, and then the union of the partial results.
  */
 final class TwoPhaseAggregation {
   private final PlannerContext context;
   private final List<Assignment> valueKeys = new ArrayList<>();
   private final List<AggregateCall> partialCalls = new ArrayList<>();
 
-  private TwoPhaseAggregation(PlannerContext context) {
+  private final SplitPlan input;
+
+  private TwoPhaseAggregation(SplitPlan input, PlannerContext context) {
+    this.input = input;
     this.context = context;
   }
 
-  static PlanNode aggregateParts(
+  static PlanNode aggregateStrata(
       PlanNode.Aggregate aggregate, SplitPlan input, PlannerContext context) {
-    if (aggregate.calls().stream().anyMatch(TwoPhaseAggregation::needsEveryRow)) {
+    // A further stratum would make the first phase gather the values that one counts in place.
+    List<SplitPlan> strata =
+        aggregate.calls().stream().anyMatch(TwoPhaseAggregation::needsEveryValue)
+            ? input.getParts()
+            : input.getStrata(context);
+    if (strata.size() == 1
+        || aggregate.calls().stream().anyMatch(TwoPhaseAggregation::needsEveryRow)) {
       return aggregate.replaceInputs(List.of(input.mergeParts(context)));
     }
-    return new TwoPhaseAggregation(context).createPhases(aggregate, input);
+    return new TwoPhaseAggregation(input, context).createPhases(aggregate, strata);
+  }
+
+  private static boolean needsEveryValue(AggregateCall call) {
+    return call.distinct()
+        || call.function() == AggregateFunction.PERCENTILE_CONT
+        || call.function() == AggregateFunction.PERCENTILE_DISC;
   }
 
   private static boolean needsEveryRow(AggregateCall call) {
@@ -39,12 +55,21 @@ final class TwoPhaseAggregation {
         || call.function() == AggregateFunction.SINGLE_VALUE;
   }
 
-  private PlanNode createPhases(PlanNode.Aggregate aggregate, SplitPlan input) {
+  private PlanNode createPhases(PlanNode.Aggregate aggregate, List<SplitPlan> strata) {
     List<AggregateCall> finalCalls = new ArrayList<>();
     List<Assignment> counts = new ArrayList<>();
+    // Values that only the local part has need no deduplication, unless others divide its groups.
+    boolean countsLocalValues =
+        aggregate.calls().stream()
+            .filter(TwoPhaseAggregation::needsEveryValue)
+            .allMatch(
+                call ->
+                    call.distinct()
+                        && NullAnalysis.propagatesNull(
+                            call.arguments().getFirst(), input.nullInGlobal()));
     for (AggregateCall call : aggregate.calls()) {
-      AggregateCall finalCall = splitCall(call);
-      if (call.function() == AggregateFunction.COUNT && !call.distinct()) {
+      AggregateCall finalCall = splitCall(call, countsLocalValues);
+      if (call.function() == AggregateFunction.COUNT && !finalCall.distinct()) {
         Variable sum = context.copyVariable(call.output());
         counts.add(
             new Assignment(
@@ -56,7 +81,7 @@ final class TwoPhaseAggregation {
     List<Variable> partialKeys = new ArrayList<>(aggregate.keys());
     valueKeys.forEach(assignment -> partialKeys.add(assignment.output()));
     List<PlanNode> partials = new ArrayList<>();
-    for (SplitPlan part : input.getParts()) {
+    for (SplitPlan part : strata) {
       PlanNode rows =
           part.mapParts(part.outputs(), plan -> Plans.appendAssignments(plan, valueKeys))
               .mergeParts(context);
@@ -70,8 +95,9 @@ final class TwoPhaseAggregation {
   }
 
   /** Adds the first phase of {@code call}, and returns the second. */
-  private AggregateCall splitCall(AggregateCall call) {
-    if (call.distinct()) {
+  private AggregateCall splitCall(AggregateCall call, boolean countsLocalValues) {
+
+    if (call.distinct() && !countsLocalValues) {
       return new AggregateCall(
           call.output(), call.function(), List.of(addValueKey(call)), true, null, List.of());
     }

@@ -60,7 +60,7 @@ final class SweepCommand implements Callable<Integer> {
   @Option(names = "--draws", description = "The fewest draws; a doubtful query gets up to 1,000.")
   private int drawCount = 40;
 
-  @Option(names = "--partitions")
+  @Option(names = "--partitions", description = "Up to 16 are sampled by bucket, like large ones.")
   private int partitionCount = 1000;
 
   @Option(names = "--random-queries")

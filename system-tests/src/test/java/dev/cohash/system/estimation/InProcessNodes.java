@@ -1,25 +1,38 @@
 package dev.cohash.system.estimation;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.engine.PreparedFragment;
+import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.storage.PartitionSnapshot;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the fragments of one query on chosen partitions. It keeps each partition's result of a
@@ -71,6 +84,66 @@ final class InProcessNodes {
                 .map(part -> Batch.concatenateBatches(results.getFirst().types(), part))
                 .toList();
     return new FragmentResult(partialResults, included, missing, included.cardinality(), 0);
+  }
+
+  /**
+   * Returns the counted buckets of each partition, {@code percent} of all. As under overload, some
+   * partitions get several times as far as others.
+   */
+  List<List<Integer>> drawBuckets(double percent, SplittableRandom random) {
+    int totalCount = partitionCount * Buckets.COUNT;
+    double[] speeds = random.doubles(partitionCount, 1, 4).toArray();
+    List<List<Integer>> buckets = new ArrayList<>();
+    int[] counts = new int[partitionCount];
+    IntStream.range(0, totalCount)
+        .boxed()
+        .sorted(
+            Comparator.comparingDouble(
+                index -> (index % Buckets.COUNT + 1) / speeds[index / Buckets.COUNT]))
+        .limit(Math.min(totalCount - 1, (long) Math.ceil(totalCount * percent / 100)))
+        .forEach(index -> counts[index / Buckets.COUNT]++);
+    for (int count : counts) {
+      List<Integer> order = IntStream.range(0, Buckets.COUNT).boxed().collect(Collectors.toList());
+      Collections.shuffle(order, random);
+      buckets.add(order.subList(0, count));
+    }
+    return buckets;
+  }
+
+  /** Runs on {@code buckets}, a result of {@link #drawBuckets}; the others are late. */
+  FragmentResult runBuckets(Fragment fragment, List<List<Integer>> buckets) {
+    if (!Plans.containsMatch(fragment.plan(), PlanNode.ForEachPartition.class::isInstance)) {
+      return runFragment(fragment, Map.of());
+    }
+    PreparedFragment prepared = prepareFragment(fragment);
+    List<Batch> results = new ArrayList<>();
+    List<SamplingUnit> units = new ArrayList<>();
+    BitSet late = new BitSet();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      List<Integer> counted = buckets.get(partition);
+      late.set(partition, counted.size() < Buckets.COUNT);
+      for (List<Integer> unit :
+          Lists.partition(counted, Math.max(1, counted.size() / fragment.minUnitsPerPartition()))) {
+        results.add(
+            prepared.execute(
+                new SingleUnit(List.of(snapshots.apply(partition)).iterator(), unit.iterator())));
+        units.add(new SamplingUnit(partition, unit.size()));
+      }
+    }
+    return new FragmentResult(results, units, Map.of(MissingReason.LATE, late), partitionCount, 0);
+  }
+
+  private record SingleUnit(Iterator<PartitionSnapshot> partition, Iterator<Integer> buckets)
+      implements UnitSource {
+    @Override
+    public @Nullable PartitionSnapshot nextUnit() {
+      return Iterators.getNext(partition, null);
+    }
+
+    @Override
+    public int nextBucket() {
+      return Iterators.getNext(buckets, NO_BUCKET);
+    }
   }
 
   private PreparedFragment prepareFragment(Fragment fragment) {

@@ -18,7 +18,9 @@ import dev.cohash.common.catalog.View;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.ResultColumn;
@@ -56,6 +58,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -70,6 +73,9 @@ public final class InProcessWarehouse implements AutoCloseable {
   private static final ExecutionContext EXECUTION =
       ExecutionContext.createSerial(() -> false, 2L << 30);
 
+  /** So few partitions are treated as large ones: stored in bucket order, and sampled by bucket. */
+  private static final int MAX_LARGE_PARTITION_COUNT = 16;
+
   private final int partitionCount;
   private final ReplicaStore store;
   private final List<Table> tables = new ArrayList<>();
@@ -81,7 +87,7 @@ public final class InProcessWarehouse implements AutoCloseable {
   /** {@code statements} are those that {@link #executeStatement} accepts. */
   public InProcessWarehouse(Path directory, int partitionCount, List<String> statements) {
     this.partitionCount = partitionCount;
-    store = ReplicaStore.open(directory);
+    store = hasLargePartitions() ? ReplicaStore.open(directory, 1) : ReplicaStore.open(directory);
     router = new InProcessRouter(partitionCount);
     manifest = createManifest(0);
     statements.forEach(this::executeStatement);
@@ -95,7 +101,7 @@ public final class InProcessWarehouse implements AutoCloseable {
         spec.heavyKeyCount() == 0
             ? ""
             : " WITH (split_threshold = %d)"
-                .formatted(Math.max(500, spec.getOrderCount() / partitionCount / 2));
+                .formatted(Math.max(500, spec.getOrderCount() / Math.max(500, partitionCount) / 2));
     InProcessWarehouse warehouse =
         new InProcessWarehouse(
             directory,
@@ -172,7 +178,7 @@ public final class InProcessWarehouse implements AutoCloseable {
         router.routeBatch(getCatalog(), rowsByTable);
     long version = manifest.loadVersion() + 1;
     Map<Integer, Long> contentIds = new HashMap<>();
-    DeltaEncoder encoder = new DeltaEncoder(getCatalog());
+    DeltaEncoder encoder = new DeltaEncoder(getCatalog(), router.getSplitRows(getCatalog()));
     try (StagingWriter writer = store.beginStaging(version)) {
       rowsByPartition.forEach(
           (partition, rows) -> {
@@ -241,13 +247,22 @@ public final class InProcessWarehouse implements AutoCloseable {
       return formatRows(executeRounds(AnswerMode.EXACT, Map::of));
     }
 
-    /** Runs on a random {@code percent} of the partitions. */
+    /** Runs on a random {@code percent} of the partitions, or of the buckets of large ones. */
     public LabeledAnswer runSample(double percent, SplittableRandom random) {
-      return runQuery(Map.of(MissingReason.DOWN, drawMissingPartitions(percent, random)));
+      if (!hasLargePartitions()) {
+        return runQuery(Map.of(MissingReason.DOWN, drawMissingPartitions(percent, random)));
+      }
+      List<List<Integer>> buckets = nodes.drawBuckets(percent, random);
+      return labelAnswer(
+          executeFragments(
+              AnswerMode.BEST_EFFORT, fragment -> nodes.runBuckets(fragment, buckets)));
     }
 
     public LabeledAnswer runQuery(Map<MissingReason, BitSet> missing) {
-      Answer answer = executeRounds(AnswerMode.BEST_EFFORT, () -> missing);
+      return labelAnswer(executeRounds(AnswerMode.BEST_EFFORT, () -> missing));
+    }
+
+    private static LabeledAnswer labelAnswer(Answer answer) {
       AnswerLabel label = requireNonNull(answer.label());
       return new LabeledAnswer(
           formatRows(answer),
@@ -259,9 +274,12 @@ public final class InProcessWarehouse implements AutoCloseable {
     }
 
     private Answer executeRounds(AnswerMode mode, Supplier<Map<MissingReason, BitSet>> missing) {
+      return executeFragments(mode, fragment -> nodes.runFragment(fragment, missing.get()));
+    }
+
+    private Answer executeFragments(AnswerMode mode, Function<Fragment, FragmentResult> results) {
       FragmentRunner runner =
-          (fragment, _) ->
-              CompletableFuture.completedFuture(nodes.runFragment(fragment, missing.get()));
+          (fragment, _) -> CompletableFuture.completedFuture(results.apply(fragment));
       long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(10);
       return QueryExecutor.executeQuery(
           plan,
@@ -301,6 +319,10 @@ public final class InProcessWarehouse implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+  }
+
+  private boolean hasLargePartitions() {
+    return partitionCount <= MAX_LARGE_PARTITION_COUNT;
   }
 
   private PartitionSnapshot getSnapshot(int partition) {

@@ -1,0 +1,111 @@
+package dev.cohash.system.estimation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.bench.check.ResultTable;
+import dev.cohash.bench.coverage.CoverageTally;
+import dev.cohash.estimation.Answer;
+import dev.cohash.estimation.AnswerMode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three split customers with 1,000 orders each, beside 4,000 with a few, and guests. */
+final class SplitKeyIntervalTest {
+  private static final int CUSTOMER_COUNT = 4000;
+  private static final String CUSTOMERS_WITH_ORDERS =
+      "FROM customers c LEFT JOIN orders o ON o.customer_id = c.customer_id AND day < 100";
+
+  @TempDir private static Path directory;
+  private static InProcessWarehouse warehouse;
+
+  @BeforeAll
+  static void loadTables() {
+    warehouse =
+        new InProcessWarehouse(
+            directory,
+            100,
+            List.of(
+                "CREATE TABLE customers (customer_id bigint PRIMARY KEY, segment integer NOT NULL) DISTRIBUTED BY (customer_id) WITH (split_threshold = 20)",
+                "CREATE TABLE orders (order_id bigint PRIMARY KEY, customer_id bigint, store integer NOT NULL, day integer NOT NULL) COLOCATE WITH customers (customer_id)"));
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> orders = new ArrayList<>();
+    for (int order = 0; order < 20_000; order++) {
+      Object customer = order < 3000 ? order % 3 : random.nextInt(CUSTOMER_COUNT);
+      orders.add(
+          "%d,%s,%d,%d"
+              .formatted(
+                  order, order < 18_000 ? customer : "", random.nextInt(10), random.nextInt(365)));
+    }
+    warehouse.loadBatch(
+        Map.of(
+            "customers",
+            IntStream.range(0, CUSTOMER_COUNT)
+                .mapToObj(customer -> customer + "," + customer % 2)
+                .toList(),
+            "orders",
+            orders));
+  }
+
+  @AfterAll
+  static void closeWarehouse() {
+    warehouse.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT segment, count(DISTINCT c.customer_id) AS n, count(DISTINCT o.customer_id) AS m "
+            + CUSTOMERS_WITH_ORDERS
+            + " GROUP BY 1",
+        "SELECT count(DISTINCT order_id) AS n, count(DISTINCT c.customer_id) AS m "
+            + CUSTOMERS_WITH_ORDERS,
+        "SELECT segment, count(*) AS n FROM customers c WHERE EXISTS (SELECT 1 FROM orders o WHERE o.customer_id = c.customer_id)"
+            + " AND NOT EXISTS (SELECT 1 FROM orders o WHERE o.customer_id = c.customer_id AND day < 30) GROUP BY 1",
+        "SELECT count(*) AS n FROM (SELECT store, row_number() OVER (PARTITION BY customer_id ORDER BY day, order_id) AS position FROM orders"
+            + " WHERE customer_id IS NOT NULL) numbered WHERE position = 1 AND store < 5",
+        "SELECT avg(gap) AS n FROM (SELECT day - lag(day) OVER (PARTITION BY customer_id ORDER BY day, order_id) AS gap FROM orders WHERE customer_id IS NOT NULL) gaps",
+        "SELECT count(*) AS n FROM orders a WHERE EXISTS (SELECT 1 FROM orders b WHERE b.customer_id = a.customer_id AND b.day < a.day)"
+      })
+  void halfOfThePartitionsGiveAUsefulInterval(String sql) {
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+    ResultTable truth = query.computeTruth();
+    SplittableRandom random = new SplittableRandom(2);
+    CoverageTally tally = new CoverageTally();
+    for (int draw = 0; draw < 200; draw++) {
+      tally.addAnswer(query.runSample(50, random), truth);
+    }
+
+    assertThat(tally.getViolations()).isEmpty();
+    assertThat(tally.getCoverage()).isGreaterThanOrEqualTo(0.93);
+    assertThat(tally.getMedianHalfWidth()).isLessThan(0.2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(DISTINCT o.customer_id)",
+        "count(DISTINCT order_id)",
+        "count(DISTINCT store)"
+      })
+  void distinctCustomersOfAnOuterJoinStayOnTheNodes(String otherCount) {
+    String sql =
+        "SELECT segment, count(DISTINCT c.customer_id), %s %s GROUP BY 1"
+            .formatted(otherCount, CUSTOMERS_WITH_ORDERS);
+    String customers = "SELECT count(*) AS n FROM customers WHERE segment = 0";
+
+    Answer answer = warehouse.executeQuery(sql + " ORDER BY 1", AnswerMode.BEST_EFFORT, Map.of());
+
+    assertThat(answer.rounds()).allMatch(round -> round.rowCount() < CUSTOMER_COUNT / 4);
+    assertThat(answer.rows().getValue(0, 1))
+        .hasToString(warehouse.computeTruth(customers).getValue(0, "n"));
+  }
+}
