@@ -88,10 +88,7 @@ final class Authenticator {
     ScramVerifier verifier = sessions.findVerifier(user).orElse(unknownUserVerifier);
     sessions
         .getLoginThrottle()
-        .finishLogin(
-            user,
-            request.exchange().getRemoteAddress().getAddress(),
-            verifier.matchesPassword(parts.get(1)));
+        .finishLogin(user, request.address(), verifier.matchesPassword(parts.get(1)));
     return new Login(user, verifier.storedKey());
   }
 

@@ -2,14 +2,34 @@ package dev.cohash.console;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.pgwire.PgServer;
 import dev.cohash.pgwire.SessionFactory;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -17,13 +37,18 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the routes that docs/api.md lists, one virtual thread per request.
+ * Serves the routes that docs/api.md lists. Each request has a platform thread, which the kernel
+ * preempts; on a virtual thread, a long plan would hold a carrier that Raft and dispatch need.
  *
  * <p>Credentials travel only in the Authorization header, and no response sets a cookie or asks a
  * browser for a password, so a request that another site causes has no authority.
@@ -34,18 +59,9 @@ public final class ConsoleServer implements AutoCloseable {
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'";
 
-  static {
-    // The JDK's server takes its limits only from system properties. Times are in seconds.
-    Map.of(
-            "jdk.httpserver.maxConnections", "2000",
-            "sun.net.httpserver.maxIdleConnections", "1000",
-            "sun.net.httpserver.maxReqHeaderSize", "32768",
-            "sun.net.httpserver.maxReqTime", "30",
-            // Counts from the end of the request, so it exceeds the longest cohash.deadline.
-            "sun.net.httpserver.maxRspTime", "3900",
-            "sun.net.httpserver.nodelay", "true")
-        .forEach(System.getProperties()::putIfAbsent);
-  }
+  private static final int MAX_CONNECTION_COUNT = 2000;
+  private static final int MAX_LARGE_BODY_COUNT = 32;
+  private static final int MAX_HEADER_BYTES = 32 << 10;
 
   private interface Handler {
     Response handleRequest(Request request) throws IOException;
@@ -53,12 +69,21 @@ public final class ConsoleServer implements AutoCloseable {
 
   private record Route(String method, Handler handler) {}
 
-  private final HttpServer server;
+  private final EventLoopGroup eventLoop =
+      new MultiThreadIoEventLoopGroup(
+          1, Thread.ofPlatform().name("http-io").daemon().factory(), NioIoHandler.newFactory());
+  private final ExecutorService workers =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("http-", 0).daemon().stackSize(PgServer.STACK_BYTES).factory());
+  private final ChannelGroup connections = new DefaultChannelGroup(eventLoop.next());
+  private final Semaphore largeBodyPermits = new Semaphore(MAX_LARGE_BODY_COUNT);
+  private final @Nullable SSLContext tlsContext;
   private final String hostName;
   private final Map<String, Route> routes = new HashMap<>();
+  private int port;
 
-  private ConsoleServer(HttpServer server, String hostName) {
-    this.server = server;
+  private ConsoleServer(@Nullable SSLContext tlsContext, String hostName) {
+    this.tlsContext = tlsContext;
     this.hostName = hostName;
   }
 
@@ -74,29 +99,58 @@ public final class ConsoleServer implements AutoCloseable {
       PrometheusRegistry metrics,
       BooleanSupplier isReady)
       throws IOException {
-    HttpServer server;
-    if (tlsContext == null) {
-      server = HttpServer.create(address, 0);
-    } else {
-      HttpsServer tlsServer = HttpsServer.create(address, 0);
-      tlsServer.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
-      server = tlsServer;
-    }
-    ConsoleServer console = new ConsoleServer(server, address.getHostString());
+    ConsoleServer console = new ConsoleServer(tlsContext, address.getHostString());
     console.addRoutes(sessions, metrics, isReady);
-    server.createContext("/", console::handleExchange);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.start();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(console.eventLoop)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    console.acceptConnection(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      console.close();
+      throw new IOException(
+          "cannot listen on %s: %s".formatted(address, binding.cause().getMessage()),
+          binding.cause());
+    }
+    console.port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
     return console;
   }
 
   public int getPort() {
-    return server.getAddress().getPort();
+    return port;
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    var _ = eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    workers.shutdown();
+  }
+
+  private void acceptConnection(SocketChannel channel) {
+    if (connections.size() >= MAX_CONNECTION_COUNT) {
+      var _ = channel.close();
+      return;
+    }
+    connections.add(channel);
+    if (tlsContext != null) {
+      SSLEngine engine = tlsContext.createSSLEngine();
+      engine.setUseClientMode(false);
+      channel.pipeline().addLast(new SslHandler(engine, workers));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
+            new HttpServerExpectContinueHandler(),
+            new HttpConnection(this::answerRequest, workers, largeBodyPermits));
   }
 
   private void addRoutes(
@@ -135,43 +189,45 @@ public final class ConsoleServer implements AutoCloseable {
     routes.put(path, new Route("POST", handler));
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Response response;
-      try {
-        checkHost(exchange.getRequestHeaders().getFirst("Host"));
-        response = findHandler(exchange).handleRequest(new Request(exchange));
-      } catch (RuntimeException e) {
-        response = Response.createError(e);
+  private FullHttpResponse answerRequest(Request request) {
+    HttpHeaders headers = new DefaultHttpHeaders();
+    Response response;
+    try {
+      if (request.refusal() != null) {
+        throw request.refusal();
       }
-      Headers headers = exchange.getResponseHeaders();
-      headers.set("Content-Type", response.contentType());
-      headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-      headers.set("X-Content-Type-Options", "nosniff");
-      headers.set("Cross-Origin-Resource-Policy", "same-origin");
-      headers.set("Referrer-Policy", "no-referrer");
-      headers.set("Cache-Control", "no-store");
-      if (response.status() == 401) {
-        headers.set("WWW-Authenticate", "Bearer");
-      }
-      if (exchange.getRequestMethod().equals("HEAD")) {
-        exchange.sendResponseHeaders(response.status(), -1);
-      } else {
-        exchange.sendResponseHeaders(response.status(), response.body().length);
-        exchange.getResponseBody().write(response.body());
-      }
+      checkHost(request.head().headers().get("Host"));
+      response = findHandler(request.head(), headers).handleRequest(request);
+    } catch (IOException | RuntimeException e) {
+      response = Response.createError(e);
     }
+    headers.set("Content-Type", response.contentType());
+    headers.setInt("Content-Length", response.body().length);
+    headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    headers.set("X-Content-Type-Options", "nosniff");
+    headers.set("Cross-Origin-Resource-Policy", "same-origin");
+    headers.set("Referrer-Policy", "no-referrer");
+    headers.set("Cache-Control", "no-store");
+    if (response.status() == 401) {
+      headers.set("WWW-Authenticate", "Bearer");
+    }
+    return new DefaultFullHttpResponse(
+        HttpVersion.HTTP_1_1,
+        HttpResponseStatus.valueOf(response.status()),
+        Unpooled.wrappedBuffer(response.body()),
+        headers,
+        EmptyHttpHeaders.INSTANCE);
   }
 
-  private Handler findHandler(HttpExchange exchange) {
-    String path = exchange.getRequestURI().getPath();
+  private Handler findHandler(HttpRequest request, HttpHeaders responseHeaders) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
     Route route = routes.get(path);
     if (route == null) {
       throw new HttpException(404, "no resource has the path " + path);
     }
-    String method = exchange.getRequestMethod();
+    String method = request.method().name();
     if (!route.method().equals(method.equals("HEAD") ? "GET" : method)) {
-      exchange.getResponseHeaders().set("Allow", route.method());
+      responseHeaders.set("Allow", route.method());
       throw new HttpException(
           405, "%s requires %s, not %s".formatted(path, route.method(), method));
     }
@@ -183,7 +239,7 @@ public final class ConsoleServer implements AutoCloseable {
    * TLS the certificate does that, and any name that it covers is valid.
    */
   private void checkHost(@Nullable String hostHeader) {
-    if (server instanceof HttpsServer || hostHeader == null) {
+    if (tlsContext != null || hostHeader == null) {
       return;
     }
     String host;

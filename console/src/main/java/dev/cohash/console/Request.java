@@ -1,30 +1,40 @@
 package dev.cohash.console;
 
-import com.sun.net.httpserver.HttpExchange;
-import java.io.IOException;
+import dev.cohash.common.error.SqlException;
+import io.netty.handler.codec.http.HttpRequest;
+import java.net.InetAddress;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
-/** The parts of an HTTP request that handlers read. */
-record Request(HttpExchange exchange) {
-  static final int MAX_BODY_BYTES = 1 << 20;
-
+/**
+ * An HTTP request that has arrived in full.
+ *
+ * @param refusal why the body was not accepted, if it was not
+ * @param connectionCloser any thread may run it
+ * @param disconnection completes if the connection closes before the response is sent
+ * @param completion completes once the response has been sent, or cannot be
+ */
+record Request(
+    HttpRequest head,
+    byte[] body,
+    @Nullable SqlException refusal,
+    InetAddress address,
+    Runnable connectionCloser,
+    CompletableFuture<@Nullable Void> disconnection,
+    CompletableFuture<@Nullable Void> completion) {
   /** Returns the value of a header, or the empty string. */
   String getHeader(String name) {
-    return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
+    return head.headers().get(name, "");
   }
 
-  <T> T readJson(Class<T> type) throws IOException {
+  <T> T readJson(Class<T> type) {
     String contentType = getHeader("Content-Type");
     if (!contentType.toLowerCase(Locale.ROOT).matches("application/json\\s*(;.*)?")) {
       throw new HttpException(
           415, "the Content-Type is \"%s\", not application/json".formatted(contentType));
-    }
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-    if (body.length > MAX_BODY_BYTES) {
-      throw new HttpException(413, "the request body exceeds %d bytes".formatted(MAX_BODY_BYTES));
     }
     try {
       T value = Response.MAPPER.readValue(body, type);

@@ -6,6 +6,7 @@ import dev.cohash.common.format.TextFormat;
 import dev.cohash.console.render.CompactTable;
 import dev.cohash.console.render.Label;
 import dev.cohash.console.render.TextResult;
+import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.StatementResult;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ final class ResultEncoder {
 
   /** What a value costs besides its text, so that empty values count toward the limit. */
   private static final int VALUE_OVERHEAD_CHARS = 4;
+
+  /** The heap of a counted character, in short strings and in the copies of the JSON. */
+  private static final long BYTES_PER_CHAR = 10;
 
   private static final int MAX_COMPACT_ROW_COUNT = 1000;
 
@@ -39,9 +43,11 @@ final class ResultEncoder {
 
   private final int rowLimit;
   private final boolean includesCompactTable;
+  private final ClientMemory.Account memory;
   private long remainingChars = MAX_RESPONSE_CHARS;
 
-  ResultEncoder(int rowLimit, boolean includesCompactTable) {
+  ResultEncoder(int rowLimit, boolean includesCompactTable, ClientMemory.Account memory) {
+    this.memory = memory;
     this.rowLimit = rowLimit;
     this.includesCompactTable = includesCompactTable;
   }
@@ -52,7 +58,14 @@ final class ResultEncoder {
       case StatementResult.Deallocate deallocate -> encodeCommand(deallocate.tag(), notices);
       case StatementResult.TransactionControl control -> encodeCommand(control.tag(), notices);
       case StatementResult.Discard _ -> encodeCommand("DISCARD ALL", notices);
-      case StatementResult.Rows rows -> encodeRows(rows, notices, timeZone);
+      case StatementResult.Rows rows -> {
+        long byteCount = memory.reserveRows(rows.rows());
+        try {
+          yield encodeRows(rows, notices, timeZone);
+        } finally {
+          memory.releaseBytes(byteCount);
+        }
+      }
       case StatementResult.CopyIn _, StatementResult.CopyOut _ ->
           throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED,
@@ -69,7 +82,9 @@ final class ResultEncoder {
     int rowCount = result.rows().rowCount();
     List<List<@Nullable String>> rows = new ArrayList<>();
     while (rows.size() < Math.min(rowLimit, rowCount) && remainingChars > 0) {
+      long earlierChars = remainingChars;
       rows.add(formatRow(result, rows.size(), timeZone));
+      memory.reserveBytes(BYTES_PER_CHAR * (earlierChars - remainingChars));
     }
     Label label = Label.findLabel(notices);
     TextResult head =

@@ -4,12 +4,15 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
+import dev.cohash.pgwire.Client;
+import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.ClientStatement;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.SessionFactory;
 import dev.cohash.pgwire.StatementFailures;
 import dev.cohash.pgwire.StatementResult;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +42,14 @@ final class ScriptRunner implements AutoCloseable {
   private volatile boolean cancelled;
 
   ScriptRunner(
-      SessionFactory sessions, Map<String, String> startupParameters, ResultEncoder encoder) {
-    this.session = sessions.openSession(startupParameters, notices::add);
+      SessionFactory sessions,
+      Map<String, String> startupParameters,
+      InetAddress address,
+      ClientMemory.Account memory,
+      ResultEncoder encoder) {
+    this.session =
+        sessions.openSession(
+            startupParameters, new Client(address, notices::add, _ -> cancelled = true, memory));
     this.encoder = encoder;
   }
 
@@ -75,9 +84,7 @@ final class ScriptRunner implements AutoCloseable {
     for (ClientStatement statement : session.parseStatements(sql, List.of())) {
       List<@Nullable Object> values =
           parseParameters(statement.getParameterTypes(receiptNanos), parameters);
-      if (cancelled) {
-        throw new SqlException(SqlState.QUERY_CANCELED, "the request was cancelled");
-      }
+      checkCancellation();
       StatementResult result = statement.execute(values, receiptNanos);
       results.add(encoder.encodeResult(result, takeNotices(), session.getTimeZone()));
       receiptNanos = System.nanoTime();
@@ -94,7 +101,14 @@ final class ScriptRunner implements AutoCloseable {
           "the request ended inside a transaction, which was rolled back",
           "Each request has its own session. Send BEGIN and COMMIT in the same request.");
     }
+    checkCancellation();
     session.commitImplicitTransaction();
+  }
+
+  private void checkCancellation() {
+    if (cancelled) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the request was cancelled");
+    }
   }
 
   private List<@Nullable Object> parseParameters(

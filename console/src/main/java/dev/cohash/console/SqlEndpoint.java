@@ -1,9 +1,11 @@
 package dev.cohash.console;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.SessionFactory;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Admits and cancels the requests of {@code /api/v1/sql}. */
@@ -35,28 +36,33 @@ final class SqlEndpoint {
   private record RequestKey(String user, @Nullable String requestId) {}
 
   private final SessionFactory sessions;
-  private final Semaphore permits = new Semaphore(MAX_RUNNING_REQUEST_COUNT);
+  private final Multiset<String> runningUsers = ConcurrentHashMultiset.create();
   private final Map<RequestKey, ScriptRunner> runningRequests = new ConcurrentHashMap<>();
 
   SqlEndpoint(SessionFactory sessions) {
     this.sessions = sessions;
   }
 
-  Response runSql(String user, Request request) throws IOException {
-    if (!permits.tryAcquire()) {
-      throw new SqlException(
-          SqlState.TOO_MANY_CONNECTIONS,
-          "this coordinator is already running %d HTTP requests"
-              .formatted(MAX_RUNNING_REQUEST_COUNT));
-    }
-    try {
-      return runScript(user, request.readJson(SqlBody.class));
-    } finally {
-      permits.release();
-    }
+  Response runSql(String user, Request request) {
+    admitRequest(user);
+    var _ = request.completion().thenRun(() -> runningUsers.remove(user));
+    return runScript(user, request);
   }
 
-  Response cancelRequest(String user, Request request) throws IOException {
+  /** A request counts until its response is sent. One role gets half of the limit. */
+  private synchronized void admitRequest(String user) {
+    if (runningUsers.size() >= MAX_RUNNING_REQUEST_COUNT
+        || runningUsers.count(user) >= MAX_RUNNING_REQUEST_COUNT / 2) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "this coordinator is running %d of its %d HTTP requests, and role \"%s\" has %d of them"
+              .formatted(
+                  runningUsers.size(), MAX_RUNNING_REQUEST_COUNT, user, runningUsers.count(user)));
+    }
+    runningUsers.add(user);
+  }
+
+  Response cancelRequest(String user, Request request) {
     ScriptRunner runner =
         runningRequests.get(new RequestKey(user, request.readJson(CancelBody.class).requestId()));
     if (runner != null) {
@@ -65,7 +71,8 @@ final class SqlEndpoint {
     return Response.createJson(200, Map.of("cancelled", runner != null));
   }
 
-  private Response runScript(String user, SqlBody body) {
+  private Response runScript(String user, Request request) {
+    SqlBody body = request.readJson(SqlBody.class);
     int rowLimit = Objects.requireNonNullElse(body.rowLimit(), DEFAULT_ROW_LIMIT);
     if (body.sql() == null) {
       throw new HttpException(400, "the field \"sql\" is required");
@@ -77,8 +84,16 @@ final class SqlEndpoint {
     RequestKey key =
         new RequestKey(
             user, Objects.requireNonNullElse(body.requestId(), UUID.randomUUID().toString()));
-    ResultEncoder encoder = new ResultEncoder(rowLimit, Boolean.TRUE.equals(body.compact()));
-    try (ScriptRunner runner = new ScriptRunner(sessions, createParameters(user, body), encoder)) {
+    ClientMemory.Account memory =
+        sessions.getClientMemory().openAccount(user, _ -> request.connectionCloser().run());
+    var _ = request.completion().thenRun(memory::close);
+    memory.reserveBytes(ClientMemory.estimateStatementBytes(request.body().length));
+    ResultEncoder encoder =
+        new ResultEncoder(rowLimit, Boolean.TRUE.equals(body.compact()), memory);
+    try (ScriptRunner runner =
+        new ScriptRunner(
+            sessions, createParameters(user, body), request.address(), memory, encoder)) {
+      var _ = request.disconnection().thenRun(runner::cancelScript);
       if (runningRequests.putIfAbsent(key, runner) != null) {
         throw new HttpException(409, "request_id \"%s\" is in use".formatted(key.requestId()));
       }

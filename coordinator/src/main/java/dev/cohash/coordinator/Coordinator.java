@@ -2,18 +2,21 @@ package dev.cohash.coordinator;
 
 import com.google.common.io.Closer;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.console.ConsoleServer;
 import dev.cohash.coordinator.dispatch.HealthMonitor;
 import dev.cohash.coordinator.dispatch.QueryDispatcher;
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.session.Session;
+import dev.cohash.coordinator.session.SessionRegistry;
 import dev.cohash.coordinator.session.SessionServices;
 import dev.cohash.load.LoadService;
 import dev.cohash.metadata.MetadataConfig;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.pgwire.Client;
+import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.LoginThrottle;
-import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.PgServer;
 import dev.cohash.pgwire.ScramVerifier;
 import dev.cohash.pgwire.SessionFactory;
@@ -27,13 +30,10 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 
 /** A running coordinator: a member of the Raft group that also serves queries and loads. */
 public final class Coordinator implements AutoCloseable {
   private static final int MAX_SESSION_COUNT = 2000;
-  private static final int TEMPORARY_TABLE_BYTES = 256 << 20;
   private static final Duration ROLE_READ_TIMEOUT = Duration.ofSeconds(1);
 
   private final Closer closer;
@@ -53,7 +53,10 @@ public final class Coordinator implements AutoCloseable {
       SessionServices services = startServices(config.metadata(), config.security(), closer);
       SessionFactory sessions =
           new Sessions(
-              services, ScramVerifier.fromPassword(config.adminPassword()), new LoginThrottle());
+              services,
+              ScramVerifier.fromPassword(config.adminPassword()),
+              new LoginThrottle(),
+              new ClientMemory(MemoryPool.getProcessPool()));
       PgServer server =
           PgServer.start(config.sqlAddress(), sessions, config.clientTls(), MAX_SESSION_COUNT);
       closer.register(server::close);
@@ -108,11 +111,18 @@ public final class Coordinator implements AutoCloseable {
         new QueryDispatcher(transport, health),
         loader,
         monitoring,
-        new Semaphore(TEMPORARY_TABLE_BYTES));
+        new SessionRegistry(
+            transport,
+            config.coordinatorAddresses(),
+            config.coordinatorIndex(),
+            MAX_SESSION_COUNT));
   }
 
   private record Sessions(
-      SessionServices services, ScramVerifier adminVerifier, LoginThrottle loginThrottle)
+      SessionServices services,
+      ScramVerifier adminVerifier,
+      LoginThrottle loginThrottle,
+      ClientMemory clientMemory)
       implements SessionFactory {
     @Override
     public Optional<ScramVerifier> findVerifier(String user) {
@@ -134,9 +144,18 @@ public final class Coordinator implements AutoCloseable {
     }
 
     @Override
-    public ClientSession openSession(
-        Map<String, String> startupParameters, Consumer<Notice> noticeListener) {
-      return new Session(services, startupParameters, noticeListener);
+    public ClientMemory getClientMemory() {
+      return clientMemory;
+    }
+
+    @Override
+    public ClientSession openSession(Map<String, String> startupParameters, Client client) {
+      return new Session(services, startupParameters, client);
+    }
+
+    @Override
+    public void cancelStatement(long cancelKey) {
+      services.sessions().cancelStatement(cancelKey);
     }
   }
 }

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  */
 final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
   /** The unencoded bytes that one task holds before it emits deltas. */
-  private static final int MAX_PENDING_BYTES = 16 << 20;
+  static final int MAX_PENDING_BYTES = 16 << 20;
 
   private static final int MAX_BUCKET_COUNT = 512;
 

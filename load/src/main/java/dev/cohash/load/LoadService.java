@@ -1,5 +1,7 @@
 package dev.cohash.load;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;
@@ -27,6 +29,9 @@ public final class LoadService implements AutoCloseable {
 
   /** The heap that one encoding task may need, with a margin for queries and garbage. */
   private static final long HEAP_BYTES_PER_TASK = 192 << 20;
+
+  /** The rows that a task holds, and their encoded form. */
+  private static final long RESERVED_BYTES_PER_TASK = 2L * DeltaBuilder.MAX_PENDING_BYTES;
 
   /** Leaves the cores of a starting coordinator to its first queries. */
   private static final Duration WARM_UP_DELAY = Duration.ofSeconds(10);
@@ -68,7 +73,7 @@ public final class LoadService implements AutoCloseable {
   /** Opens a batch, whose methods fail with SQLSTATE 57014 once {@code isCancelled} is true. */
   public LoadBatch openBatch(BooleanSupplier isCancelled) {
     hasOpenedBatch = true;
-    return new LoadBatch(createContext(cpuExecutor, isCancelled));
+    return new LoadBatch(createContext(this::submitTask, isCancelled));
   }
 
   /** Empties partitions of which no copy is left. Fails with 55000 if a node may still have one. */
@@ -85,6 +90,30 @@ public final class LoadService implements AutoCloseable {
     } catch (RuntimeException e) {
       if (!isCancelled.getAsBoolean()) {
         LoggerFactory.getLogger(LoadService.class).warn("The load path was not warmed up", e);
+      }
+    }
+  }
+
+  /** A task waits for its memory for as long as it takes, since a load has no deadline. */
+  private void submitTask(Runnable task) {
+    cpuExecutor.execute(
+        () -> {
+          try (MemoryPool.Reservation _ = reserveTaskMemory()) {
+            task.run();
+          }
+        });
+  }
+
+  private static MemoryPool.Reservation reserveTaskMemory() {
+    MemoryPool pool = MemoryPool.getProcessPool();
+    while (true) {
+      MemoryPool.Reservation reservation = pool.openReservation();
+      try {
+        reservation.reserveBytes(
+            Math.min(RESERVED_BYTES_PER_TASK, pool.getCapacityBytes()), () -> {});
+        return reservation;
+      } catch (SqlException _) {
+        reservation.close(); // The pool is full of smaller reservations.
       }
     }
   }

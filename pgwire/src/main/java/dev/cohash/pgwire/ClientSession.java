@@ -47,6 +47,12 @@ public interface ClientSession extends AutoCloseable {
 
   ZoneId getTimeZone();
 
+  /** Notes that the results are sent, and that the session waits for its client. */
+  void recordIdle();
+
+  /** Returns the session's process id in the upper half, and a secret in the lower. */
+  long getCancelKey();
+
   /** Makes the running statement, if any, fail with SQLSTATE 57014. */
   void cancelStatement();
 

@@ -10,6 +10,8 @@ import java.io.InputStream;
  * CopyDone, so a lost connection is an error and never a shorter file.
  */
 final class CopyInputStream extends InputStream {
+  private static final int MAX_OTHER_MESSAGE_BYTES = 1 << 16;
+
   private final MessageReader reader;
   private int remainingBytes;
   private boolean done;
@@ -52,7 +54,7 @@ final class CopyInputStream extends InputStream {
       return;
     }
     FrontendMessage message =
-        new FrontendMessage(type, reader.readBody(length, MessageReader.MAX_MESSAGE_BYTES));
+        new FrontendMessage(type, reader.readBody(length, MAX_OTHER_MESSAGE_BYTES));
     switch (type) {
       case 'c' -> done = true;
       case 'f' ->

@@ -9,8 +9,12 @@ final class FatalProtocolException extends IOException {
   private final SqlException error;
 
   FatalProtocolException(SqlState sqlState, String message) {
-    super(message);
-    this.error = new SqlException(sqlState, message);
+    this(new SqlException(sqlState, message));
+  }
+
+  FatalProtocolException(SqlException error) {
+    super(error.getMessage());
+    this.error = error;
   }
 
   SqlException getError() {

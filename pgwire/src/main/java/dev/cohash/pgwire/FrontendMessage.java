@@ -21,6 +21,10 @@ final class FrontendMessage {
     return type;
   }
 
+  int getLength() {
+    return body.limit();
+  }
+
   char readChar() {
     return (char) takeBytes(1).get();
   }

@@ -42,12 +42,16 @@ final class MessageReader {
     return length - Integer.BYTES;
   }
 
-  byte[] readBody(int length, int maxBytes) throws IOException {
+  static void checkLength(int length, int maxBytes) throws FatalProtocolException {
     if (length > maxBytes) {
       throw new FatalProtocolException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "message length %d exceeds the limit of %d bytes".formatted(length, maxBytes));
     }
+  }
+
+  byte[] readBody(int length, int maxBytes) throws IOException {
+    checkLength(length, maxBytes);
     byte[] body =
         input.readNBytes(length); // Allocates as bytes arrive, not from the claimed length.
     if (body.length < length) {

@@ -1,19 +1,20 @@
 package dev.cohash.pgwire;
 
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
-import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,11 @@ import org.slf4j.LoggerFactory;
 public final class PgServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PgServer.class);
   private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(60);
-  private static final long STACK_BYTES = 16 << 20; // Reserved only; deep plans recurse.
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration PROGRESS_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /** The stack of a thread that runs statements. It is only reserved; deep plans recurse. */
+  public static final long STACK_BYTES = 16 << 20;
 
   /** Connections beyond the session limit that may be cancelling a query or being refused. */
   private static final int SPARE_CONNECTION_COUNT = 256;
@@ -38,9 +43,10 @@ public final class PgServer implements AutoCloseable {
   private final int maxSessionCount;
   private final ScramAuthenticator authenticator;
   private final ServerSocket serverSocket = new ServerSocket();
-  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
-  private final Map<Long, ClientSession> sessionsByCancelKey = new ConcurrentHashMap<>();
-  private final SecureRandom random = new SecureRandom();
+  private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService progressChecker =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("pgwire-progress").daemon().factory());
 
   private PgServer(
       SessionFactory sessionFactory, @Nullable SSLContext tlsContext, int maxSessionCount)
@@ -62,6 +68,12 @@ public final class PgServer implements AutoCloseable {
     server.serverSocket.setReuseAddress(true);
     server.serverSocket.bind(address, maxSessionCount);
     Thread.ofPlatform().name("pgwire-accept").daemon().start(server::acceptConnections);
+    var _ =
+        server.progressChecker.scheduleWithFixedDelay(
+            () -> server.connections.forEach(ClientConnection::checkProgress),
+            0,
+            PROGRESS_CHECK_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
     return server;
   }
 
@@ -72,23 +84,25 @@ public final class PgServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     serverSocket.close();
-    sockets.forEach(PgServer::closeSocket);
+    progressChecker.shutdown();
+    connections.forEach(ClientConnection::closeSocket);
   }
 
   private void acceptConnections() {
     while (!serverSocket.isClosed()) {
       try {
         Socket socket = serverSocket.accept();
-        if (sockets.size() >= maxSessionCount + SPARE_CONNECTION_COUNT) {
+        if (connections.size() >= maxSessionCount + SPARE_CONNECTION_COUNT) {
           socket.close();
           continue;
         }
-        sockets.add(socket);
+        ClientConnection connection = new ClientConnection(socket, WRITE_TIMEOUT);
+        connections.add(connection);
         Thread.ofPlatform()
             .name("pgwire-" + socket.getPort())
             .daemon()
             .stackSize(STACK_BYTES)
-            .start(() -> serveConnection(socket));
+            .start(() -> serveConnection(socket, connection));
       } catch (IOException e) {
         if (!serverSocket.isClosed()) {
           LOG.warn("Accepting a connection failed", e);
@@ -97,7 +111,7 @@ public final class PgServer implements AutoCloseable {
     }
   }
 
-  private void serveConnection(Socket socket) {
+  private void serveConnection(Socket socket, ClientConnection connection) {
     CompletableFuture<Boolean> authenticated = new CompletableFuture<>();
     var _ =
         authenticated
@@ -105,7 +119,7 @@ public final class PgServer implements AutoCloseable {
             .thenAccept(
                 succeeded -> {
                   if (!succeeded) {
-                    closeSocket(socket);
+                    connection.closeSocket();
                   }
                 });
     Handshake handshake = new Handshake(socket, tlsContext);
@@ -114,51 +128,52 @@ public final class PgServer implements AutoCloseable {
       socket.setKeepAlive(true);
       try {
         switch (handshake.readRequest()) {
-          case Handshake.CancelRequest(long cancelKey) -> {
-            ClientSession session = sessionsByCancelKey.get(cancelKey);
-            if (session != null) {
-              session.cancelStatement();
-            }
-          }
+          case Handshake.CancelRequest(long cancelKey) -> sessionFactory.cancelStatement(cancelKey);
           case Handshake.SessionRequest request ->
-              serveSession(handshake.getSocket(), request.parameters(), authenticated);
+              serveSession(handshake.getSocket(), connection, request.parameters(), authenticated);
         }
       } catch (FatalProtocolException e) {
-        sendFatalError(handshake.getSocket(), e.getError());
+        sendFatalError(connection.openOutput(handshake.getSocket()), e.getError());
       } catch (SqlException e) {
-        sendFatalError(handshake.getSocket(), e);
+        sendFatalError(connection.openOutput(handshake.getSocket()), e);
       }
     } catch (IOException e) {
       LOG.debug("Connection from {} ended", socket.getRemoteSocketAddress(), e);
     } finally {
       authenticated.complete(false);
-      sockets.remove(socket);
+      connections.remove(connection);
     }
   }
 
   private void serveSession(
-      Socket socket, Map<String, String> parameters, CompletableFuture<Boolean> authenticated)
+      Socket socket,
+      ClientConnection connection,
+      Map<String, String> parameters,
+      CompletableFuture<Boolean> authenticated)
       throws IOException {
-    if (sessionsByCancelKey.size() >= maxSessionCount) {
-      throw new SqlException(
-          SqlState.TOO_MANY_CONNECTIONS,
-          "the coordinator already has its limit of %d connections".formatted(maxSessionCount));
-    }
-    MessageReader reader = new MessageReader(new BufferedInputStream(socket.getInputStream()));
-    MessageWriter writer = new MessageWriter(socket.getOutputStream());
-    authenticator.authenticateUser(
-        parameters.getOrDefault("user", ""), socket.getInetAddress(), reader, writer);
+    String user = parameters.getOrDefault("user", "");
+    MessageReader reader = new MessageReader(connection.openInput(socket));
+    MessageWriter writer = new MessageWriter(connection.openOutput(socket));
+    authenticator.authenticateUser(user, socket.getInetAddress(), reader, writer);
     authenticated.complete(true);
     writer.writeAuthentication(0, "");
     writer.flush();
-    long cancelKey = random.nextLong() >>> 1; // Clients show the upper half as a process id.
-    try (ClientSession session =
-        sessionFactory.openSession(parameters, notice -> sendNotice(writer, notice))) {
-      sessionsByCancelKey.put(cancelKey, session);
-      writer.writeBackendKey(cancelKey);
-      new QueryProtocol(session, reader, writer).serveMessages();
-    } finally {
-      sessionsByCancelKey.remove(cancelKey);
+    try (ClientMemory.Account memory =
+            sessionFactory.getClientMemory().openAccount(user, connection::terminateConnection);
+        ClientSession session =
+            sessionFactory.openSession(
+                parameters,
+                new Client(
+                    socket.getInetAddress(),
+                    notice -> sendNotice(writer, notice),
+                    connection::terminateConnection,
+                    memory))) {
+      writer.writeBackendKey(session.getCancelKey());
+      new QueryProtocol(session, connection, memory, reader, writer).serveMessages();
+    } catch (EOFException | FatalProtocolException e) {
+      writer.flush(); // The buffer ends with a whole message, which the error must follow.
+      connection.checkTermination();
+      throw e;
     }
   }
 
@@ -170,17 +185,9 @@ public final class PgServer implements AutoCloseable {
     }
   }
 
-  private static void sendFatalError(Socket socket, SqlException error) throws IOException {
-    MessageWriter writer = new MessageWriter(socket.getOutputStream());
+  private static void sendFatalError(OutputStream output, SqlException error) throws IOException {
+    MessageWriter writer = new MessageWriter(output);
     writer.writeError("FATAL", error);
     writer.flush();
-  }
-
-  private static void closeSocket(Socket socket) {
-    try {
-      socket.close();
-    } catch (IOException e) {
-      LOG.debug("Closing the connection from {} failed", socket.getRemoteSocketAddress(), e);
-    }
   }
 }

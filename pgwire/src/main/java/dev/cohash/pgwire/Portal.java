@@ -8,14 +8,14 @@ final class Portal {
   final @Nullable ClientStatement statement;
   final List<@Nullable Object> parameters;
   final ValueFormats resultFormats;
-  @Nullable StatementResult result;
+  StatementResult.@Nullable Rows result;
   int sentRowCount;
 
   /** How many of the transaction's savepoints precede the portal. */
   int savepointCount;
 
-  /** Whether it has run a command to its end, or has failed. */
-  boolean isFinished;
+  /** Without a result, a portal that has started has run a command or has failed. */
+  boolean hasStarted;
 
   Portal(
       @Nullable ClientStatement statement,

@@ -2,57 +2,93 @@ package dev.cohash.pgwire;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 
-/** The prepared statements or the portals of a connection. The empty name may be redefined. */
+/**
+ * The prepared statements or the portals of a connection, and the memory that each holds. The empty
+ * name may be redefined.
+ */
 final class PreparedObjects<T> {
   static final String UNNAMED = "";
+
+  private record Entry<T>(T object, long byteCount) {}
 
   private final String kind;
   private final SqlState undefinedState;
   private final SqlState duplicateState;
   private final int maxCount;
-  private final Map<String, T> objects = new HashMap<>();
+  private final ClientMemory.Account memory;
+  private final Map<String, Entry<T>> entries = new HashMap<>();
 
-  PreparedObjects(String kind, SqlState undefinedState, SqlState duplicateState, int maxCount) {
+  PreparedObjects(
+      String kind,
+      SqlState undefinedState,
+      SqlState duplicateState,
+      int maxCount,
+      ClientMemory.Account memory) {
     this.kind = kind;
     this.undefinedState = undefinedState;
     this.duplicateState = duplicateState;
     this.maxCount = maxCount;
+    this.memory = memory;
   }
 
-  void addObject(String name, T object) {
-    if (!name.isEmpty() && objects.containsKey(name)) {
+  void addObject(String name, T object, long byteCount) {
+    if (!name.isEmpty() && entries.containsKey(name)) {
       throw new SqlException(duplicateState, "%s \"%s\" already exists".formatted(kind, name));
     }
-    if (!name.isEmpty() && objects.size() >= maxCount) {
+    if (!name.isEmpty() && entries.size() >= maxCount) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a connection may hold at most %d %ss".formatted(maxCount, kind));
     }
-    objects.put(name, object);
+    removeObject(name);
+    memory.reserveBytes(byteCount);
+    entries.put(name, new Entry<>(object, byteCount));
   }
 
   T getObject(String name) {
-    T object = objects.get(name);
-    if (object == null) {
-      throw new SqlException(undefinedState, "%s \"%s\" does not exist".formatted(kind, name));
-    }
-    return object;
+    return getEntry(name).object();
   }
 
-  Collection<T> listObjects() {
-    return objects.values();
+  /** Adds {@code byteCount}, which may be negative, to the memory that an object holds. */
+  void resizeObject(String name, long byteCount) {
+    Entry<T> entry = getEntry(name);
+    if (byteCount > 0) {
+      memory.reserveBytes(byteCount);
+    } else {
+      memory.releaseBytes(-byteCount);
+    }
+    entries.put(name, new Entry<>(entry.object(), entry.byteCount() + byteCount));
+  }
+
+  List<T> listObjects() {
+    return entries.values().stream().map(Entry::object).toList();
   }
 
   void removeObject(String name) {
-    objects.remove(name);
+    Entry<T> entry = entries.remove(name);
+    if (entry != null) {
+      memory.releaseBytes(entry.byteCount());
+    }
   }
 
   void removeObjects(BiPredicate<String, T> filter) {
-    objects.entrySet().removeIf(entry -> filter.test(entry.getKey(), entry.getValue()));
+    for (String name : List.copyOf(entries.keySet())) {
+      if (filter.test(name, getObject(name))) {
+        removeObject(name);
+      }
+    }
+  }
+
+  private Entry<T> getEntry(String name) {
+    Entry<T> entry = entries.get(name);
+    if (entry == null) {
+      throw new SqlException(undefinedState, "%s \"%s\" does not exist".formatted(kind, name));
+    }
+    return entry;
   }
 }

@@ -3,6 +3,7 @@ package dev.cohash.pgwire;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.pgwire.MessageWriter.Signal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,19 +30,17 @@ final class QueryProtocol {
   private static final int MAX_STATEMENT_COUNT = 1024;
   private static final int MAX_PORTAL_COUNT = 32;
 
+  /** A syntax tree, or the boxed values of a Bind, take about this much for each byte received. */
+  private static final long RETAINED_BYTES_PER_BYTE = 16;
+
   private final ClientSession session;
+  private final StatementWatcher watcher;
+  private final ClientMemory.Account memory;
   private final MessageReader reader;
   private final MessageWriter writer;
   private final ResultSender sender;
-  private final PreparedObjects<PreparedStatement> statements =
-      new PreparedObjects<>(
-          "prepared statement",
-          SqlState.INVALID_SQL_STATEMENT_NAME,
-          SqlState.DUPLICATE_PREPARED_STATEMENT,
-          MAX_STATEMENT_COUNT);
-  private final PreparedObjects<Portal> portals =
-      new PreparedObjects<>(
-          "portal", SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR, MAX_PORTAL_COUNT);
+  private final PreparedObjects<PreparedStatement> statements;
+  private final PreparedObjects<Portal> portals;
   private final Map<String, String> reportedSettings = new HashMap<>();
   private boolean discardingUntilSync;
   private int savepointCount;
@@ -49,39 +48,82 @@ final class QueryProtocol {
   /** The arrival of the first message since the previous statement finished, while there is one. */
   private @Nullable Long receiptNanos;
 
-  QueryProtocol(ClientSession session, MessageReader reader, MessageWriter writer) {
+  QueryProtocol(
+      ClientSession session,
+      StatementWatcher watcher,
+      ClientMemory.Account memory,
+      MessageReader reader,
+      MessageWriter writer) {
     this.session = session;
+    this.watcher = watcher;
+    this.memory = memory;
     this.reader = reader;
     this.writer = writer;
-    this.sender = new ResultSender(reader, writer);
+    sender = new ResultSender(reader, writer);
+    statements =
+        new PreparedObjects<>(
+            "prepared statement",
+            SqlState.INVALID_SQL_STATEMENT_NAME,
+            SqlState.DUPLICATE_PREPARED_STATEMENT,
+            MAX_STATEMENT_COUNT,
+            memory);
+    portals =
+        new PreparedObjects<>(
+            "portal",
+            SqlState.INVALID_CURSOR_NAME,
+            SqlState.DUPLICATE_CURSOR,
+            MAX_PORTAL_COUNT,
+            memory);
   }
 
   void serveMessages() throws IOException {
     sendReady();
-    while (true) {
-      FrontendMessage message = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
-      char type = message.getType();
-      if (type == 'X') {
-        return;
-      }
-      if (discardingUntilSync && type != 'S') {
+    for (char type = reader.readType(); type != 'X'; type = reader.readType()) {
+      int length = reader.readBodyLength();
+      watcher.checkTermination();
+      // CopyData here is the remainder of a COPY that failed.
+      if (type == 'd' || (discardingUntilSync && type != 'S')) {
+        reader.skipBytes(length);
         continue;
       }
-      boolean endsRequest = type == 'Q' || type == 'S';
       try {
-        handleMessage(message);
+        receiveMessage(type, length);
       } catch (UncheckedIOException e) {
         throw e.getCause();
       } catch (RuntimeException | StackOverflowError e) {
+        watcher.checkTermination();
         session.abortTransaction();
         writer.writeError("ERROR", StatementFailures.toSqlException(e));
         writer.flush();
         discardingUntilSync = true;
       }
-      if (endsRequest) {
+      if (type == 'Q' || type == 'S') {
         sendReady();
       }
     }
+  }
+
+  private void receiveMessage(char type, int length) throws IOException {
+    MessageReader.checkLength(length, MessageReader.MAX_MESSAGE_BYTES);
+    long byteCount =
+        type == 'Q' || type == 'P' ? ClientMemory.estimateStatementBytes(length) : length;
+    try {
+      memory.reserveBytes(byteCount);
+    } catch (SqlException e) {
+      reader.skipBytes(length);
+      throw e;
+    }
+    try {
+      handleMessage(new FrontendMessage(type, reader.readBody(length, length)));
+    } finally {
+      memory.releaseBytes(byteCount);
+    }
+  }
+
+  /** Long messages are long values, which are retained about twice. */
+  private static long estimateRetainedBytes(FrontendMessage message) {
+    return 2L * message.getLength()
+        + RETAINED_BYTES_PER_BYTE * Math.min(message.getLength(), 1 << 20);
   }
 
   private void handleMessage(FrontendMessage message) throws IOException {
@@ -90,7 +132,7 @@ final class QueryProtocol {
       case 'P' -> prepareStatement(message);
       case 'B' -> bindPortal(message);
       case 'D' -> describeObject(message.readChar(), message.readString());
-      case 'E' -> executePortal(portals.getObject(message.readString()), message.readInt());
+      case 'E' -> executePortal(message.readString(), message.readInt());
       case 'C' -> {
         (message.readChar() == 'S' ? statements : portals).removeObject(message.readString());
         writer.writeSignal(Signal.CLOSE_COMPLETE);
@@ -100,7 +142,7 @@ final class QueryProtocol {
         writer.flush();
       }
       case 'S' -> session.commitImplicitTransaction();
-      case 'd', 'c', 'f' -> {} // The remainder of a COPY that failed.
+      case 'c', 'f' -> {} // The remainder of a COPY that failed.
       default ->
           throw new FatalProtocolException(
               SqlState.PROTOCOL_VIOLATION,
@@ -120,10 +162,7 @@ final class QueryProtocol {
       parsed.get(index).checkTransactionStatus();
       portals.removeObject(PreparedObjects.UNNAMED);
       StatementResult result = executeStatement(parsed.get(index), List.of());
-      if (result instanceof StatementResult.Rows rows) {
-        writer.writeRowDescription(rows.columns(), ValueFormats.ALL_TEXT);
-      }
-      String tag = transferResult(result, ValueFormats.ALL_TEXT, 0);
+      String tag = transferResult(result, ValueFormats.ALL_TEXT, true);
       if (index == parsed.size() - 1) {
         session.commitImplicitTransaction();
       }
@@ -137,7 +176,8 @@ final class QueryProtocol {
     if (name.isEmpty()) {
       statements.removeObject(name);
     }
-    statements.addObject(name, PreparedStatement.parseStatement(message, session));
+    statements.addObject(
+        name, PreparedStatement.parseStatement(message, session), estimateRetainedBytes(message));
     writer.writeSignal(Signal.PARSE_COMPLETE);
   }
 
@@ -157,7 +197,8 @@ final class QueryProtocol {
     portals.addObject(
         portalName,
         new Portal(
-            prepared.statement(), parameters, ValueFormats.readFormats(message), savepointCount));
+            prepared.statement(), parameters, ValueFormats.readFormats(message), savepointCount),
+        estimateRetainedBytes(message));
     writer.writeSignal(Signal.BIND_COMPLETE);
   }
 
@@ -186,49 +227,84 @@ final class QueryProtocol {
     }
   }
 
-  private void executePortal(Portal portal, int maxRowCount) throws IOException {
+  private void executePortal(String name, int maxRowCount) throws IOException {
+    Portal portal = portals.getObject(name);
     if (portal.statement == null) {
       writer.writeSignal(Signal.EMPTY_QUERY);
       return;
     }
     portal.statement.checkTransactionStatus();
-    if (portal.isFinished) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
-    }
     if (portal.result == null) {
-      portal.isFinished = true;
-      portal.result = executeStatement(portal.statement, portal.parameters);
-      portal.isFinished = !(portal.result instanceof StatementResult.Rows);
-    }
-    int start = portal.sentRowCount;
-    if (portal.result instanceof StatementResult.Rows rows) {
-      if (maxRowCount > 0 && maxRowCount <= rows.rows().rowCount() - start) {
-        portal.sentRowCount += maxRowCount;
-        sender.sendRows(
-            rows, start, portal.sentRowCount, portal.resultFormats, session.getTimeZone());
-        writer.writeSignal(Signal.PORTAL_SUSPENDED);
+      if (portal.hasStarted) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
+      }
+      portal.hasStarted = true;
+      StatementResult result = executeStatement(portal.statement, portal.parameters);
+      if (!(result instanceof StatementResult.Rows rows)) {
+        writer.writeCommandComplete(transferResult(result, portal.resultFormats, false));
         return;
       }
-      portal.sentRowCount = rows.rows().rowCount();
+      portals.resizeObject(name, rows.rows().estimateHeapBytes());
+      portal.result = rows;
     }
-    writer.writeCommandComplete(transferResult(portal.result, portal.resultFormats, start));
+    StatementResult.Rows result = portal.result;
+    int start = portal.sentRowCount;
+    int remainingCount = result.rows().rowCount() - start;
+    boolean isSuspended = maxRowCount > 0 && maxRowCount <= remainingCount;
+    portal.sentRowCount += isSuspended ? maxRowCount : remainingCount;
+    String tag =
+        sender.sendRows(
+            result, start, portal.sentRowCount, portal.resultFormats, session.getTimeZone());
+    if (isSuspended) {
+      writer.writeSignal(Signal.PORTAL_SUSPENDED);
+    } else {
+      writer.writeCommandComplete(tag);
+      // The portal may last as long as its transaction, and needs its rows no more.
+      portals.resizeObject(name, -result.rows().estimateHeapBytes());
+      portal.result =
+          new StatementResult.Rows(
+              result.commandName(),
+              result.columns(),
+              Batch.fromRows(result.rows().types(), List.of()));
+      portal.sentRowCount = 0;
+      portals.resizeObject(name, portal.result.rows().estimateHeapBytes());
+    }
   }
 
   private StatementResult executeStatement(
       ClientStatement statement, List<@Nullable Object> parameters) {
     long startNanos = startClock();
     receiptNanos = null;
-    return statement.execute(parameters, startNanos);
+    return watcher.watchStatement(
+        () -> statement.execute(parameters, startNanos), session::cancelStatement);
   }
 
-  /** Transfers {@code result} from row {@code start} to its end, and returns its command tag. */
-  private String transferResult(StatementResult result, ValueFormats formats, int start)
+  /** Transfers all of {@code result}, and returns its command tag. */
+  private String transferResult(StatementResult result, ValueFormats formats, boolean describesRows)
       throws IOException {
+    long byteCount =
+        switch (result) {
+          case StatementResult.Rows rows -> memory.reserveRows(rows.rows());
+          case StatementResult.CopyOut copy -> memory.reserveRows(copy.rows());
+          default -> 0;
+        };
+    try {
+      watcher.checkTermination();
+      if (describesRows && result instanceof StatementResult.Rows rows) {
+        writer.writeRowDescription(rows.columns(), formats);
+      }
+      return applyResult(result, formats);
+    } finally {
+      memory.releaseBytes(byteCount);
+    }
+  }
+
+  private String applyResult(StatementResult result, ValueFormats formats) throws IOException {
     return switch (result) {
       case StatementResult.Command command -> command.tag();
       case StatementResult.Rows rows ->
-          sender.sendRows(rows, start, rows.rows().rowCount(), formats, session.getTimeZone());
+          sender.sendRows(rows, 0, rows.rows().rowCount(), formats, session.getTimeZone());
       case StatementResult.CopyIn copy -> sender.receiveCopyData(copy);
       case StatementResult.CopyOut copy -> sender.sendCopyData(copy);
       case StatementResult.Deallocate(String tag, String statementName) -> {
@@ -279,6 +355,7 @@ final class QueryProtocol {
         writer.writeParameterStatus(setting.getKey(), setting.getValue());
       }
     }
+    session.recordIdle();
     writer.writeReadyForQuery(session.getTransactionStatus());
     writer.flush();
   }

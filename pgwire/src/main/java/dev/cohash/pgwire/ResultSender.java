@@ -39,11 +39,11 @@ final class ResultSender {
   }
 
   String sendCopyData(StatementResult.CopyOut copy) throws IOException {
-    writer.writeCopyOutResponse(copy.columnCount());
+    writer.writeCopyOutResponse(copy.rows().columns().size());
     while (copy.lines().hasNext()) {
       writer.writeCopyData(copy.lines().next());
     }
     writer.writeSignal(Signal.COPY_DONE);
-    return "COPY " + copy.rowCount();
+    return "COPY " + copy.rows().rowCount();
   }
 }

@@ -2,7 +2,6 @@ package dev.cohash.pgwire;
 
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** The database behind a {@link PgServer}. Called concurrently, from each connection's thread. */
 public interface SessionFactory {
@@ -12,11 +11,15 @@ public interface SessionFactory {
   /** Returns the throttle that the logins of all protocols share. */
   LoginThrottle getLoginThrottle();
 
+  ClientMemory getClientMemory();
+
   /**
    * Opens a session for an authenticated client.
    *
    * @param startupParameters {@code user}, {@code database} and any initial settings
-   * @param noticeListener to be called only on the thread that is executing a statement
    */
-  ClientSession openSession(Map<String, String> startupParameters, Consumer<Notice> noticeListener);
+  ClientSession openSession(Map<String, String> startupParameters, Client client);
+
+  /** Cancels the statement of the session, on any coordinator, that has {@code cancelKey}. */
+  void cancelStatement(long cancelKey);
 }

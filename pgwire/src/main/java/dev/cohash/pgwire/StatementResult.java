@@ -19,9 +19,8 @@ public sealed interface StatementResult {
 
   record CopyIn(int columnCount, CopyReader reader) implements StatementResult {}
 
-  /** {@code lines} includes the header, if any; {@code rowCount} does not. */
-  record CopyOut(int columnCount, Iterator<String> lines, long rowCount)
-      implements StatementResult {}
+  /** {@code lines} formats the header, if any, and {@code rows}. */
+  record CopyOut(Batch rows, Iterator<String> lines) implements StatementResult {}
 
   /**
    * COMMIT, ROLLBACK or a statement about a savepoint.

@@ -18,34 +18,12 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Malformed input. The system tests cover well-formed exchanges, with real clients. */
 class PgServerTest {
-  private static final SessionFactory NO_USERS =
-      new SessionFactory() {
-        @Override
-        public Optional<ScramVerifier> findVerifier(String user) {
-          return Optional.empty();
-        }
-
-        @Override
-        public LoginThrottle getLoginThrottle() {
-          return new LoginThrottle();
-        }
-
-        @Override
-        public ClientSession openSession(
-            Map<String, String> parameters, Consumer<Notice> noticeListener) {
-          throw new AssertionError("opened a session without authentication");
-        }
-      };
-
   @Test
   void refusesOversizedStartupPacketWithoutReadingIt() throws IOException {
     assertThat(exchangeBytes(ByteBuffer.allocate(4).putInt(Integer.MAX_VALUE).array()))
@@ -142,7 +120,10 @@ class PgServerTest {
   private static String exchangeBytes(byte[] request) throws IOException {
     try (PgServer server =
             PgServer.start(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), NO_USERS, null, 10);
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                new FakeDatabase(1 << 30),
+                null,
+                10);
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       socket.getOutputStream().write(request);
       return new String(socket.getInputStream().readAllBytes(), UTF_8);

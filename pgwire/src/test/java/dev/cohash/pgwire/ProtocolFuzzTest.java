@@ -4,24 +4,18 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.cohash.common.query.ResultColumn;
-import dev.cohash.common.type.DataType;
-import dev.cohash.common.vector.Batch;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Corrupts a valid exchange at random. The server must answer or close, without a defect. */
 class ProtocolFuzzTest {
-  private static final List<ResultColumn> COLUMNS = List.of(new ResultColumn("n", DataType.BIGINT));
   private static final List<String> MESSAGES =
       List.of(
           "Qselect\0",
@@ -70,9 +64,12 @@ class ProtocolFuzzTest {
 
   private static String exchangeBytes(byte[] request) {
     ByteArrayOutputStream response = new ByteArrayOutputStream();
+    FakeDatabase database = new FakeDatabase(1L << 40);
     QueryProtocol protocol =
         new QueryProtocol(
-            new FakeSession(),
+            database.openSession(Map.of(), null),
+            new IdleWatcher(),
+            database.getClientMemory().openAccount("", _ -> {}),
             new MessageReader(new ByteArrayInputStream(request)),
             new MessageWriter(response));
     Throwable ending = catchThrowable(protocol::serveMessages);
@@ -82,66 +79,13 @@ class ProtocolFuzzTest {
     return response.toString(ISO_8859_1);
   }
 
-  private record FakeStatement(String sql, List<DataType> parameterTypes)
-      implements ClientStatement {
+  private static final class IdleWatcher implements StatementWatcher {
     @Override
-    public void checkTransactionStatus() {}
-
-    @Override
-    public List<DataType> getParameterTypes(long receiptNanos) {
-      return parameterTypes;
+    public <T> T watchStatement(Supplier<T> statement, Runnable canceller) {
+      return statement.get();
     }
 
     @Override
-    public Optional<List<ResultColumn>> describeResult(List<Object> parameters, long receiptNanos) {
-      return Optional.of(COLUMNS);
-    }
-
-    @Override
-    public StatementResult execute(List<Object> parameters, long receiptNanos) {
-      return sql.equals("copy")
-          ? new StatementResult.CopyIn(1, input -> input.readAllBytes().length)
-          : new StatementResult.Rows(
-              "SELECT",
-              COLUMNS,
-              Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(1L), List.of(2L))));
-    }
-  }
-
-  private static final class FakeSession implements ClientSession {
-    @Override
-    public List<ClientStatement> parseStatements(String sql, List<DataType> parameterTypes) {
-      return List.of(
-          new FakeStatement(
-              sql,
-              parameterTypes.stream().map(type -> type == null ? DataType.TEXT : type).toList()));
-    }
-
-    @Override
-    public void commitImplicitTransaction() {}
-
-    @Override
-    public void abortTransaction() {}
-
-    @Override
-    public TransactionStatus getTransactionStatus() {
-      return TransactionStatus.IDLE;
-    }
-
-    @Override
-    public Map<String, String> getReportedSettings() {
-      return Map.of();
-    }
-
-    @Override
-    public ZoneId getTimeZone() {
-      return ZoneOffset.UTC;
-    }
-
-    @Override
-    public void cancelStatement() {}
-
-    @Override
-    public void close() {}
+    public void checkTermination() {}
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
  * The session state that a statement is bound against.
  *
  * @param transactionTime the value of {@code now()}
+ * @param processId the value of {@code pg_backend_pid()}
  * @param settings current values by lower-case name, for {@code current_setting} and {@code
  *     pg_settings}
  * @param systemTables tables that the server adds to pg_catalog and information_schema, which the
@@ -22,6 +23,7 @@ public record BindContext(
     ZoneId timeZone,
     Instant transactionTime,
     String userName,
+    int processId,
     Map<String, String> settings,
     List<SystemTable> systemTables) {
   /** The name of the only database. */
@@ -29,6 +31,17 @@ public record BindContext(
 
   /** The PostgreSQL release whose dialect and catalog the binder follows. */
   public static final String SERVER_VERSION = "15.0";
+
+  /** Creates the context of a statement that belongs to no client's session. */
+  public BindContext(
+      Catalog catalog,
+      ZoneId timeZone,
+      Instant transactionTime,
+      String userName,
+      Map<String, String> settings,
+      List<SystemTable> systemTables) {
+    this(catalog, timeZone, transactionTime, userName, 0, settings, systemTables);
+  }
 
   public InputSettings getInputSettings() {
     return new InputSettings(

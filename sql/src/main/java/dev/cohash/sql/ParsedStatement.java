@@ -21,16 +21,25 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
     TRANSACTION_END
   }
 
+  public boolean mayContainPassword() {
+    return command instanceof Command.Utility(Statement.ChangeRoles _);
+  }
+
   public boolean returnsRows() {
     return switch (command) {
-      case Command.Query _, Command.Explain _, Command.Utility(Statement.Show _) -> true;
+      case Command.Query _,
+          Command.SignalSessions _,
+          Command.Explain _,
+          Command.Utility(Statement.Show _) ->
+          true;
       default -> false;
     };
   }
 
   public Category category() {
     return switch (command) {
-      case Command.Query _, Command.Explain _, Command.CopyTo _ -> Category.QUERY;
+      case Command.Query _, Command.SignalSessions _, Command.Explain _, Command.CopyTo _ ->
+          Category.QUERY;
       case Command.Utility(Statement.Commit _),
           Command.Utility(Statement.Rollback _),
           Command.Utility(Statement.RollbackToSavepoint _) ->

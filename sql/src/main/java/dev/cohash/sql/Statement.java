@@ -7,6 +7,7 @@ import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.plan.QueryPlan;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A statement whose names and types are resolved. Setting names are in lower case. */
@@ -22,6 +23,11 @@ public sealed interface Statement {
   record DropTemporaryTables(List<String> names, boolean ifExists) implements Statement {}
 
   record Query(QueryPlan plan) implements Statement {}
+
+  /**
+   * The columns in {@code signals} are process ids, and become whether the signal was delivered.
+   */
+  record SignalSessions(QueryPlan plan, Map<Integer, SessionSignal> signals) implements Statement {}
 
   record Explain(QueryPlan plan, boolean analyze) implements Statement {}
 

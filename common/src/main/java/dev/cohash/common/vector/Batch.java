@@ -9,7 +9,10 @@ import dev.cohash.common.codec.TypeCodec;
 import dev.cohash.common.codec.WireReader;
 import dev.cohash.common.codec.WireWriter;
 import dev.cohash.common.type.DataType;
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** An immutable table of any row count, in which modules and processes exchange rows. */
 @EncodedBy(Batch.Codec.class)
 public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
+  private static final long BOXED_VALUE_BYTES = 48;
+
   @JsonCreator(mode = JsonCreator.Mode.DISABLED)
   public Batch {
     checkArgument(
@@ -43,6 +48,45 @@ public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Batch fromBytes(byte[] bytes) {
     return BatchCodec.decodeBatch(bytes);
+  }
+
+  /** Returns about the heap that the batch keeps reachable. Columns may share their arrays. */
+  public long estimateHeapBytes() {
+    IdentityHashMap<Object, Long> arrayBytes = new IdentityHashMap<>();
+    for (Vector column : columns) {
+      boolean[] nulls = column.nulls();
+      if (nulls != null) {
+        arrayBytes.put(nulls, (long) nulls.length);
+      }
+      switch (column) {
+        case LongVector longs ->
+            arrayBytes.put(longs.values(), (long) Long.BYTES * longs.values().length);
+        case DoubleVector doubles ->
+            arrayBytes.put(doubles.values(), (long) Double.BYTES * doubles.values().length);
+        case TextVector(int[] codes, _, TextDictionary dictionary) -> {
+          arrayBytes.put(codes, (long) Integer.BYTES * codes.length);
+          arrayBytes.put(
+              dictionary,
+              dictionary.getBytes().length + (long) Integer.BYTES * dictionary.getEntryCount());
+        }
+        case ObjectVector objects ->
+            arrayBytes.computeIfAbsent(
+                objects.values(),
+                _ -> Arrays.stream(objects.values()).mapToLong(Batch::estimateValueBytes).sum());
+      }
+    }
+    return arrayBytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static long estimateValueBytes(@Nullable Object value) {
+    return switch (value) {
+      case null -> Integer.BYTES;
+      case List<?> elements ->
+          BOXED_VALUE_BYTES + elements.stream().mapToLong(Batch::estimateValueBytes).sum();
+      case String text -> BOXED_VALUE_BYTES + text.length();
+      case BigDecimal number -> BOXED_VALUE_BYTES + number.precision();
+      default -> BOXED_VALUE_BYTES;
+    };
   }
 
   @JsonValue

@@ -82,7 +82,7 @@ public final class QueryLog {
         createColumn("query", DataType.TEXT));
   }
 
-  static String truncateText(String text) {
+  public static String truncateText(String text) {
     int length = MAX_TEXT_CHARS;
     if (text.length() <= length) {
       return text;

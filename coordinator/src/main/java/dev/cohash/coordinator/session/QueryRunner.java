@@ -83,7 +83,7 @@ final class QueryRunner {
   /** Computes the rows that a write stores, which must be exact. */
   Answer runExactQuery(QueryPlan query, StateRead read) {
     StateRead pinned = pinVersion(read);
-    long deadlineNanos = System.nanoTime() + SettingValues.MAX_DEADLINE.toNanos();
+    long deadlineNanos = System.nanoTime() + settings.getMaxDeadline().toNanos();
     return executePlan(
         planQuery(query, pinned.state(), deadlineNanos),
         pinned,

@@ -6,6 +6,7 @@ import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleChange;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.pgwire.ScramVerifier;
 import dev.cohash.sql.RoleStatement;
 import java.security.SecureRandom;
@@ -41,6 +42,10 @@ record RoleManager(Role role, Catalog catalog) {
     return role.accessLevel() == AccessLevel.ADMIN;
   }
 
+  Viewer createViewer() {
+    return new Viewer(role.name(), isAdmin());
+  }
+
   void checkAccess(AccessLevel requiredLevel, String commandName) {
     if (!role.accessLevel().includesLevel(requiredLevel)) {
       throw new SqlException(
@@ -69,7 +74,8 @@ record RoleManager(Role role, Catalog catalog) {
         switch (statement) {
           case RoleStatement.Alter alter ->
               alter.name().equals(role.name()) && alter.accessLevel() == null;
-          case RoleStatement.SetDefault setDefault -> setDefault.name().equals(role.name());
+          case RoleStatement.SetDefault setDefault ->
+              setDefault.name().equals(role.name()) && !changesLimit(setDefault);
           case RoleStatement.Create _, RoleStatement.Drop _ -> false;
         };
     if (!changesOwnRole) {
@@ -97,6 +103,13 @@ record RoleManager(Role role, Catalog catalog) {
                   .map(this::getRoleId)
                   .toList());
     };
+  }
+
+  private boolean changesLimit(RoleStatement.SetDefault statement) {
+    String limitName = Setting.MAX_DEADLINE.getLowerCaseName();
+    return statement.settingName() == null
+        ? role.settings().containsKey(limitName)
+        : Setting.parseName(statement.settingName()) == Setting.MAX_DEADLINE;
   }
 
   private RoleChange normalizeDefault(RoleStatement.SetDefault statement) {

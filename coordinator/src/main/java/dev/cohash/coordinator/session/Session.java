@@ -14,6 +14,7 @@ import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadResult;
 import dev.cohash.metadata.StateRead;
+import dev.cohash.pgwire.Client;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.ClientStatement;
 import dev.cohash.pgwire.Notice;
@@ -43,16 +44,15 @@ public final class Session implements ClientSession {
   private final QueryRunner queryRunner;
   private final Transaction transaction;
   private final StatementExecutor executor;
+  private final SessionActivity activity;
+  private final long cancelKey;
 
   /** The state read for the statement that is being described and executed, and when. */
   private @Nullable StateRead currentRead;
 
   private long currentReceiptNanos;
 
-  public Session(
-      SessionServices services,
-      Map<String, String> startupParameters,
-      Consumer<Notice> noticeListener) {
+  public Session(SessionServices services, Map<String, String> startupParameters, Client client) {
     this.services = services;
     user = startupParameters.getOrDefault("user", "");
     String database = startupParameters.getOrDefault("database", BindContext.DATABASE_NAME);
@@ -74,11 +74,11 @@ public final class Session implements ClientSession {
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                         "role \"%s\" does not exist".formatted(user)));
     settings = new SessionSettings(loginRole.settings(), startupParameters);
-    temporaryTables = new TemporaryTables(services.temporaryTableBytes());
+    temporaryTables = new TemporaryTables(client.memory());
     Consumer<Notice> filteredListener =
         notice -> {
           if (settings.isSeverityEnabled(notice.severity())) {
-            noticeListener.accept(notice);
+            client.noticeListener().accept(notice);
           }
         };
     queryRunner = new QueryRunner(services, settings, user, this::applyWrites);
@@ -98,6 +98,11 @@ public final class Session implements ClientSession {
             queryRunner,
             new TemporaryTableWriter(temporaryTables, settings, queryRunner, filteredListener),
             filteredListener);
+    activity = new SessionActivity(user, client, queryRunner::cancelQuery);
+    cancelKey =
+        services
+            .sessions()
+            .addSession(new Viewer(user, loginRole.accessLevel() == AccessLevel.ADMIN), activity);
   }
 
   @Override
@@ -136,12 +141,23 @@ public final class Session implements ClientSession {
   }
 
   @Override
+  public void recordIdle() {
+    activity.recordIdle(transaction.getStatus(), settings.getValue(Setting.APPLICATION_NAME));
+  }
+
+  @Override
+  public long getCancelKey() {
+    return cancelKey;
+  }
+
+  @Override
   public void cancelStatement() {
     queryRunner.cancelQuery();
   }
 
   @Override
   public void close() {
+    services.sessions().removeSession(cancelKey);
     transaction.releaseResources(false);
     temporaryTables.close();
   }
@@ -187,8 +203,10 @@ public final class Session implements ClientSession {
     Catalog catalog = readState(parsed, receiptNanos).state().catalog();
     if (parsed.category() != ParsedStatement.Category.TRANSACTION_END) {
       transaction.checkNotFailed();
-      boolean isAdmin = resolveRole(readState(parsed, receiptNanos)).isAdmin();
-      systemTables.addAll(services.monitoring().listViews(new Viewer(user, isAdmin)));
+      RoleManager role = resolveRole(readState(parsed, receiptNanos));
+      settings.applyRoleLimits(role.role().settings());
+      systemTables.addAll(services.monitoring().listViews(role.createViewer()));
+      systemTables.add(services.sessions().createView(role.createViewer()));
       systemTables.addAll(temporaryTables.listTables());
       catalog = transaction.getSchemaChanges().getCatalog(catalog);
     }
@@ -197,6 +215,7 @@ public final class Session implements ClientSession {
         settings.getTimeZone(),
         transaction.getStartTime(),
         user,
+        SessionRegistry.getProcessId(cancelKey),
         settings.getAllValues(),
         systemTables);
   }
@@ -266,6 +285,8 @@ public final class Session implements ClientSession {
     @Override
     public StatementResult execute(List<@Nullable Object> parameters, long receiptNanos) {
       queryRunner.beginStatement(parsed.sql(), receiptNanos);
+      activity.recordStatement(
+          parsed.mayContainPassword() ? "(a statement about roles)" : parsed.sql());
       Binding binding = portalBinding;
       portalBinding = null;
       Statement statement =

@@ -59,7 +59,7 @@ final class SessionSettings {
 
   /** The client's {@code startupParameters} override its {@code roleDefaults}. */
   SessionSettings(Map<String, String> roleDefaults, Map<String, String> startupParameters) {
-    roleDefaults.forEach(this::setStartupValue);
+    roleDefaults.forEach((name, value) -> startupValues.put(Setting.parseName(name), value));
     Iterator<String> options =
         Splitter.on(UNESCAPED_SPACE)
             .omitEmptyStrings()
@@ -89,6 +89,14 @@ final class SessionSettings {
   }
 
   String getValue(Setting setting) {
+    String value = getRequestedValue(setting);
+    return setting == Setting.DEADLINE
+            && SettingValues.parseDuration(value).compareTo(getMaxDeadline()) > 0
+        ? getValue(Setting.MAX_DEADLINE)
+        : value;
+  }
+
+  private String getRequestedValue(Setting setting) {
     for (Map<Setting, Optional<String>> layer :
         List.of(localValues, uncommittedValues, committedValues)) {
       if (layer.containsKey(setting)) {
@@ -100,6 +108,9 @@ final class SessionSettings {
 
   /** A null {@code value} restores the initial one. A local value ends with the transaction. */
   void setValue(Setting setting, @Nullable String value, boolean local) {
+    if (value != null) {
+      checkNoRoleLimit(setting);
+    }
     if (value != null && !local) {
       checkSessionScope(setting);
     }
@@ -155,6 +166,19 @@ final class SessionSettings {
 
   Duration getDeadline() {
     return SettingValues.parseDuration(getValue(Setting.DEADLINE));
+  }
+
+  /** Returns the limit on every query of the session, those of writes and exports included. */
+  Duration getMaxDeadline() {
+    return SettingValues.parseDuration(getValue(Setting.MAX_DEADLINE));
+  }
+
+  /** Unlike its defaults, a role's limits also apply to the sessions that are open. */
+  void applyRoleLimits(Map<String, String> roleSettings) {
+    startupValues.put(
+        Setting.MAX_DEADLINE,
+        roleSettings.getOrDefault(
+            Setting.MAX_DEADLINE.getLowerCaseName(), Setting.MAX_DEADLINE.getDefaultValue()));
   }
 
   AnswerMode getAnswerMode() {
@@ -225,6 +249,7 @@ final class SessionSettings {
 
   private void setStartupValue(String name, String value) {
     Setting setting = Setting.parseName(name);
+    checkNoRoleLimit(setting);
     checkSessionScope(setting);
     startupValues.put(setting, normalizeValue(setting, value));
   }
@@ -233,6 +258,15 @@ final class SessionSettings {
   private String normalizeValue(Setting setting, String value) {
     boolean keepsOrder = setting == Setting.DATE_STYLE && value.strip().equalsIgnoreCase("ISO");
     return keepsOrder ? getValue(setting) : setting.normalizeValue(value);
+  }
+
+  private static void checkNoRoleLimit(Setting setting) {
+    if (setting == Setting.MAX_DEADLINE) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "a session cannot set " + setting.getDisplayName(),
+          "An admin sets it with ALTER ROLE.");
+    }
   }
 
   /** A batch id that outlived its transaction would make the next batch fail or vanish. */

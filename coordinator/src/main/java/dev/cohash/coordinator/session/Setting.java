@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 @SuppressWarnings("ImmutableEnumChecker") // The normalizers are pure functions.
 enum Setting {
   DEADLINE("cohash.deadline", "3s", SettingValues::normalizeDeadline),
+  MAX_DEADLINE("cohash.max_deadline", "1h", SettingValues::normalizeDeadline),
   ANSWER_MODE(
       "cohash.answer_mode",
       "best_effort",

@@ -56,6 +56,7 @@ final class StatementExecutor {
 
   private final MetadataService metadata;
   private final LoadService loader;
+  private final SignalSender signalSender;
   private final SessionSettings settings;
   private final Transaction transaction;
   private final QueryRunner queryRunner;
@@ -71,6 +72,7 @@ final class StatementExecutor {
       Consumer<Notice> noticeListener) {
     metadata = services.metadata();
     loader = services.loader();
+    signalSender = new SignalSender(services.sessions(), noticeListener);
     this.settings = settings;
     this.transaction = transaction;
     this.queryRunner = queryRunner;
@@ -82,6 +84,7 @@ final class StatementExecutor {
     return switch (statement) {
       case Statement.Query query ->
           Optional.of(QueryExecutor.describeColumns(query.plan(), settings.getAnswerMode()));
+      case Statement.SignalSessions signal -> Optional.of(SignalSender.describeColumns(signal));
       case Statement.Explain _ -> Optional.of(EXPLAIN_COLUMNS);
       case Statement.Show show -> Optional.of(showSettings(show.name()).columns());
       default -> Optional.empty();
@@ -96,6 +99,11 @@ final class StatementExecutor {
                 queryRunner.runQuery(query.plan(), execution.read(), execution.receiptNanos()));
         yield new StatementResult.Rows("SELECT", answer.columns(), answer.rows());
       }
+      case Statement.SignalSessions signal ->
+          signalSender.sendSignals(
+              signal,
+              queryRunner.runExactQuery(signal.plan(), execution.read()).rows(),
+              execution.resolveRole().createViewer());
       case Statement.Explain explain ->
           createTextRows(
               "EXPLAIN",
@@ -202,11 +210,10 @@ final class StatementExecutor {
                 : queryRunner.runQuery(copy.plan(), execution.read(), execution.receiptNanos()));
     List<String> columnNames = answer.columns().stream().map(ResultColumn::name).toList();
     return new StatementResult.CopyOut(
-        columnNames.size(),
+        answer.rows(),
         new CopyFormatter(copy.options(), settings.getTimeZone())
             .formatLines(columnNames, answer.rows())
-            .iterator(),
-        answer.rows().rowCount());
+            .iterator());
   }
 
   private StatementResult copyFromClient(Statement.CopyFrom copy, Execution execution) {

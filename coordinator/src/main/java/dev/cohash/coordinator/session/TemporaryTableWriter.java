@@ -57,8 +57,7 @@ record TemporaryTableWriter(
   }
 
   StatementResult copyRows(Statement.CopyFrom copy) {
-    return new StatementResult.CopyIn(
-        copy.columnIndexes().size(),
+    StatementResult.CopyReader reader =
         input -> {
           LongAdder rowCount = new LongAdder();
           CopyParser.cutInput(
@@ -73,7 +72,9 @@ record TemporaryTableWriter(
                 rowCount.add(rows.rowCount());
               });
           return rowCount.sum();
-        });
+        };
+    return new StatementResult.CopyIn(
+        copy.columnIndexes().size(), input -> tables.readInput(input, reader));
   }
 
   private void skipOrFail(boolean skip, SqlState sqlState, String message) {

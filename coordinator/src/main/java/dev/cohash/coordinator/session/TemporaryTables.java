@@ -8,14 +8,19 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.pgwire.ClientMemory;
+import dev.cohash.pgwire.StatementResult;
 import dev.cohash.sql.SystemTable;
 import dev.cohash.sql.system.SystemCatalog;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +31,9 @@ final class TemporaryTables {
   static final int MAX_TABLE_COUNT = 100;
   static final int MAX_ROW_COUNT = 100_000;
   static final int MAX_SESSION_BYTES = 16 << 20;
+  private static final long INPUT_COPY_COUNT = 4;
 
-  /** One permit per byte that the sessions of the coordinator may still use. */
-  private final Semaphore sharedBytes;
+  private final ClientMemory.Account memory;
 
   private Map<String, Contents> committedTables = Map.of();
   private Map<String, Contents> tables = new LinkedHashMap<>();
@@ -39,8 +44,8 @@ final class TemporaryTables {
 
   private record Contents(Table table, Batch rows, int byteCount) {}
 
-  TemporaryTables(Semaphore sharedBytes) {
-    this.sharedBytes = sharedBytes;
+  TemporaryTables(ClientMemory.Account memory) {
+    this.memory = memory;
   }
 
   List<SystemTable> listTables() {
@@ -107,8 +112,28 @@ final class TemporaryTables {
     tables = new LinkedHashMap<>(committedTables);
     changed = false;
     int usedBytes = tables.values().stream().mapToInt(Contents::byteCount).sum();
-    sharedBytes.release(reservedBytes - usedBytes);
+    memory.releaseBytes(reservedBytes - usedBytes);
     reservedBytes = usedBytes;
+  }
+
+  /** Runs {@code reader}, whose buffers take up to a few times the bytes that it has read. */
+  long readInput(InputStream input, StatementResult.CopyReader reader) throws IOException {
+    AtomicLong inputBytes = new AtomicLong();
+    try {
+      return reader.readRows(
+          new FilterInputStream(input) {
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+              int readCount = in.read(buffer, offset, length);
+              long byteCount = INPUT_COPY_COUNT * Math.max(0, readCount);
+              memory.reserveBytes(byteCount);
+              inputBytes.addAndGet(byteCount);
+              return readCount;
+            }
+          });
+    } finally {
+      memory.releaseBytes(inputBytes.get());
+    }
   }
 
   /** Releases all memory, at the end of the session. */
@@ -119,12 +144,7 @@ final class TemporaryTables {
 
   private int reserveBytes(long byteCount) {
     checkLimit(reservedBytes + byteCount, MAX_SESSION_BYTES, "bytes in a session");
-    if (!sharedBytes.tryAcquire((int) byteCount)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "this coordinator has no memory left for temporary tables",
-          "Drop temporary tables, or connect to another coordinator.");
-    }
+    memory.reserveBytes(byteCount);
     changed = true;
     reservedBytes += (int) byteCount;
     return (int) byteCount;

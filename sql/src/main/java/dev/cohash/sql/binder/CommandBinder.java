@@ -31,6 +31,8 @@ public final class CommandBinder {
     return switch (command) {
       case Command.Utility utility -> utility.statement();
       case Command.Query query -> new Statement.Query(bindResult(query.query()));
+      case Command.SignalSessions signal ->
+          new Statement.SignalSessions(bindResult(signal.query()), signal.signals());
       case Command.Explain explain ->
           new Statement.Explain(bindResult(explain.query()), explain.analyze());
       case Command.Insert insert -> new ModificationBinder(context).bindInsert(insert);

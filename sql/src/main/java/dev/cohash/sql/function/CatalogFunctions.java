@@ -6,6 +6,7 @@ import static dev.cohash.common.type.DataType.BOOLEAN;
 import static dev.cohash.common.type.DataType.INTEGER;
 import static dev.cohash.common.type.DataType.TEXT;
 import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static dev.cohash.sql.system.CatalogNames.createLookup;
 import static dev.cohash.sql.type.Constants.createInteger;
 import static dev.cohash.sql.type.Constants.createText;
@@ -25,6 +26,7 @@ import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.sql.BindContext;
+import dev.cohash.sql.SessionSignal;
 import dev.cohash.sql.system.CatalogNames;
 import dev.cohash.sql.system.Constraint;
 import dev.cohash.sql.system.Definitions;
@@ -89,6 +91,18 @@ final class CatalogFunctions {
     table.addOverload(
         "current_user session_user current_role user",
         (_, context) -> createText(context.session().userName()));
+    table.addOverload(
+        "pg_backend_pid", (_, context) -> createInteger(context.session().processId()));
+    for (SessionSignal signal : SessionSignal.values()) {
+      table.addOverload(
+          signal.getFunctionName(),
+          (_, _) -> {
+            throw createUnsupportedError(
+                signal.getFunctionName() + " inside an expression or subquery",
+                "Make it a whole select item of the outermost query, before any *.");
+          },
+          INTEGER);
+    }
     table.addOverload(
         "pg_get_userbyid",
         (arguments, context) ->

@@ -38,7 +38,7 @@ final class CommandBuilder {
   Command buildCommand(SqlGrammar.StatementContext context) {
     return switch (context) {
       case SqlGrammar.QueryStatementContext query ->
-          new Command.Query(queries.buildQuery(query.query()));
+          SignalCalls.buildQueryCommand(queries.buildQuery(query.query()));
       case SqlGrammar.ExplainContext explain -> buildExplain(explain);
       case SqlGrammar.InsertContext insert -> buildInsert(insert);
       case SqlGrammar.UpdateContext update -> {

@@ -1,6 +1,7 @@
 package dev.cohash.sql.syntax;
 
 import dev.cohash.common.catalog.DeleteAction;
+import dev.cohash.sql.SessionSignal;
 import dev.cohash.sql.Statement;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,10 @@ public sealed interface Command {
   record Utility(Statement statement) implements Command {}
 
   record Query(ParsedQuery query) implements Command {}
+
+  /** {@code signals} has the indexes of the select items that are process ids. */
+  record SignalSessions(ParsedQuery query, Map<Integer, SessionSignal> signals)
+      implements Command {}
 
   record Explain(ParsedQuery query, boolean analyze) implements Command {}
 

@@ -11,6 +11,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -108,7 +109,7 @@ class WebConsoleTest {
     List<String> lines = exportCsv("approximate-result.csv");
     assertThat(lines.get(0)).contains("\"revenue_low\",\"revenue_high\",\"_answer\",\"_status\"");
     assertThat(lines.get(1))
-        .matches("\"north\"(,[\\d.]+){3},\"approximate\",\"present\",\".\",50,200,1");
+        .matches("\"north\"(,[\\d.]+){3},\"approximate\",\"present\",\".\",50,200,1,25");
 
     findElement(".run-exactly").click();
 
@@ -117,7 +118,7 @@ class WebConsoleTest {
     assertThat(listTexts(".chart .bar")).hasSize(2);
     assertThat(listTexts(".chart .error-bar")).isEmpty();
     assertThat(exportCsv("exact-result.csv").get(1))
-        .isEqualTo("\"north\",2001000.00,\"exact\",\"false\",200,200,1");
+        .isEqualTo("\"north\",2001000.00,\"exact\",\"false\",200,200,1,100");
   }
 
   @Test
@@ -181,6 +182,19 @@ class WebConsoleTest {
   }
 
   @Test
+  void cancelsTheRunningQueryOnAReload() throws SQLException {
+    findElement("#deadline option[value='10min']").click();
+    runSql(SalesFixture.ENDLESS_QUERY);
+    try (Connection connection = cluster.openConnection()) {
+      await().atMost(TIMEOUT).until(() -> SalesFixture.hasRunningQuery(connection));
+
+      browser.navigate().refresh();
+
+      await().atMost(TIMEOUT).until(() -> !SalesFixture.hasRunningQuery(connection));
+    }
+  }
+
+  @Test
   void storesNoPasswordAndLosesNoDraft() {
     runSql("SELECT 'earlier'");
     awaitText("#results td", "earlier");
@@ -204,6 +218,7 @@ class WebConsoleTest {
 
     browser.executeCdpCommand("Fetch.enable", Map.of()); // Pauses every request.
     try {
+      refreshClusterPage();
       awaitText("#summary", "The state of the cluster is unknown");
       assertThat(listTexts("#cluster-page .good")).isEmpty();
     } finally {
@@ -256,6 +271,7 @@ class WebConsoleTest {
 
       cluster.stopNode(0);
       try {
+        refreshClusterPage();
         awaitText("#summary", "Queries are refused");
       } finally {
         cluster.startNode(0);
@@ -264,6 +280,11 @@ class WebConsoleTest {
       cluster.startNode(1);
       cluster.awaitReplication();
     }
+  }
+
+  /** Saves the wait for the next periodic refresh. */
+  private static void refreshClusterPage() {
+    browser.executeScript("document.dispatchEvent(new Event('visibilitychange'))");
   }
 
   private static void runSql(String sql) {

@@ -1,0 +1,17 @@
+package dev.cohash.pgwire;
+
+import dev.cohash.common.error.SqlException;
+import java.net.InetAddress;
+import java.util.function.Consumer;
+
+/**
+ * What a session can do with its connection.
+ *
+ * @param noticeListener to be called only on the thread that is executing a statement
+ * @param disconnector ends the connection for the given reason; any thread may call it
+ */
+public record Client(
+    InetAddress address,
+    Consumer<Notice> noticeListener,
+    Consumer<SqlException> disconnector,
+    ClientMemory.Account memory) {}
