@@ -3,163 +3,128 @@ package dev.cohash.engine.sort;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.engine.column.ExecutionLimits;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * A stable sort without comparators. The keys are reduced to the bits that vary, and as many of
- * those as fit beside a row position in one long are sorted per pass, least significant first.
+ * A stable sort without boxing. The keys are reduced to the bits that vary. As many of the most
+ * significant ones as fit beside a row position in one long are sorted, and then each run of ties
+ * by the next ones.
  */
 public final class RowSorter {
-  private static final int RADIX_BIT_COUNT = 11;
-  private static final int MIN_RADIX_SORT_ROW_COUNT = 1024;
+  /** A run of at most this many ties is sorted by comparing its keys. */
+  private static final int MAX_COMPARED_ROW_COUNT = 8;
+
+  /** The bits of one key that vary: its NULL flag, or its offset from the first value. */
+  private record Field(SortColumn column, LongVector codes, boolean isNullFlag, int bitCount) {
+    long getBits(int row) {
+      boolean isNull = codes.isNull(row);
+      if (isNullFlag) {
+        return isNull == column.nullsFirst() ? 0 : 1;
+      }
+      long code = codes.values()[row];
+      return isNull ? 0 : column.descending() ? codes.max() - code : code - codes.min();
+    }
+  }
 
   private final ExecutionLimits limits;
+  private final LongSorter longSorter;
+  private final List<Field> fields = new ArrayList<>();
   private int[] order = {};
-  private int[] nextOrder = {};
+  private int[] previousOrder = {};
   private long[] entries = {};
-  private long[] nextEntries = {};
-  private int rowCount;
-  private int positionBitCount;
-  private int usedBitCount;
 
   public RowSorter(ExecutionLimits limits) {
     this.limits = limits;
+    longSorter = new LongSorter(limits);
   }
 
   /** Returns the row indexes in sorted order, valid until the next call. */
   public int[] sortRows(List<SortColumn> columns, int rowCount) {
-    this.rowCount = rowCount;
     order = limits.growArray(order, rowCount);
-    nextOrder = limits.growArray(nextOrder, rowCount);
+    previousOrder = limits.growArray(previousOrder, rowCount);
     entries = limits.growArray(entries, rowCount);
-    positionBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(rowCount);
     for (int row = 0; row < rowCount; row++) {
       order[row] = row;
     }
-    startPass();
-    List<SortColumn> encoded = new ArrayList<>();
+    fields.clear();
     for (SortColumn column : columns) {
-      encoded.add(
-          new SortColumn(
-              OrderCodes.encodeValues(column.values(), rowCount),
-              column.descending(),
-              column.nullsFirst()));
+      LongVector codes = OrderCodes.encodeValues(column.values(), rowCount);
+      if (codes.nulls() != null) {
+        fields.add(new Field(column, codes, true, 1));
+      }
+      if (codes.min() < codes.max()) {
+        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(codes.max() - codes.min());
+        fields.add(new Field(column, codes, false, bitCount));
+      }
     }
-    // The sort is stable, so trailing keys by which the input is already sorted need no pass.
-    int unsortedCount = 0;
-    while (!isSorted(encoded.subList(unsortedCount, encoded.size()))) {
-      unsortedCount++;
-    }
-    encoded.subList(0, unsortedCount).reversed().forEach(this::addColumn);
-    finishPass();
+    sortRange(0, rowCount, 0, 0);
     return order;
   }
 
-  private boolean isSorted(List<SortColumn> columns) {
-    for (int row = 1; row < rowCount; row++) {
-      int comparison = 0;
-      for (int index = 0; comparison == 0 && index < columns.size(); index++) {
-        comparison = compareWithPrevious(columns.get(index), row);
-      }
-      if (comparison < 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static int compareWithPrevious(SortColumn column, int row) {
-    LongVector codes = (LongVector) column.values();
-    if (codes.isNull(row) || codes.isNull(row - 1)) {
-      return Boolean.compare(
-          codes.isNull(row) != column.nullsFirst(), codes.isNull(row - 1) != column.nullsFirst());
-    }
-
-    long complement = column.descending() ? -1 : 0;
-    return Long.compare(codes.values()[row] ^ complement, codes.values()[row - 1] ^ complement);
-  }
-
-  private void addColumn(SortColumn column) {
-    LongVector codes = (LongVector) column.values();
-    if (codes.min() > codes.max()) {
+  /** The rows agree before field {@code fieldIndex}, and in its top {@code sortedBitCount} bits. */
+  private void sortRange(int start, int end, int fieldIndex, int sortedBitCount) {
+    if (end - start <= MAX_COMPARED_ROW_COUNT) {
+      insertRows(start, end, fieldIndex);
       return;
     }
-    long[] values = codes.values();
-    boolean[] nulls = codes.nulls();
-    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(codes.max() - codes.min());
-    for (int addedBitCount = 0; addedBitCount < bitCount; ) {
-      int pieceBitCount = Math.min(bitCount - addedBitCount, reserveBits());
-      long mask = (1L << pieceBitCount) - 1;
-      for (int position = 0; position < rowCount; position++) {
-        int row = order[position];
-        long offset = column.descending() ? codes.max() - values[row] : values[row] - codes.min();
-        if (nulls == null || !nulls[row]) {
-          entries[position] |= (offset >>> addedBitCount & mask) << usedBitCount;
-        }
-      }
-      usedBitCount += pieceBitCount;
-      addedBitCount += pieceBitCount;
+    int positionBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(end - start);
+    for (int position = start; position < end; position++) {
+      entries[position] = position - start;
     }
-    if (nulls != null) {
-      reserveBits();
-      for (int position = 0; position < rowCount; position++) {
-        entries[position] |=
-            (nulls[order[position]] == column.nullsFirst() ? 0L : 1L) << usedBitCount;
-      }
-      usedBitCount++;
-    }
-  }
-
-  /** Returns the count of free bits in an entry, after starting a new pass if there is none. */
-  private int reserveBits() {
-    if (usedBitCount == Long.SIZE - 1) {
-      finishPass();
-      startPass();
-    }
-    return Long.SIZE - 1 - usedBitCount;
-  }
-
-  private void startPass() {
-    for (int position = 0; position < rowCount; position++) {
-      entries[position] = position;
-    }
-    usedBitCount = positionBitCount;
-  }
-
-  private void finishPass() {
-    if (rowCount < MIN_RADIX_SORT_ROW_COUNT) {
-      Arrays.sort(entries, 0, rowCount);
-    } else {
-      for (int shift = positionBitCount; shift < usedBitCount; shift += RADIX_BIT_COUNT) {
-        limits.checkCancellation();
-        sortByDigit(shift);
+    int nextField = fieldIndex;
+    int usedBitCount = sortedBitCount;
+    for (int shift = Long.SIZE - 1; shift > positionBitCount && nextField < fields.size(); ) {
+      Field field = fields.get(nextField);
+      int bitCount = Math.min(field.bitCount() - usedBitCount, shift - positionBitCount);
+      shift -= bitCount;
+      usedBitCount += bitCount;
+      addBits(start, end, field, field.bitCount() - usedBitCount, bitCount, shift);
+      if (usedBitCount == field.bitCount()) {
+        nextField++;
+        usedBitCount = 0;
       }
     }
+    longSorter.sortValues(entries, start, end);
+    System.arraycopy(order, start, previousOrder, start, end - start);
     long positionMask = (1L << positionBitCount) - 1;
-    int[] sorted = nextOrder;
-    for (int position = 0; position < rowCount; position++) {
-      sorted[position] = order[(int) (entries[position] & positionMask)];
+    for (int position = start; position < end; position++) {
+      order[position] = previousOrder[start + (int) (entries[position] & positionMask)];
     }
-    nextOrder = order;
-    order = sorted;
+    for (int position = start + 1; nextField < fields.size() && position < end; position++) {
+      if ((entries[position] ^ entries[position - 1]) <= positionMask) {
+        int runStart = position - 1;
+        while (position < end && (entries[position] ^ entries[runStart]) <= positionMask) {
+          position++;
+        }
+        sortRange(runStart, position, nextField, usedBitCount);
+      }
+    }
   }
 
-  private void sortByDigit(int shift) {
-    int digitMask = (1 << RADIX_BIT_COUNT) - 1;
-    int[] offsets = new int[digitMask + 2];
-    long[] input = entries;
-    long[] output = limits.growArray(nextEntries, rowCount);
-    for (int position = 0; position < rowCount; position++) {
-      offsets[((int) (input[position] >>> shift) & digitMask) + 1]++;
+  private void addBits(int start, int end, Field field, int lowBit, int bitCount, int shift) {
+    long mask = (1L << bitCount) - 1;
+    for (int position = start; position < end; position++) {
+      entries[position] |= (field.getBits(order[position]) >>> lowBit & mask) << shift;
     }
-    for (int digit = 0; digit <= digitMask; digit++) {
-      offsets[digit + 1] += offsets[digit];
+  }
+
+  private void insertRows(int start, int end, int fieldIndex) {
+    for (int position = start + 1; position < end; position++) {
+      int row = order[position];
+      int target = position;
+      for (; target > start && precedesRow(row, order[target - 1], fieldIndex); target--) {
+        order[target] = order[target - 1];
+      }
+      order[target] = row;
     }
-    for (int position = 0; position < rowCount; position++) {
-      output[offsets[(int) (input[position] >>> shift) & digitMask]++] = input[position];
+  }
+
+  private boolean precedesRow(int row, int otherRow, int fieldIndex) {
+    int comparison = 0;
+    for (int index = fieldIndex; comparison == 0 && index < fields.size(); index++) {
+      Field field = fields.get(index);
+      comparison = Long.compareUnsigned(field.getBits(row), field.getBits(otherRow));
     }
-    entries = output;
-    nextEntries = input;
+    return comparison < 0;
   }
 }
