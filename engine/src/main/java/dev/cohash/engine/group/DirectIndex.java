@@ -10,8 +10,11 @@ final class DirectIndex implements SlotIndex {
   private static final int ALWAYS_WORTHWHILE_SLOT_COUNT = 1 << 18;
   private static final int MAX_SLOTS_PER_ROW = 64;
 
-  /** Past this size, the array must not be much larger than a hash table of the same keys. */
-  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 21;
+  /**
+   * Past this size, the array must not be much larger than a hash table of the same keys. It holds
+   * the root ordinals of a full-size partition, of which a bucket touches a few dense ranges.
+   */
+  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 23;
 
   private static final int MAX_SLOTS_PER_KEY = 32;
   private static final int MAX_CACHED_SLOT_COUNT = 1 << 17;

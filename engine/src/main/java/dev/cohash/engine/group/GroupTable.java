@@ -70,6 +70,10 @@ public final class GroupTable {
   /** Removes all groups, in time proportional to their count. */
   public void clearGroups() {
     index.clearKeys();
+    if (!index.usesSlots()) {
+      // The next keys may be dense, and a layout never shrinks by itself.
+      changeLayout(KeyLayout.createEmpty(keyTypes.size()));
+    }
     firstKeys.clearGroups();
     for (KeyDictionary dictionary : dictionaries) {
       dictionary.releaseCodes();

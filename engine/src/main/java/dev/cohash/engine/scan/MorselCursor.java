@@ -85,6 +85,12 @@ public final class MorselCursor implements LoopCursor {
       if (rowCount > missingCount) {
         return firstOrdinal + missingCount;
       }
+      // A morsel that spanned the gap to the next segment would have sparse ordinals.
+      if (rowCount > 0
+          && !bucket.coversAllBuckets()
+          && segmentIndex + 1 < table.getSegmentCount()) {
+        return table.getSegmentStart(++segmentIndex);
+      }
       missingCount -= rowCount;
     }
     return UNBOUNDED_END;
