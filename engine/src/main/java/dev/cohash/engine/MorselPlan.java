@@ -5,7 +5,6 @@ import static java.util.Collections.disjoint;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.expression.Variable;
-import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
@@ -31,11 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 record MorselPlan(
     int tableId, Set<Integer> childTableIds, Set<Variable> keys, Set<PlanNode> localOperators) {
-
-  /** Returns whether the distinct arguments of {@code call} differ between morsels. */
-  boolean hasLocalArguments(AggregateCall call) {
-    return call.distinct() && !disjoint(call.arguments(), keys);
-  }
 
   /**
    * Returns the ways to divide {@code plan}: by the table of its first scan, and by that table's

@@ -27,6 +27,7 @@ import dev.cohash.engine.operator.ProjectOperator;
 import dev.cohash.engine.operator.UnionOperator;
 import dev.cohash.engine.operator.Unit;
 import dev.cohash.engine.operator.UnitSequence;
+import dev.cohash.engine.rewrite.ExpandRewriter;
 import dev.cohash.engine.scan.BucketCursor;
 import dev.cohash.engine.scan.IndexScan;
 import dev.cohash.engine.scan.LoopOperator;
@@ -35,11 +36,14 @@ import dev.cohash.engine.scan.ScanFilter;
 import dev.cohash.engine.scan.SequentialScan;
 import dev.cohash.engine.sort.Sort;
 import dev.cohash.engine.window.Window;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -102,8 +106,10 @@ final class OperatorCompiler {
       case PlanNode.Aggregate aggregate -> compileAggregate(aggregate);
       case PlanNode.Expand expand -> new ExpandOperator(compilePlan(expand.input()), expand);
       case PlanNode.Window window ->
-          createBatchOperator(
-              node, new Window(compilePlan(window.input()), window, limits)::computeRows);
+          new BatchOperator(
+              Layouts.getTypes(node.getOutputs()),
+              new Window(compilePlan(window.input()), window, limits)::computeRows,
+              limits);
       case PlanNode.Sort sort -> compileSort(sort, Long.MAX_VALUE);
       case PlanNode.Limit limit -> {
         long count = limit.count() == null ? Long.MAX_VALUE : Math.max(1, limit.count());
@@ -124,7 +130,10 @@ final class OperatorCompiler {
   }
 
   private Operator createBatchOperator(PlanNode node, Supplier<Batch> producer) {
-    return new BatchOperator(Layouts.getTypes(node.getOutputs()), producer, limits);
+    return new BatchOperator(
+        Layouts.getTypes(node.getOutputs()),
+        () -> BatchOperator.Rows.wrapBatch(producer.get()),
+        limits);
   }
 
   private Operator compilePartitionLoop(PlanNode.ForEachPartition loop) {
@@ -252,34 +261,47 @@ final class OperatorCompiler {
 
   /** A DISTINCT call forgets its values after each morsel or bucket in which they are confined. */
   private Operator compileAggregate(PlanNode.Aggregate aggregate) {
-    PlanNode.ForEachBucket loop =
-        aggregate.input() instanceof PlanNode.ForEachBucket input ? input : null;
+    PlanNode.Expand expand = aggregate.input() instanceof PlanNode.Expand input ? input : null;
+    PlanNode source = expand == null ? aggregate.input() : expand.input();
+    PlanNode.ForEachBucket loop = source instanceof PlanNode.ForEachBucket input ? input : null;
     OperatorCompiler body = loop == null ? this : enterBucketScope();
-    PlanNode rows = loop == null ? aggregate.input() : loop.input();
+    PlanNode rows = loop == null ? source : loop.input();
+    Map<AggregateCall, LongSupplier> epochCounters = new HashMap<>();
     MorselPlan plan =
         body.findMorselPlan(
-                rows,
-                candidate -> aggregate.calls().stream().anyMatch(candidate::hasLocalArguments))
+                rows, candidate -> !listConfinedCalls(aggregate, candidate.keys()).isEmpty())
             .orElse(null);
-    Map<AggregateCall, LongSupplier> epochCounters = new HashMap<>();
     Operator input;
     if (plan == null) {
       input = body.compilePlan(rows);
     } else {
       MorselCursor morsel = body.createMorselCursor(plan);
       input = body.compileMorselLoop(rows, plan, morsel);
-      aggregate.calls().stream()
-          .filter(plan::hasLocalArguments)
+      listConfinedCalls(aggregate, plan.keys())
           .forEach(call -> epochCounters.put(call, morsel::getSequenceNumber));
     }
     if (loop != null) {
       input = new LoopOperator(input, body.bucket);
-      aggregate.calls().stream()
-          .filter(call -> !Collections.disjoint(call.arguments(), loop.bucketKeys()))
+      listConfinedCalls(aggregate, loop.bucketKeys())
           .forEach(call -> epochCounters.putIfAbsent(call, body.bucket::getSequenceNumber));
     }
+    Operator expanded = expand == null ? input : new ExpandOperator(input, expand);
     return createBatchOperator(
-        aggregate, new HashAggregation(input, aggregate, epochCounters::get, limits)::computeRows);
+        aggregate,
+        new HashAggregation(expanded, aggregate, epochCounters::get, limits)::computeRows);
+  }
+
+  /** Returns the DISTINCT calls that read one of {@code keys}, also through an Expand. */
+  private static List<AggregateCall> listConfinedCalls(
+      PlanNode.Aggregate aggregate, Collection<Variable> keys) {
+    Set<Expression> arguments = new HashSet<>(keys);
+    if (aggregate.input() instanceof PlanNode.Expand expand) {
+      arguments.clear();
+      keys.forEach(key -> arguments.addAll(ExpandRewriter.listCopies(expand, key)));
+    }
+    return aggregate.calls().stream()
+        .filter(call -> call.distinct() && !Collections.disjoint(call.arguments(), arguments))
+        .toList();
   }
 
   /** Builds a plan of which only the first {@code rowLimit} rows are read. */

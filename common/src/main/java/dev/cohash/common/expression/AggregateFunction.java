@@ -13,6 +13,10 @@ public enum AggregateFunction {
   REPRODUCIBLE_SUM,
   MIN,
   MAX,
+  /** Of bigints; 0 if there is no value. */
+  BIT_OR,
+  /** Adds bigints as 32 two-bit counters, each of which stops at 3; 0 if there is no value. */
+  COUNTER_SUM,
   /** The value of any row, for a column that the group keys determine. */
   ANY_VALUE,
   /** The value of the group's only row; SQLSTATE 21000 if it has several. */

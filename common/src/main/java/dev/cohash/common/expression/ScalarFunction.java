@@ -65,6 +65,12 @@ public enum ScalarFunction {
   /** (int, int) -> int, as for BIT_OR. */
   BIT_AND,
   BIT_OR,
+  /** (bigint, bigint) -> bigint, by the low six bits of the distance, as for SHIFT_RIGHT. */
+  SHIFT_LEFT,
+  /** Keeps the sign. */
+  SHIFT_RIGHT,
+  /** (bigint, bigint) -> bigint: the number of bits that are set in both. */
+  COUNT_COMMON_BITS,
 
   /** (number) -> the same type. */
   ABS,

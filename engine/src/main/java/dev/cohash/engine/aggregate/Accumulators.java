@@ -46,6 +46,8 @@ final class Accumulators {
                       ? new ExactFloatSumAccumulator(outputType, inputTypes.size(), limits)
                       : new ExactSumAccumulator(inputTypes.getFirst(), outputType, limits);
           case REPRODUCIBLE_SUM -> new ExactFloatSumAccumulator(outputType, 1, limits);
+          case BIT_OR -> new BitsAccumulator(false, limits);
+          case COUNTER_SUM -> new BitsAccumulator(true, limits);
           case MIN -> new ExtremeAccumulator(outputType, false, limits);
           case MAX -> new ExtremeAccumulator(outputType, true, limits);
           case ANY_VALUE, SINGLE_VALUE, PERCENTILE_CONT, PERCENTILE_DISC, ARRAY_AGG ->

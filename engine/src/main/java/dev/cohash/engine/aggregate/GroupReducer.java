@@ -55,7 +55,7 @@ final class GroupReducer {
       }
       case PERCENTILE_CONT -> computePercentile(start, end, true);
       case PERCENTILE_DISC -> computePercentile(start, end, false);
-      case COUNT, SUM, REPRODUCIBLE_SUM, MIN, MAX ->
+      case COUNT, SUM, REPRODUCIBLE_SUM, MIN, MAX, BIT_OR, COUNTER_SUM ->
           throw new IllegalArgumentException(call.function() + " does not collect rows");
     };
   }

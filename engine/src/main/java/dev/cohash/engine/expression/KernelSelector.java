@@ -53,6 +53,8 @@ final class KernelSelector {
       case IN -> hasOnlyVariableAt(0) ? new InListNode(factory, call) : null;
       case LIKE -> hasOnlyVariableAt(0) ? createLike() : null;
       case CAST -> hasOnlyVariableAt(0) && firstType.hasLongEncoding() ? createCast() : null;
+      case BIT_AND, BIT_OR, SHIFT_LEFT, SHIFT_RIGHT, COUNT_COMMON_BITS ->
+          new BitwiseNode(factory, call);
       case EXTRACT -> createClockField();
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS, FLOOR, CEIL, ROUND, TRUNC ->
           call.type().kind().isFloatingPoint()

@@ -15,7 +15,14 @@ import java.util.function.Supplier;
 
 /** Iterates over materialized rows: constants, or the result of a blocking operation. */
 public final class BatchOperator implements Operator {
-  private final Supplier<Batch> producer;
+  /** Rows whose columns may be computed on first use. */
+  public record Rows(ColumnSource columns, int rowCount) {
+    public static Rows wrapBatch(Batch batch) {
+      return new Rows(batch.columns()::get, batch.rowCount());
+    }
+  }
+
+  private final Supplier<Rows> producer;
   private final ExecutionLimits limits;
   private final GatheredColumns columns;
   private final int[] rows = new int[CHUNK_SIZE];
@@ -26,7 +33,7 @@ public final class BatchOperator implements Operator {
   private boolean isRange;
 
   /** {@code producer} is called each time that the cursor is opened. */
-  public BatchOperator(List<DataType> types, Supplier<Batch> producer, ExecutionLimits limits) {
+  public BatchOperator(List<DataType> types, Supplier<Rows> producer, ExecutionLimits limits) {
     this.producer = producer;
     this.limits = limits;
     columns = new GatheredColumns(types);
@@ -44,9 +51,9 @@ public final class BatchOperator implements Operator {
 
   @Override
   public void openCursor() {
-    Batch batch = producer.get();
-    source = batch.columns()::get;
-    totalRowCount = batch.rowCount();
+    Rows produced = producer.get();
+    source = produced.columns();
+    totalRowCount = produced.rowCount();
     chunkEnd = 0;
   }
 

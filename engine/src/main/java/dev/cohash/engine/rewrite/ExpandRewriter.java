@@ -18,19 +18,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Computes grouping sets from the finest one. Where one set has the keys of all others, as in a
  * ROLLUP or in the sets behind a percentile, the input is aggregated once by those keys, and only
  * the resulting groups are repeated per set.
  */
-final class ExpandRewriter {
+public final class ExpandRewriter {
   private static final Set<AggregateFunction> DECOMPOSABLE_FUNCTIONS =
       EnumSet.of(
           AggregateFunction.COUNT,
           AggregateFunction.SUM,
           AggregateFunction.MIN,
-          AggregateFunction.MAX);
+          AggregateFunction.MAX,
+          AggregateFunction.BIT_OR);
 
   private final PlanNode.Aggregate aggregate;
   private final PlanNode.Expand expand;
@@ -64,6 +66,25 @@ final class ExpandRewriter {
                     && aggregate.calls().stream().allMatch(ExpandRewriter::isDecomposable)
                 ? new ExpandRewriter(aggregate, expand, variables).rewriteAggregate()
                 : node);
+  }
+
+  /** Returns the outputs of {@code expand} that are {@code source} or NULL in every projection. */
+  public static List<Variable> listCopies(PlanNode.Expand expand, Variable source) {
+    return IntStream.range(0, expand.outputs().size())
+        .filter(
+            index -> {
+              List<Expression> values =
+                  expand.projections().stream().map(projection -> projection.get(index)).toList();
+              return values.contains(source)
+                  && values.stream()
+                      .allMatch(value -> value.equals(source) || isNullLiteral(value));
+            })
+        .mapToObj(expand.outputs()::get)
+        .toList();
+  }
+
+  private static boolean isNullLiteral(Expression expression) {
+    return expression instanceof Literal(_, Object value) && value == null;
   }
 
   private static boolean isDecomposable(AggregateCall call) {
@@ -107,8 +128,7 @@ final class ExpandRewriter {
   private Expression addPartial(AggregateCall call, Map<Variable, Expression> definition) {
     AggregateCall partial =
         Plans.mapExpressions(call, item -> Expressions.substituteVariables(item, definition));
-    if (partial.arguments().stream()
-        .anyMatch(item -> item instanceof Literal(_, Object value) && value == null)) {
+    if (partial.arguments().stream().anyMatch(ExpandRewriter::isNullLiteral)) {
       return call.function() == AggregateFunction.COUNT
           ? Expressions.createBigint(0)
           : Expressions.createNull(call.output().type());

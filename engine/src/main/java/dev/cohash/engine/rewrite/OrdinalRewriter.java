@@ -5,6 +5,7 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
@@ -64,6 +65,7 @@ final class OrdinalRewriter {
       case PlanNode.Join join -> rewriteJoin(join);
       case PlanNode.Aggregate aggregate -> rewriteAggregate(aggregate);
       case PlanNode.Window window -> rewriteWindow(window);
+      case PlanNode.Expand expand -> rewriteExpand(expand);
       case PlanNode.ForEachBucket loop -> rewriteBucketLoop(loop);
       case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Limit _ -> {
         Result input = rewriteNode(node.getInputs().getFirst());
@@ -177,6 +179,33 @@ final class OrdinalRewriter {
     }
     PlanNode rewritten = new PlanNode.Aggregate(input.node(), keys, calls);
     return new Result(rewritten, retainVisible(input.ordinals(), rewritten));
+  }
+
+  /** Gives each copy of a key a copy of its ordinal. */
+  private Result rewriteExpand(PlanNode.Expand expand) {
+    Result input = rewriteNode(expand.input());
+    List<Variable> outputs = new ArrayList<>(expand.outputs());
+    List<List<Expression>> projections = new ArrayList<>();
+    expand.projections().forEach(projection -> projections.add(new ArrayList<>(projection)));
+    List<KeyOrdinal> ordinals = new ArrayList<>();
+    for (KeyOrdinal known : input.ordinals()) {
+      for (Variable copy :
+          known.key().size() == 1
+              ? ExpandRewriter.listCopies(expand, known.key().getFirst())
+              : List.<Variable>of()) {
+        outputs.add(variables.createVariable("ordinal", DataType.INTEGER));
+        ordinals.add(
+            new KeyOrdinal(
+                known.tableId(), List.of(copy), outputs.getLast(), known.identifiesKey()));
+        for (List<Expression> projection : projections) {
+          projection.add(
+              projection.get(outputs.indexOf(copy)) instanceof Variable
+                  ? known.ordinal()
+                  : Expressions.createNull(DataType.INTEGER));
+        }
+      }
+    }
+    return new Result(new PlanNode.Expand(input.node(), outputs, projections), ordinals);
   }
 
   private Result rewriteBucketLoop(PlanNode.ForEachBucket loop) {

@@ -18,8 +18,8 @@ import java.util.function.IntUnaryOperator;
 /** The frame of row {@code i} is {@code [starts[i], ends[i])}, and {@code starts[i] <= ends[i]}. */
 record Frames(int[] starts, int[] ends) {
   static Frames computeFrames(WindowRows rows, WindowCall.Frame frame) {
-    int[] starts = new int[rows.getRowCount()];
-    int[] ends = new int[rows.getRowCount()];
+    int[] starts = new int[rows.rowCount()];
+    int[] ends = new int[rows.rowCount()];
     Arrays.setAll(starts, createBound(rows, frame.unit(), frame.start(), 0));
     IntUnaryOperator endBound = createBound(rows, frame.unit(), frame.end(), 1);
     Arrays.setAll(ends, row -> Math.max(starts[row], endBound.applyAsInt(row)));
@@ -30,7 +30,7 @@ record Frames(int[] starts, int[] ends) {
   private static IntUnaryOperator createBound(
       WindowRows rows, Unit unit, WindowCall.Bound bound, int endOffset) {
     Runs partitions = rows.partitions();
-    Runs peers = rows.peers();
+    Runs peers = rows.getPeers();
     return switch (bound.kind()) {
       case UNBOUNDED_PRECEDING -> partitions::getStart;
       case UNBOUNDED_FOLLOWING -> partitions::getEnd;
@@ -77,7 +77,7 @@ record Frames(int[] starts, int[] ends) {
     return row -> {
       Object target = boundValues.getValue(boundValue.type(), row);
       if (target == null) {
-        return endOffset == 0 ? rows.peers().getStart(row) : rows.peers().getEnd(row);
+        return endOffset == 0 ? rows.getPeers().getStart(row) : rows.getPeers().getEnd(row);
       }
       int low = rows.partitions().getStart(row);
       int high = rows.partitions().getEnd(row);

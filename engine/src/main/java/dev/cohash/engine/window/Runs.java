@@ -13,21 +13,27 @@ import java.util.List;
  */
 record Runs(int[] runIndexes, int[] starts) {
   static Runs findRuns(List<Vector> keys, int rowCount) {
-    boolean[] isStart = new boolean[rowCount];
+    // At first 1 in the rows that start a run; a branch on that would be mispredicted.
+    int[] runIndexes = new int[rowCount];
     for (Vector key : keys) {
-      LongVector codes = OrderCodes.encodeValues(key, rowCount);
+      LongVector codes =
+          key instanceof LongVector longs ? longs : OrderCodes.encodeValues(key, rowCount);
       long[] values = codes.values();
+      boolean[] nulls = codes.nulls();
       for (int row = 1; row < rowCount; row++) {
-        boolean isNull = codes.isNull(row);
-        isStart[row] |=
-            isNull != codes.isNull(row - 1) || (!isNull && values[row] != values[row - 1]);
+        long difference = values[row] ^ values[row - 1];
+        int isDifferent = (int) ((difference | -difference) >>> 63);
+        runIndexes[row] |=
+            nulls == null || !(nulls[row] || nulls[row - 1])
+                ? isDifferent
+                : nulls[row] == nulls[row - 1] ? 0 : 1;
       }
     }
-    int[] runIndexes = new int[rowCount];
+
     int[] starts = new int[rowCount + 2];
     int runIndex = 0;
     for (int row = 0; row < rowCount; row++) {
-      runIndex += isStart[row] ? 1 : 0;
+      runIndex += runIndexes[row];
       runIndexes[row] = runIndex;
       starts[runIndex + 1] = row + 1;
     }

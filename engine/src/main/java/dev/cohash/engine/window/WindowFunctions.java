@@ -4,6 +4,7 @@ import static dev.cohash.engine.column.Chunks.NO_ROW;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.DoubleVector;
@@ -21,33 +22,19 @@ final class WindowFunctions {
   private final WindowCall call;
   private final int rowCount;
   private final Runs partitions;
-  private final Runs peers;
 
   WindowFunctions(WindowRows rows, WindowCall call) {
     this.rows = rows;
     this.call = call;
-    rowCount = rows.getRowCount();
+    rowCount = rows.rowCount();
     partitions = rows.partitions();
-    peers = rows.peers();
   }
 
   Vector computeColumn() {
     DataType type = call.output().type();
     return switch (call.function()) {
-      case ROW_NUMBER -> computeRanks(row -> row - partitions.getStart(row) + 1L);
-      case RANK -> computeRanks(row -> peers.getStart(row) - partitions.getStart(row) + 1L);
-      case DENSE_RANK ->
-          computeRanks(
-              row -> peers.runIndexes()[row] - peers.runIndexes()[partitions.getStart(row)] + 1L);
-      case PERCENT_RANK ->
-          computeFractions(
-              row ->
-                  (double) (peers.getStart(row) - partitions.getStart(row))
-                      / Math.max(1, getPartitionSize(row) - 1));
-      case CUME_DIST ->
-          computeFractions(
-              row ->
-                  (double) (peers.getEnd(row) - partitions.getStart(row)) / getPartitionSize(row));
+      case ROW_NUMBER -> numberRows();
+      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> rankPeers(rows.getPeers());
       case NTILE -> computeTiles();
       case LAG -> shiftValues(-1);
       case LEAD -> shiftValues(1);
@@ -62,6 +49,24 @@ final class WindowFunctions {
     };
   }
 
+  private Vector rankPeers(Runs peers) {
+    return switch (call.function()) {
+      case RANK -> computeRanks(row -> peers.getStart(row) - partitions.getStart(row) + 1L);
+      case DENSE_RANK ->
+          computeRanks(
+              row -> peers.runIndexes()[row] - peers.runIndexes()[partitions.getStart(row)] + 1L);
+      case PERCENT_RANK ->
+          computeFractions(
+              row ->
+                  (double) (peers.getStart(row) - partitions.getStart(row))
+                      / Math.max(1, getPartitionSize(row) - 1));
+      default ->
+          computeFractions(
+              row ->
+                  (double) (peers.getEnd(row) - partitions.getStart(row)) / getPartitionSize(row));
+    };
+  }
+
   private Vector getArgument(int argumentIndex) {
     return rows.getColumn(call.arguments().get(argumentIndex));
   }
@@ -72,6 +77,16 @@ final class WindowFunctions {
 
   private FrameAggregates createAggregates() {
     return new FrameAggregates(Frames.computeFrames(rows, call.frame()));
+  }
+
+  private Vector numberRows() {
+    int[] runIndexes = partitions.runIndexes();
+    int[] starts = partitions.starts();
+    long[] values = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = row - starts[runIndexes[row]] + 1L;
+    }
+    return new LongVector(values, null, 1, rowCount);
   }
 
   private Vector computeRanks(IntToLongFunction function) {
@@ -112,14 +127,24 @@ final class WindowFunctions {
   private Vector shiftValues(int direction) {
     Vector values = getArgument(0);
     LongVector offsets = (LongVector) getArgument(1);
+    int[] runIndexes = partitions.runIndexes();
+    int[] sourceRows = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      long target = row + (long) direction * Math.clamp(offsets.values()[row], -rowCount, rowCount);
+      boolean isInside =
+          target >= 0 && target < rowCount && runIndexes[(int) target] == runIndexes[row];
+      sourceRows[row] = isInside && !offsets.isNull(row) ? (int) target : NO_ROW;
+    }
+    if (call.arguments().get(2) instanceof Literal(_, Object value) && value == null) {
+      return new GatherBuffer().gatherOptionalRows(values, sourceRows, rowCount);
+    }
     Vector defaults = getArgument(2);
     VectorBuilder results = new VectorBuilder(call.output().type());
     for (int row = 0; row < rowCount; row++) {
-      long target = row + (long) direction * Math.clamp(offsets.values()[row], -rowCount, rowCount);
       if (offsets.isNull(row)) {
         results.appendNull();
-      } else if (target >= partitions.getStart(row) && target < partitions.getEnd(row)) {
-        results.appendRow(values, (int) target);
+      } else if (sourceRows[row] != NO_ROW) {
+        results.appendRow(values, sourceRows[row]);
       } else {
         results.appendRow(defaults, row);
       }

@@ -2,9 +2,10 @@ package dev.cohash.engine.window;
 
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.plan.SortKey;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.expression.ColumnSource;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The sorted input of a window.
@@ -13,12 +14,17 @@ import java.util.List;
  * @param peers runs of equal partition and order keys
  */
 record WindowRows(
-    Batch batch, List<Expression> expressions, List<SortKey> orderBy, Runs partitions, Runs peers) {
-  int getRowCount() {
-    return batch.rowCount();
+    ColumnSource columns,
+    int rowCount,
+    List<Expression> expressions,
+    List<SortKey> orderBy,
+    Runs partitions,
+    Supplier<Runs> peerFinder) {
+  Runs getPeers() {
+    return peerFinder.get();
   }
 
   Vector getColumn(Expression expression) {
-    return batch.columns().get(expressions.indexOf(expression));
+    return columns.getColumn(expressions.indexOf(expression));
   }
 }

@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.plan.AggregateCall;
@@ -22,13 +23,14 @@ import dev.cohash.estimation.bounds.Reduction;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * its own rows, and a second Aggregate reduces those results to totals and moments.
  *
  * <p>A DISTINCT or percentile call needs every value. For each such argument the rows are repeated
- * as a <em>value set</em>, grouped also by that value; set 0 holds the other calls.
+ * as a <em>value set</em>, grouped also by that value; set 0 holds the other calls. Integers that
+ * are only counted are packed into {@link ValueCounters}.
  */
 public final class AggregateDecomposition {
   /** A column that merges: {@code partial} on the nodes, and {@code output} in the final result. */
@@ -45,9 +48,10 @@ public final class AggregateDecomposition {
   /**
    * The distinct values of one argument.
    *
+   * @param value the value, or if the set is packed, the key of its counters
    * @param rowCount the number of rows with a value, or null without moments
    */
-  record ValueSet(Variable value, @Nullable Variable rowCount) {}
+  record ValueSet(Variable value, boolean isPacked, @Nullable Variable rowCount) {}
 
   private final PlanNode.Aggregate aggregate;
   private final VariableAllocator variables;
@@ -61,6 +65,7 @@ public final class AggregateDecomposition {
   private final Map<Set<Variable>, Variable> products = new HashMap<>();
   private final Variable setIndex;
   private final Variable valueWeight;
+  private final Variable valueCounters;
   private final Variable support;
   private final @Nullable Variable rowCount;
   private final PlanNode fragmentPlan;
@@ -80,6 +85,7 @@ public final class AggregateDecomposition {
     this.design = design;
     setIndex = variables.createVariable("set_index", DataType.BIGINT);
     valueWeight = variables.createVariable("weight", DataType.BIGINT);
+    valueCounters = variables.createVariable("counters", DataType.BIGINT);
     support = variables.createVariable("partitions", DataType.BIGINT);
     aggregate.calls().forEach(call -> addCall(call, isLocal));
     // Without keys, a partition returns a row whether or not it has any input.
@@ -96,7 +102,7 @@ public final class AggregateDecomposition {
                 switch (call.function()) {
                   case COUNT, SUM, MIN, MAX, ANY_VALUE -> true;
                   case PERCENTILE_CONT, PERCENTILE_DISC -> call.arguments().size() == 2;
-                  case SINGLE_VALUE, ARRAY_AGG, REPRODUCIBLE_SUM -> false;
+                  case SINGLE_VALUE, ARRAY_AGG, REPRODUCIBLE_SUM, BIT_OR, COUNTER_SUM -> false;
                 });
   }
 
@@ -141,29 +147,35 @@ public final class AggregateDecomposition {
     }
     List<AggregateCall> calls = new ArrayList<>(valueCalls);
     calls.addAll(extraCalls);
-    Set<Variable> counts = new HashSet<>();
-    partitionCalls.stream()
-        .filter(call -> call.function() == AggregateFunction.COUNT)
-        .forEach(call -> counts.add(call.output()));
-    List<Assignment> zeroCounts = new ArrayList<>();
     for (MergedColumn column : columns) {
-      Variable output = column.output();
-      if (output.equals(valueWeight)) {
+      if (describesValues(column.output())) {
         continue;
-      }
-      if (counts.contains(output)) {
-        output = copyVariable(output);
-        zeroCounts.add(new Assignment(column.output(), createCoalesce(output, createBigint(0))));
       }
       calls.add(
           new AggregateCall(
-              output,
+              column.output(),
               column.mergeFunction(),
               List.of(column.partial()),
               false,
               isGroupRow(),
               List.of()));
     }
+    // A count that is computed as a sum is NULL where it has no terms.
+    Set<Variable> counts =
+        Stream.concat(partitionCalls.stream(), aggregate.calls().stream())
+            .filter(call -> call.function() == AggregateFunction.COUNT)
+            .map(AggregateCall::output)
+            .collect(Collectors.toSet());
+    List<Assignment> zeroCounts = new ArrayList<>();
+    calls.replaceAll(
+        call -> {
+          if (call.function() != AggregateFunction.SUM || !counts.contains(call.output())) {
+            return call;
+          }
+          Variable sum = copyVariable(call.output());
+          zeroCounts.add(new Assignment(call.output(), createCoalesce(sum, createBigint(0))));
+          return call.replaceOutput(sum);
+        });
     return Plans.appendAssignments(
         new PlanNode.Aggregate(rows, aggregate.keys(), calls), zeroCounts);
   }
@@ -228,6 +240,10 @@ public final class AggregateDecomposition {
     ValueSet set =
         valueSets.computeIfAbsent(
             Reduction.getAggregatedValue(call.arguments(), call.filter()), this::createValueSet);
+    if (set.isPacked()) {
+      valueCalls.add(sumCounts(call.output(), set, ValueCounters.countValues(valueCounters)));
+      return;
+    }
     valueCalls.add(
         call.arguments().size() == 1
             ? AggregateCall.createCall(call.output(), call.function(), set.value())
@@ -236,13 +252,45 @@ public final class AggregateDecomposition {
   }
 
   private ValueSet createValueSet(Expression argument) {
-    Variable value = variables.createVariable("value", argument.type());
+    boolean isPacked =
+        argument.type().kind().isInteger()
+            && aggregate.calls().stream()
+                .filter(call -> call.distinct() || call.arguments().size() > 1)
+                .filter(
+                    call ->
+                        Reduction.getAggregatedValue(call.arguments(), call.filter())
+                            .equals(argument))
+                .allMatch(call -> call.function() == AggregateFunction.COUNT);
+    Variable value =
+        variables.createVariable("value", isPacked ? DataType.BIGINT : argument.type());
     if (design == null) {
-      return new ValueSet(value, null);
+      return new ValueSet(value, isPacked, null);
     }
     Variable count = variables.createVariable("values", DataType.BIGINT);
     partitionCalls.add(AggregateCall.createCall(count, AggregateFunction.COUNT, argument));
-    return new ValueSet(value, count);
+    return new ValueSet(value, isPacked, count);
+  }
+
+  /**
+   * Returns a call of {@link #finishRows} that counts the values seen in {@code unitCount} units.
+   */
+  AggregateCall countValuesWithSupport(ValueSet set, long unitCount) {
+    Variable output = variables.createVariable("values", DataType.BIGINT);
+    return set.isPacked()
+        ? sumCounts(output, set, ValueCounters.countValues(valueCounters, unitCount))
+        : AggregateCall.createCall(
+            output,
+            AggregateFunction.COUNT,
+            keepWhere(isEqual(getPartial(support), createBigint(unitCount)), set.value()));
+  }
+
+  private static AggregateCall sumCounts(Variable output, ValueSet set, Expression count) {
+    return AggregateCall.createCall(
+        output, AggregateFunction.SUM, keepWhere(Expressions.createIsNotNull(set.value()), count));
+  }
+
+  private boolean describesValues(Variable output) {
+    return output.equals(valueWeight) || output.equals(valueCounters);
   }
 
   private Variable findRowCount() {
@@ -308,8 +356,29 @@ public final class AggregateDecomposition {
               null,
               List.of()));
     }
-    calls.add(AggregateCall.createCall(valueWeight, AggregateFunction.COUNT));
-    List<Expression> values = List.copyOf(valueSets.keySet());
+    if (!valueSets.values().stream().allMatch(ValueSet::isPacked)) {
+      calls.add(AggregateCall.createCall(valueWeight, AggregateFunction.COUNT));
+    }
+    List<Assignment> packing = new ArrayList<>();
+    List<Expression> values = new ArrayList<>();
+    List<Expression> countersBySet =
+        new ArrayList<>(List.of(Expressions.createNull(DataType.BIGINT)));
+    valueSets.forEach(
+        (argument, set) -> {
+          values.add(
+              set.isPacked()
+                  ? assignValue(ValueCounters.createRowKey(argument), packing)
+                  : argument);
+          countersBySet.add(
+              set.isPacked()
+                  ? assignValue(ValueCounters.createCounters(argument), packing)
+                  : countersBySet.getFirst());
+        });
+    if (!packing.isEmpty()) {
+      outputs.add(copyVariable(valueCounters));
+      calls.add(
+          AggregateCall.createCall(valueCounters, AggregateFunction.BIT_OR, outputs.getLast()));
+    }
     List<List<Expression>> projections = new ArrayList<>();
     for (int set = 0; set <= values.size(); set++) {
       List<Expression> row = new ArrayList<>(aggregate.keys());
@@ -320,10 +389,21 @@ public final class AggregateDecomposition {
       for (Expression argument : arguments) {
         row.add(keepWhere(toLiteral(set == 0), argument));
       }
+      if (!packing.isEmpty()) {
+        row.add(countersBySet.get(set));
+      }
       projections.add(row);
     }
     return new PlanNode.Aggregate(
-        new PlanNode.Expand(aggregate.input(), outputs, projections), keys, calls);
+        new PlanNode.Expand(
+            Plans.appendAssignments(aggregate.input(), packing), outputs, projections),
+        keys,
+        calls);
+  }
+
+  private Variable assignValue(Expression value, List<Assignment> assignments) {
+    assignments.add(new Assignment(variables.createVariable("packed", value.type()), value));
+    return assignments.getLast().output();
   }
 
   /** Adds the moments to {@code calls}, and returns the rows of all partitions that they read. */
@@ -367,7 +447,7 @@ public final class AggregateDecomposition {
       @Nullable Expression argument,
       @Nullable Expression filter) {
     Variable partial =
-        valueSets.isEmpty() || output.equals(valueWeight) ? output : copyVariable(output);
+        valueSets.isEmpty() || describesValues(output) ? output : copyVariable(output);
     calls.add(
         new AggregateCall(
             partial,
@@ -380,7 +460,11 @@ public final class AggregateDecomposition {
   }
 
   private static AggregateFunction getMergeFunction(AggregateFunction function) {
-    return function == AggregateFunction.COUNT ? AggregateFunction.SUM : function;
+    return switch (function) {
+      case COUNT -> AggregateFunction.SUM;
+      case BIT_OR -> AggregateFunction.COUNTER_SUM;
+      default -> function;
+    };
   }
 
   private Variable copyVariable(Variable variable) {

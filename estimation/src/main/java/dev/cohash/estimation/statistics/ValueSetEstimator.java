@@ -1,6 +1,5 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.common.expression.Expressions.createBigint;
 import static dev.cohash.common.expression.Expressions.createCoalesce;
 import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
@@ -8,8 +7,6 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
-import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.AggregateFunction;
@@ -68,7 +65,10 @@ final class ValueSetEstimator {
       AggregateDecomposition.ValueSet set = decomposition.findValueSet(call).orElse(null);
       List<AggregateCall> helpers = List.of();
       if (set != null && call.function() == AggregateFunction.COUNT) {
-        helpers = List.of(countValuesWithSupport(set, 1), countValuesWithSupport(set, 2));
+        helpers =
+            List.of(
+                decomposition.countValuesWithSupport(set, 1),
+                decomposition.countValuesWithSupport(set, 2));
       } else if (set != null && QuantileBounder.findFraction(call).isPresent()) {
         QuantileBounder bounder =
             new QuantileBounder(call, describeMissingRows(call, mergedRows), context);
@@ -134,15 +134,6 @@ final class ValueSetEstimator {
               ? point
               : point.spanRange(new Range(lows[group], highs[group]));
         });
-  }
-
-  private AggregateCall countValuesWithSupport(AggregateDecomposition.ValueSet set, long support) {
-    Expression hasSupport =
-        isEqual(decomposition.getPartial(decomposition.getSupport()), createBigint(support));
-    return AggregateCall.createCall(
-        context.createVariable("values", DataType.BIGINT),
-        AggregateFunction.COUNT,
-        keepWhere(hasSupport, set.value()));
   }
 
   private AggregateCall findMinimum(Expression term) {

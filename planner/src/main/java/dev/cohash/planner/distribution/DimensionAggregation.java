@@ -79,7 +79,7 @@ final class DimensionAggregation {
       case COUNT, SUM, MIN, MAX, PERCENTILE_CONT, PERCENTILE_DISC ->
           !call.arguments().isEmpty()
               && NullAnalysis.propagatesNull(call.arguments().getFirst(), input.nullInGlobal());
-      case ANY_VALUE, SINGLE_VALUE, ARRAY_AGG, REPRODUCIBLE_SUM -> false;
+      case ANY_VALUE, SINGLE_VALUE, ARRAY_AGG, REPRODUCIBLE_SUM, BIT_OR, COUNTER_SUM -> false;
     };
   }
 

@@ -125,6 +125,9 @@ public final class ScalarFunctions {
       }
       case BIT_AND -> arguments.getLong(0) & arguments.getLong(1);
       case BIT_OR -> arguments.getLong(0) | arguments.getLong(1);
+      case SHIFT_LEFT -> arguments.getLong(0) << arguments.getLong(1);
+      case SHIFT_RIGHT -> arguments.getLong(0) >> arguments.getLong(1);
+      case COUNT_COMMON_BITS -> (long) Long.bitCount(arguments.getLong(0) & arguments.getLong(1));
       case WIDTH_BUCKET -> NumberFunctions.findBucket(arguments);
       case LIKE, ILIKE, SIMILAR_TO, REGEXP_LIKE, REGEXP_REPLACE, REGEXP_MATCH, REGEXP_SUBSTRING ->
           PatternFunctions.applyFunction(arguments);

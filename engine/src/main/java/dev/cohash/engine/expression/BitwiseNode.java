@@ -1,0 +1,60 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import org.jspecify.annotations.Nullable;
+
+/** A bitwise function of two integers. */
+final class BitwiseNode extends CallNode {
+  BitwiseNode(NodeFactory factory, Call call) {
+    super(factory, call);
+  }
+
+  @Override
+  @Nullable Vector runKernel(int rowCount) {
+    if (!(evaluateArgument(0) instanceof LongVector leftVector
+        && evaluateArgument(1) instanceof LongVector rightVector)) {
+      return null;
+    }
+    long[] left = leftVector.values();
+    long[] right = rightVector.values();
+    long[] result = buffers.getLongs(rowCount);
+    switch (call.function()) {
+      case BIT_AND -> {
+        for (int row = 0; row < rowCount; row++) {
+          result[row] = left[row] & right[row];
+        }
+      }
+      case BIT_OR -> {
+        for (int row = 0; row < rowCount; row++) {
+          result[row] = left[row] | right[row];
+        }
+      }
+      case SHIFT_LEFT -> {
+        for (int row = 0; row < rowCount; row++) {
+          result[row] = left[row] << right[row];
+        }
+      }
+      case SHIFT_RIGHT -> {
+        for (int row = 0; row < rowCount; row++) {
+          result[row] = left[row] >> right[row];
+        }
+      }
+      default -> {
+        for (int row = 0; row < rowCount; row++) {
+          result[row] = Long.bitCount(left[row] & right[row]);
+        }
+      }
+    }
+    boolean[] nulls = buffers.mergeNulls(leftVector.nulls(), rightVector.nulls(), rowCount);
+    return call.function() == ScalarFunction.SHIFT_RIGHT && rightVector.min() == rightVector.max()
+        ? new LongVector(
+            result,
+            nulls,
+            leftVector.min() >> rightVector.min(),
+            leftVector.max() >> rightVector.min())
+        : LongKernels.tightenBounds(new LongVector(result, nulls), rowCount);
+  }
+}
