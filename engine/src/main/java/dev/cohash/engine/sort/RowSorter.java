@@ -69,7 +69,7 @@ public final class RowSorter {
     }
     int positionBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(end - start);
     for (int position = start; position < end; position++) {
-      entries[position] = position - start;
+      entries[position] = (long) position - start;
     }
     int nextField = fieldIndex;
     int usedBitCount = sortedBitCount;

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * The sorted input of a window.
  *
  * @param expressions what each column of {@code batch} holds
- * @param peers runs of equal partition and order keys
+ * @param peerFinder returns the runs of equal partition and order keys
  */
 record WindowRows(
     ColumnSource columns,
