@@ -55,7 +55,11 @@ final class Accumulators {
         };
     return call.distinct()
         ? new DistinctAccumulator(
-            accumulator, inputTypes, distinctScope.findEpochCounter(call), limits)
+            accumulator,
+            inputTypes,
+            call.function() != AggregateFunction.ARRAY_AGG,
+            distinctScope.findEpochCounter(call),
+            limits)
         : accumulator;
   }
 }

@@ -74,7 +74,8 @@ public final class Window {
     if (rowCount > reservedRowCount) {
       limits.reserveBytes(
           (long) (rowCount - reservedRowCount)
-              * (Long.BYTES * expressions.size() + BYTES_PER_ROW * (1L + window.calls().size())));
+              * ((long) Long.BYTES * expressions.size()
+                  + BYTES_PER_ROW * (1L + window.calls().size())));
       reservedRowCount = rowCount;
     }
     List<SortColumn> keys =

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /**
  * The sorted input of a window.
  *
- * @param expressions what each column of {@code batch} holds
+ * @param expressions what each column of {@code columns} holds
  * @param peerFinder returns the runs of equal partition and order keys
  */
 record WindowRows(
