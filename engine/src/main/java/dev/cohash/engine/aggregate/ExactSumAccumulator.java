@@ -2,11 +2,13 @@ package dev.cohash.engine.aggregate;
 
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ColumnAppender;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
+import dev.cohash.engine.decimal.SplitSums;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.kernel.Kernels;
 import java.math.BigDecimal;
@@ -26,6 +28,7 @@ final class ExactSumAccumulator implements Accumulator {
   private final BoxedGroups remainders;
   private final ColumnAppender boxedResults;
   private final GroupSums sums;
+  private final SplitSums splitSums;
   private long[] nonNullValues = {};
 
   /** Bounds the absolute value of every element of {@link #sums}. */
@@ -36,6 +39,7 @@ final class ExactSumAccumulator implements Accumulator {
     this.outputType = outputType;
     this.limits = limits;
     sums = new GroupSums(limits);
+    splitSums = new SplitSums(limits);
     emptyGroups = new EmptyGroups(limits);
     remainders = new BoxedGroups(BoxedSums::addValues, limits);
     boxedResults = new ColumnAppender(outputType, limits);
@@ -50,7 +54,7 @@ final class ExactSumAccumulator implements Accumulator {
   public Vector computeResults(int groupCount) {
     long[] results = sums.getSums(groupCount);
     boolean[] nulls = emptyGroups.getNulls(groupCount);
-    if (remainders.isEmpty() && hasInputScale(outputType)) {
+    if (remainders.isEmpty() && splitSums.isEmpty() && hasInputScale(outputType)) {
       return maxMagnitude < MAX_UNCHECKED_MAGNITUDE
           ? new LongVector(results, nulls, -2 * (long) maxMagnitude, 2 * (long) maxMagnitude)
           : new LongVector(results, nulls);
@@ -59,7 +63,8 @@ final class ExactSumAccumulator implements Accumulator {
     for (int group = 0; group < groupCount; group++) {
       Object narrowSum = nulls != null && nulls[group] ? null : boxSum(results[group]);
       Object sum = BoxedSums.addValues(narrowSum, remainders.getState(group));
-      boxedResults.appendValue(BoxedSums.convertSum(sum, outputType));
+      boxedResults.appendValue(
+          BoxedSums.convertSum(BoxedSums.addValues(sum, splitSums.getSum(group)), outputType));
     }
     return boxedResults.getVector();
   }
@@ -70,6 +75,7 @@ final class ExactSumAccumulator implements Accumulator {
     maxMagnitude = 0;
     emptyGroups.clearGroups();
     remainders.clearGroups();
+    splitSums.clearGroups();
   }
 
   private boolean hasInputScale(DataType type) {
@@ -78,7 +84,11 @@ final class ExactSumAccumulator implements Accumulator {
 
   private void addVector(GroupedRows rows, Vector vector, DataType type) {
     if (!(vector instanceof LongVector longs) || !hasInputScale(type)) {
-      remainders.addRows(rows, vector, type);
+      if (vector instanceof ObjectVector objects && objects.findUnboxed() != null) {
+        splitSums.addRows(objects, rows.getGroups(), rows.rowCount(), rows.groupCount());
+      } else {
+        remainders.addRows(rows, vector, type);
+      }
       emptyGroups.skipRows(rows);
       return;
     }

@@ -35,7 +35,9 @@ final class KernelSelector {
 
   /** Returns a node for {@code call}, or null if it can only be evaluated row by row. */
   static @Nullable Node createKernel(NodeFactory factory, Call call) {
-    return new KernelSelector(factory, call).createKernel();
+    return SplitDecimalNode.acceptsCall(call)
+        ? new SplitDecimalNode(factory, call)
+        : new KernelSelector(factory, call).createKernel();
   }
 
   private @Nullable Node createKernel() {
@@ -150,9 +152,6 @@ final class KernelSelector {
 
   private @Nullable Node createLongArithmetic() {
     int scale = call.type().scale();
-    if (call.function() == ScalarFunction.DIVIDE && call.type().equals(DataType.NUMERIC)) {
-      return new NumericDivisionNode(factory, call);
-    }
     if (!call.type().hasLongEncoding() || !firstType.hasLongEncoding()) {
       return null;
     }

@@ -6,6 +6,7 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +84,7 @@ final class NodeFactory {
     if (range != null) {
       return new RangeNode(this, range, createUnmergedNode(call));
     }
-    if (key != null && key.type().kind().isText()) {
+    if (key != null && (key.type().kind().isText() || isCostly(call))) {
       return createLookup(call, key);
     }
     Node kernel = KernelSelector.createKernel(this, call);
@@ -91,6 +92,20 @@ final class NodeFactory {
       return kernel;
     }
     return key == null ? new CallNode(this, call) : createLookup(call, key);
+  }
+
+  /**
+   * Returns whether a table beats the kernel of {@code call}, given that its results are unboxed.
+   */
+  private static boolean isCostly(Call call) {
+    return !call.type().equals(DataType.NUMERIC)
+        && switch (call.function()) {
+          case LN, LOG10, EXP, POWER, CBRT -> true;
+          case CAST, ROUND ->
+              call.arguments().getFirst() instanceof Call inner
+                  && inner.function() == ScalarFunction.LN;
+          default -> false;
+        };
   }
 
   private Node createUnmergedNode(Call call) {

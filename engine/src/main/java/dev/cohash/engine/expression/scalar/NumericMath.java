@@ -1,8 +1,8 @@
 package dev.cohash.engine.expression.scalar;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
-import com.google.common.math.LongMath;
 import dev.cohash.common.format.TypeLimits;
+import dev.cohash.engine.decimal.SplitLogarithm;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -10,7 +10,7 @@ import java.math.RoundingMode;
 
 /** The numeric operations whose result scale PostgreSQL 15 chooses from the operands' values. */
 public final class NumericMath {
-  private static final int MIN_SIGNIFICANT_DIGITS = 16;
+  public static final int MIN_SIGNIFICANT_DIGITS = 16;
   private static final int MAX_RESULT_SCALE = 1000;
   private static final int MAX_RESULT_DIGITS = 2605;
   private static final int GUARD_DIGITS = 12;
@@ -18,7 +18,7 @@ public final class NumericMath {
   private static final BigDecimal TENTH = new BigDecimal("0.1");
 
   /** PostgreSQL stores numerics in base 10,000, and its scale rules count those digits. */
-  private static final int DIGITS_PER_GROUP = 4;
+  public static final int DIGITS_PER_GROUP = 4;
 
   private NumericMath() {}
 
@@ -27,20 +27,7 @@ public final class NumericMath {
     if (divisor.signum() == 0) {
       throw new DivisionByZeroException();
     }
-    return divideNumerics(dividend, divisor, getLeadingGroup(dividend) <= getLeadingGroup(divisor));
-  }
-
-  /** As {@link #divideNumerics}, for unscaled values and a {@code divisor} that is not zero. */
-  public static BigDecimal divideUnscaled(
-      long dividend, int dividendScale, long divisor, int divisorScale) {
-    BigDecimal left = BigDecimal.valueOf(dividend, dividendScale);
-    BigDecimal right = BigDecimal.valueOf(divisor, divisorScale);
-    return divideNumerics(
-        left, right, getLeadingGroup(dividend, left) <= getLeadingGroup(divisor, right));
-  }
-
-  private static BigDecimal divideNumerics(
-      BigDecimal dividend, BigDecimal divisor, boolean isLeadingQuotientAtMostOne) {
+    boolean isLeadingQuotientAtMostOne = getLeadingGroup(dividend) <= getLeadingGroup(divisor);
     int weight =
         getGroupWeight(dividend) - getGroupWeight(divisor) - (isLeadingQuotientAtMostOne ? 1 : 0);
     int scale = chooseScale(weight * DIGITS_PER_GROUP, dividend, divisor);
@@ -76,11 +63,18 @@ public final class NumericMath {
             .setScale(scale, RoundingMode.HALF_UP);
   }
 
-  static BigDecimal computeNaturalLogarithm(BigDecimal value) {
-    int weight = estimateLogarithmWeight(value);
-    int scale = chooseScale(weight, value, value);
-    return BigDecimalMath.log(value, createContext(weight, scale))
-        .setScale(scale, RoundingMode.HALF_UP);
+  public static BigDecimal computeNaturalLogarithm(BigDecimal value) {
+    int scale = chooseLogarithmScale(value);
+    BigDecimal result = SplitLogarithm.findLogarithm(value, scale);
+    return result != null
+        ? result
+        : BigDecimalMath.log(value, createContext(estimateLogarithmWeight(value), scale))
+            .setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  /** Returns the scale of the natural logarithm of {@code value}. */
+  public static int chooseLogarithmScale(BigDecimal value) {
+    return chooseScale(estimateLogarithmWeight(value), value, value);
   }
 
   static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
@@ -150,13 +144,6 @@ public final class NumericMath {
 
   private static int getGroupWeight(BigDecimal value) {
     return value.signum() == 0 ? 0 : Math.floorDiv(getExponent(value), DIGITS_PER_GROUP);
-  }
-
-  private static long getLeadingGroup(long unscaled, BigDecimal value) {
-    int droppedDigits =
-        unscaled == 0 ? 0 : value.scale() + getGroupWeight(value) * DIGITS_PER_GROUP;
-    long factor = LongMath.pow(10, Math.abs(droppedDigits));
-    return Math.abs(droppedDigits >= 0 ? unscaled / factor : unscaled * factor);
   }
 
   private static long getLeadingGroup(BigDecimal value) {

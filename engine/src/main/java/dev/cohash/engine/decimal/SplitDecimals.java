@@ -1,0 +1,203 @@
+package dev.cohash.engine.decimal;
+
+import dev.cohash.common.format.TypeLimits;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.Vector;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.apache.commons.numbers.core.DD;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numerics with a scale per row, in three longs each: {@code whole + high / BASE + low / BASE²},
+ * where the last two lie in {@code [0, BASE)}. The digits are aligned at the point, so rows of
+ * different scales add without conversion. A NULL row holds any valid value. An instance is reused
+ * for successive batches.
+ */
+public final class SplitDecimals implements ObjectVector.Unboxed {
+  static final int LIMB_DIGITS = 12;
+  static final long BASE = 1_000_000_000_000L;
+
+  /** Bounds the magnitude of {@code whole}, so that sums of products fit in 128 bits. */
+  static final long MAX_WHOLE = BASE;
+
+  /** Every long up to this is a double, and the quotient of two truncates as that of longs does. */
+  static final long MAX_EXACT_DOUBLE = 1L << 53;
+
+  static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(TypeLimits.MAX_LONG_DIGITS + 1).toArray();
+
+  /** Bounds the relative error of the few double-double operations of a conversion. */
+  private static final double CONVERSION_ERROR = 0x1p-98;
+
+  long[] wholes = {};
+  long[] highs = {};
+  long[] lows = {};
+  int[] scales = {};
+  int rowCount;
+
+  /** Returns the unboxed form of {@code vector}, or null if it has none. */
+  public static @Nullable SplitDecimals findDecimals(Vector vector) {
+    return vector instanceof ObjectVector objects
+            && objects.findUnboxed() instanceof SplitDecimals decimals
+        ? decimals
+        : null;
+  }
+
+  /** Starts a batch, whose rows have stale values. */
+  void reserveRows(int count) {
+    rowCount = count;
+    if (wholes.length < count) {
+      wholes = new long[count];
+      highs = new long[count];
+      lows = new long[count];
+      scales = new int[count];
+    }
+  }
+
+  /** Stores limbs of any sign and size; returns false if the value is out of range. */
+  boolean setRow(int row, long whole, long high, long low, int scale) {
+    long lowCarry = Math.floorDiv(low, BASE);
+    long highCarry = Math.floorDiv(high + lowCarry, BASE);
+    wholes[row] = whole + highCarry;
+    highs[row] = high + lowCarry - highCarry * BASE;
+    lows[row] = low - lowCarry * BASE;
+    scales[row] = scale;
+    return Math.abs(wholes[row]) <= MAX_WHOLE;
+  }
+
+  void clearRow(int row) {
+    wholes[row] = 0;
+    highs[row] = 0;
+    lows[row] = 0;
+    scales[row] = 0;
+  }
+
+  /** Takes the unscaled values of a fixed scale; returns false if one does not fit. */
+  public boolean convertLongs(LongVector input, int scale, int count) {
+    if (scale > LIMB_DIGITS) {
+      return false;
+    }
+    reserveRows(count);
+    long unit = POWERS_OF_TEN[scale];
+    for (int row = 0; row < count; row++) {
+      long value = input.isNull(row) ? 0 : input.values()[row];
+      if (value >= MAX_EXACT_DOUBLE || value <= -MAX_EXACT_DOUBLE) {
+        return false;
+      }
+      long whole = (long) ((double) value / (double) unit);
+      if (!setRow(
+          row, whole, (value - whole * unit) * POWERS_OF_TEN[LIMB_DIGITS - scale], 0, scale)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Takes {@code left + sign * right}; returns false if a sum does not fit. */
+  public boolean addValues(SplitDecimals left, int sign, SplitDecimals right) {
+    reserveRows(left.rowCount);
+    boolean fits = true;
+    for (int row = 0; row < rowCount; row++) {
+      fits &=
+          setRow(
+              row,
+              left.wholes[row] + sign * right.wholes[row],
+              left.highs[row] + sign * right.highs[row],
+              left.lows[row] + sign * right.lows[row],
+              Math.max(left.scales[row], right.scales[row]));
+    }
+    return fits;
+  }
+
+  /** Takes the products with integers; returns false if one may not fit. */
+  public boolean multiplyValues(SplitDecimals left, LongVector factors) {
+    reserveRows(left.rowCount);
+    long maxFactor = Long.MAX_VALUE / 2 / BASE;
+    boolean fits = true;
+    for (int row = 0; row < rowCount && fits; row++) {
+      long factor = factors.isNull(row) ? 0 : factors.values()[row];
+      fits =
+          factor <= maxFactor
+              && factor >= -maxFactor
+              && setRow(
+                  row,
+                  left.wholes[row] * factor,
+                  left.highs[row] * factor,
+                  left.lows[row] * factor,
+                  left.scales[row]);
+    }
+    return fits;
+  }
+
+  /** Returns the sign of the difference between a row and the same row of {@code other}. */
+  public int compareRow(int row, SplitDecimals other) {
+    return Integer.signum(
+        4 * Long.signum(wholes[row] - other.wholes[row])
+            + 2 * Long.signum(highs[row] - other.highs[row])
+            + Long.signum(lows[row] - other.lows[row]));
+  }
+
+  /**
+   * Writes the unscaled values at {@code scale}, with halves rounded away from zero; returns false
+   * if one may not fit.
+   */
+  public boolean roundValues(int scale, long[] results) {
+    if (scale >= LIMB_DIGITS) {
+      return false;
+    }
+    long unit = POWERS_OF_TEN[LIMB_DIGITS - scale];
+    long maxWhole = Long.MAX_VALUE / 2 / POWERS_OF_TEN[scale];
+    boolean fits = true;
+    for (int row = 0; row < rowCount; row++) {
+      // The fraction of a negative value counts up from the integer below it.
+      long bias = unit / 2 - (wholes[row] < 0 && lows[row] == 0 ? 1 : 0);
+      results[row] =
+          wholes[row] * POWERS_OF_TEN[scale]
+              + (long) ((double) (highs[row] + bias) / (double) unit);
+      fits &= Math.abs(wholes[row]) <= maxWhole;
+    }
+    return fits;
+  }
+
+  /** Returns the double nearest to a row. */
+  public double convertToDouble(int row) {
+    DD value = toDoubleDouble(row);
+    double error = (Math.abs((double) wholes[row]) + Math.abs(value.hi())) * CONVERSION_ERROR;
+    return value.hi() + (value.lo() + error) == value.hi() + (value.lo() - error)
+        ? value.hi()
+        : boxRow(row).doubleValue();
+  }
+
+  private DD toDoubleDouble(int row) {
+    double base = (double) BASE;
+    return DD.fromQuotient((double) lows[row], base)
+        .add((double) highs[row])
+        .divide(base)
+        .add((double) wholes[row]);
+  }
+
+  BigDecimal boxRow(int row) {
+    int scale = scales[row];
+    int highDigits = Math.min(scale, LIMB_DIGITS);
+    int lowDigits = Math.min(scale - highDigits, LIMB_DIGITS);
+    BigDecimal sum =
+        BigDecimal.valueOf(wholes[row])
+            .add(
+                BigDecimal.valueOf(
+                    highs[row] / POWERS_OF_TEN[LIMB_DIGITS - highDigits], highDigits));
+    return sum.add(
+            BigDecimal.valueOf(
+                lows[row] / POWERS_OF_TEN[LIMB_DIGITS - lowDigits], highDigits + lowDigits))
+        .setScale(scale);
+  }
+
+  @Override
+  public @Nullable Object[] boxValues() {
+    @Nullable Object[] values = new Object[rowCount];
+    Arrays.setAll(values, this::boxRow);
+    return values;
+  }
+}

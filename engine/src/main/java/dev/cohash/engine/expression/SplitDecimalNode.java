@@ -1,0 +1,159 @@
+package dev.cohash.engine.expression;
+
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.format.TypeLimits;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.decimal.SplitDecimals;
+import dev.cohash.engine.decimal.SplitDivision;
+import dev.cohash.engine.decimal.SplitLogarithm;
+import dev.cohash.engine.decimal.SplitProducts;
+import dev.cohash.engine.expression.scalar.ScalarFunctions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call that gives or takes numerics whose scale varies by row. Division and ln give them as
+ * {@link SplitDecimals}, and the other functions have a kernel for batches in that form.
+ */
+final class SplitDecimalNode extends CallNode {
+  private final SplitDecimals results = new SplitDecimals();
+  private final SplitDecimals converted = new SplitDecimals();
+  private final Buffers nullBuffers = new Buffers();
+
+  SplitDecimalNode(NodeFactory factory, Call call) {
+    super(factory, call);
+  }
+
+  /** Returns whether a batch of {@code call} may have a kernel here. */
+  static boolean acceptsCall(Call call) {
+    List<DataType> types = call.arguments().stream().map(Expression::type).toList();
+    boolean readsVariableScale = types.contains(DataType.NUMERIC);
+    return switch (call.function()) {
+      case DIVIDE, LN -> call.type().equals(DataType.NUMERIC) && !readsVariableScale;
+      case ADD, SUBTRACT, MULTIPLY -> readsVariableScale && call.type().equals(DataType.NUMERIC);
+      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> readsVariableScale;
+      case ROUND ->
+          readsVariableScale
+              && call.type().hasLongEncoding()
+              && (types.size() == 1
+                  || call.arguments().getLast() instanceof Literal(_, Long digits)
+                      && digits == call.type().scale());
+      case CAST ->
+          readsVariableScale
+              && (call.type().kind() == TypeKind.DOUBLE
+                  || (call.type().kind().isNumber() && call.type().hasLongEncoding()));
+      default -> false;
+    };
+  }
+
+  @Override
+  @Nullable Vector runKernel(int rowCount) {
+    Vector first = evaluateArgument(0);
+    return switch (call.function()) {
+      case LN ->
+          first instanceof LongVector input
+                  && SplitLogarithm.computeRows(input, getScale(0), rowCount, results)
+              ? new ObjectVector(results, input.nulls())
+              : null;
+      case ROUND, CAST -> convertValues(first, rowCount);
+      case DIVIDE -> divideValues(first, evaluateArgument(1), rowCount);
+      default -> combineValues(first, evaluateArgument(1), rowCount);
+    };
+  }
+
+  private int getScale(int argumentIndex) {
+    return call.arguments().get(argumentIndex).type().scale();
+  }
+
+  private @Nullable Vector divideValues(Vector first, Vector second, int rowCount) {
+    if (!(first instanceof LongVector dividends && second instanceof LongVector divisors)
+        || !new SplitDivision(getScale(0), getScale(1))
+            .divideRows(dividends, divisors, rowCount, results)) {
+      return null;
+    }
+    for (int row = 0; divisors.min() <= 0 && row < rowCount; row++) {
+      if (divisors.values()[row] == 0) {
+        computeRow(row);
+      }
+    }
+    return new ObjectVector(
+        results, nullBuffers.mergeNulls(first.nulls(), second.nulls(), rowCount));
+  }
+
+  private @Nullable Vector convertValues(Vector input, int rowCount) {
+    SplitDecimals decimals = SplitDecimals.findDecimals(input);
+    if (decimals == null) {
+      return null;
+    }
+    if (call.type().kind() == TypeKind.DOUBLE) {
+      double[] values = buffers.getDoubles(rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        values[row] = decimals.convertToDouble(row);
+      }
+      return new DoubleVector(values, input.nulls());
+    }
+    long[] values = buffers.getLongs(rowCount);
+    if (!decimals.roundValues(call.type().scale(), values)) {
+      return null;
+    }
+    LongVector rounded = LongKernels.tightenBounds(new LongVector(values, input.nulls()), rowCount);
+    return rounded.min() >= TypeLimits.getMinEncoded(call.type())
+            && rounded.max() <= TypeLimits.getMaxEncoded(call.type())
+        ? rounded
+        : null;
+  }
+
+  private @Nullable Vector combineValues(Vector first, Vector second, int rowCount) {
+    SplitDecimals left = SplitDecimals.findDecimals(first);
+    SplitDecimals right = SplitDecimals.findDecimals(second);
+    if (left == null && right == null) {
+      return null;
+    }
+    boolean[] nulls = nullBuffers.mergeNulls(first.nulls(), second.nulls(), rowCount);
+    if (left == null || right == null) {
+      int scale = getScale(left == null ? 0 : 1);
+      if (!((left == null ? first : second) instanceof LongVector longs)) {
+        return null;
+      }
+      if (call.function() == ScalarFunction.MULTIPLY
+          && scale == 0
+          && results.multiplyValues(Objects.requireNonNullElse(left, right), longs)) {
+        return new ObjectVector(results, nulls);
+      }
+      if (!converted.convertLongs(longs, scale, rowCount)) {
+        return null;
+      }
+      left = left == null ? converted : left;
+      right = right == null ? converted : right;
+    }
+    return switch (call.function()) {
+      case MULTIPLY -> new ObjectVector(new SplitProducts(left, right), nulls);
+      case ADD, SUBTRACT ->
+          results.addValues(left, call.function() == ScalarFunction.ADD ? 1 : -1, right)
+              ? new ObjectVector(results, nulls)
+              : null;
+      default -> new LongVector(compareValues(left, right, rowCount), nulls, 0, 1);
+    };
+  }
+
+  private long[] compareValues(SplitDecimals left, SplitDecimals right, int rowCount) {
+    long[] resultsByOrder = new long[3];
+    Arrays.setAll(
+        resultsByOrder, index -> ScalarFunctions.matchesOrder(call.function(), index - 1) ? 1 : 0);
+    long[] values = buffers.getLongs(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = resultsByOrder[left.compareRow(row, right) + 1];
+    }
+    return values;
+  }
+}
