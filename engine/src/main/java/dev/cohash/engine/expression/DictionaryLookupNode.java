@@ -1,46 +1,91 @@
 package dev.cohash.engine.expression;
 
+import com.google.common.math.LongMath;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A lookup by the code of a text, with a table for the most recent dictionary. */
+/**
+ * A lookup by the codes of texts, with a table for the most recent dictionaries. The index of a row
+ * has one digit per key: its code, or the entry count for NULL.
+ */
 final class DictionaryLookupNode extends LookupNode {
   private static final int MAX_ENTRY_COUNT = 1 << 18;
 
-  private @Nullable TextDictionary dictionary;
+  private final @Nullable TextDictionary[] dictionaries;
   private @Nullable Table table;
   private long seenRowCount;
 
-  DictionaryLookupNode(Node key, Expression function, Variable parameter) {
-    super(key, function, parameter);
+  DictionaryLookupNode(List<Node> keys, Expression function, List<Variable> parameters) {
+    super(keys, function, parameters);
+    dictionaries = new TextDictionary[keys.size()];
   }
 
   @Override
   @SuppressWarnings("ReferenceEquality") // A dictionary's identity is its cache key.
-  @Nullable Vector lookUpKeys(Vector keys, int rowCount) {
-    TextVector texts = (TextVector) keys;
-    if (texts.dictionary() != dictionary) {
-      dictionary = texts.dictionary();
-      table = null;
-      seenRowCount = 0;
+  @Nullable Vector lookUpKeys(Vector[] keys, int rowCount) {
+    long combinationCount = 1;
+    for (int index = 0; index < keys.length; index++) {
+      TextDictionary dictionary = ((TextVector) keys[index]).dictionary();
+      combinationCount = LongMath.saturatedMultiply(combinationCount, getRadix(keys[index]));
+      if (dictionary != dictionaries[index]) {
+        dictionaries[index] = dictionary;
+        table = null;
+        seenRowCount = 0;
+      }
     }
     if (table == null) {
-      int entryCount = texts.dictionary().getEntryCount();
       seenRowCount += rowCount;
-      if (seenRowCount <= entryCount || entryCount > MAX_ENTRY_COUNT) {
+      if (seenRowCount < combinationCount || combinationCount - 1 > MAX_ENTRY_COUNT) {
         return null;
       }
-      int[] codes = new int[entryCount + 1];
-      Arrays.setAll(codes, code -> code);
       table =
-          buildTable(
-              new TextVector(codes, createDomainNulls(entryCount), texts.dictionary()), entryCount);
+          buildTable(listCombinations(keys, (int) combinationCount), (int) combinationCount - 1);
     }
-    return readTable(table, texts.codes(), texts.nulls(), rowCount);
+    if (keys.length == 1) {
+      return readTable(table, ((TextVector) keys[0]).codes(), keys[0].nulls(), rowCount);
+    }
+    int[] indexes = indexBuffers.getInts(rowCount);
+    Arrays.fill(indexes, 0, rowCount, 0);
+    for (Vector key : keys) {
+      appendDigits((TextVector) key, indexes, rowCount);
+    }
+    return readTable(table, indexes, null, rowCount);
+  }
+
+  private static int getRadix(Vector key) {
+    return ((TextVector) key).dictionary().getEntryCount() + 1;
+  }
+
+  private static void appendDigits(TextVector key, int[] indexes, int rowCount) {
+    int radix = getRadix(key);
+    int[] codes = key.codes();
+    boolean[] nulls = key.nulls();
+    for (int row = 0; row < rowCount; row++) {
+      indexes[row] = indexes[row] * radix + (nulls != null && nulls[row] ? radix - 1 : codes[row]);
+    }
+  }
+
+  private static Vector[] listCombinations(Vector[] keys, int combinationCount) {
+    Vector[] domain = new Vector[keys.length];
+    int stride = combinationCount;
+    for (int index = 0; index < keys.length; index++) {
+      int radix = getRadix(keys[index]);
+      stride /= radix;
+      int[] codes = new int[combinationCount];
+      boolean[] nulls = new boolean[combinationCount];
+      for (int row = 0; row < combinationCount; row++) {
+        codes[row] = row / stride % radix;
+        nulls[row] = codes[row] == radix - 1;
+      }
+      domain[index] = new TextVector(codes, nulls, ((TextVector) keys[index]).dictionary());
+    }
+    return domain;
   }
 }

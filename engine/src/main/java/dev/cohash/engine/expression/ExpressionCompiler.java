@@ -17,7 +17,7 @@ public final class ExpressionCompiler {
 
   public static Projection compileProjection(
       List<? extends Expression> expressions, List<Variable> layout) {
-    NodeFactory factory = new NodeFactory(layout, /* usesLookups= */ true);
+    NodeFactory factory = new NodeFactory(layout);
     Node[] roots = new Node[expressions.size()];
     for (int index = 0; index < roots.length; index++) {
       roots[index] = factory.getNode(CallRewriter.rewriteExpression(expressions.get(index)));

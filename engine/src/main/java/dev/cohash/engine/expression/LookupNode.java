@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates a function of one key once per possible key, and then answers rows from that table. A
- * table is built only after as many rows as it has entries have been seen, so the function is
+ * Evaluates a function of few keys once per possible value, and then answers rows from that table.
+ * A table is built only after as many rows as it has entries have been seen, so the function is
  * evaluated at most twice as often as without tables.
  */
 abstract class LookupNode extends Node {
@@ -22,52 +22,49 @@ abstract class LookupNode extends Node {
 
   final Buffers indexBuffers = new Buffers();
 
-  private final Node key;
+  private final List<Node> keys;
   private final Expression function;
-  private final Variable parameter;
+  private final List<Variable> parameters;
   private @Nullable Node directNode;
 
-  /** {@code function} has no variable but {@code parameter}, which stands for {@code key}. */
-  LookupNode(Node key, Expression function, Variable parameter) {
-    super(key.cursor);
-    this.key = key;
+  /** {@code function} has no variables but {@code parameters}, which stand for {@code keys}. */
+  LookupNode(List<Node> keys, Expression function, List<Variable> parameters) {
+    super(keys.getFirst().cursor);
+    this.keys = keys;
     this.function = function;
-    this.parameter = parameter;
+    this.parameters = parameters;
   }
 
-  /** Returns the results for {@code keys} from a table, or null if none is worth building yet. */
-  abstract @Nullable Vector lookUpKeys(Vector keys, int rowCount);
+  /** Returns the results from a table, or null if none is worth building yet. */
+  abstract @Nullable Vector lookUpKeys(Vector[] keyValues, int rowCount);
 
   @Override
   final Vector computeVector(int rowCount) {
-    Vector keys = evaluateOperand(key);
-    Vector result = lookUpKeys(keys, rowCount);
+    Vector[] keyValues = new Vector[keys.size()];
+    for (int index = 0; index < keyValues.length; index++) {
+      keyValues[index] = evaluateOperand(keys.get(index));
+    }
+    Vector result = lookUpKeys(keyValues, rowCount);
     if (result != null) {
       return result;
     }
     if (directNode == null) {
-      directNode = compileFunction();
+      directNode = compileFunction(keys.size() - 1);
     }
-    directNode.cursor.bindRows(_ -> keys, rowCount);
+    directNode.cursor.bindRows(index -> keyValues[index], rowCount);
     return evaluateOperand(directNode);
   }
 
-  /** Evaluates the function for {@code domain}: {@code keyCount} keys followed by a NULL. */
-  final Table buildTable(Vector domain, int keyCount) {
-    Node node = compileFunction();
-    node.cursor.bindRows(_ -> domain, keyCount + 1);
+  /** Evaluates the function for {@code domain}: {@code keyCount} rows, then one of NULLs. */
+  final Table buildTable(Vector[] domain, int keyCount) {
+    Node node = compileFunction(0);
+    node.cursor.bindRows(index -> domain[index], keyCount + 1);
     Vector results = node.evaluateRows();
     boolean hasNullResults = false;
     for (int index = 0; index < keyCount; index++) {
       hasNullResults |= results.isNull(index);
     }
     return new Table(results, keyCount, hasNullResults, node.getErrors());
-  }
-
-  static boolean[] createDomainNulls(int keyCount) {
-    boolean[] nulls = new boolean[keyCount + 1];
-    nulls[keyCount] = true;
-    return nulls;
   }
 
   /** Reads {@code table} at {@code keyIndexes}, which are arbitrary where the key is NULL. */
@@ -85,12 +82,13 @@ abstract class LookupNode extends Node {
       recordError(rowIndex, errors[indexes[rowIndex]]);
     }
     boolean mayBeNull =
-        table.hasNullResults || (nulls != null && table.results.isNull(table.keyCount));
+        table.hasNullResults
+            || ((nulls != null || keys.size() > 1) && table.results.isNull(table.keyCount));
     return GatherKernels.gatherRows(
         table.results, mayBeNull ? table.results.nulls() : null, indexes, rowCount, buffers);
   }
 
-  private Node compileFunction() {
-    return new NodeFactory(List.of(parameter), /* usesLookups= */ false).getNode(function);
+  private Node compileFunction(int maxKeyCount) {
+    return new NodeFactory(parameters, maxKeyCount).getNode(function);
   }
 }

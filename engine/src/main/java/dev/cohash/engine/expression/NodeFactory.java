@@ -11,7 +11,6 @@ import dev.cohash.common.type.TypeKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates one node for each distinct subexpression that {@link CallRewriter} has produced. */
@@ -19,12 +18,16 @@ final class NodeFactory {
   private final BatchCursor cursor = new BatchCursor();
   private final Map<Expression, Node> nodes = new HashMap<>();
   private final List<Variable> layout;
-  private final boolean usesLookups;
+  private final int maxKeyCount;
 
-  /** {@code usesLookups} is false within a lookup, whose function is evaluated directly. */
-  NodeFactory(List<Variable> layout, boolean usesLookups) {
+  NodeFactory(List<Variable> layout) {
+    this(layout, Integer.MAX_VALUE);
+  }
+
+  /** The function of a lookup may use only lookups with fewer keys, at most {@code maxKeyCount}. */
+  NodeFactory(List<Variable> layout, int maxKeyCount) {
     this.layout = layout;
-    this.usesLookups = usesLookups;
+    this.maxKeyCount = maxKeyCount;
   }
 
   BatchCursor getCursor() {
@@ -73,13 +76,16 @@ final class NodeFactory {
   }
 
   private Node createCallNode(Call call) {
-    if (usesLookups && call.function() != ScalarFunction.IS_NULL) {
-      Set<Variable> variables = Expressions.getVariables(call);
-      if (variables.size() == 1 && variables.iterator().next().type().kind().isText()) {
-        return createLookup(call, variables.iterator().next());
+    if (maxKeyCount > 0 && call.function() != ScalarFunction.IS_NULL) {
+      List<Variable> variables = List.copyOf(Expressions.getVariables(call));
+      if (!variables.isEmpty()
+          && variables.size() <= maxKeyCount
+          && variables.stream().allMatch(variable -> variable.type().kind().isText())) {
+        return new DictionaryLookupNode(
+            variables.stream().map(this::getNode).toList(), call, variables);
       }
     }
-    Expression key = usesLookups ? findLookupKey(call) : null;
+    Expression key = maxKeyCount > 0 ? findLookupKey(call) : null;
     LongRange range = LongRange.findRange(call);
     if (range != null) {
       return new RangeNode(this, range, createUnmergedNode(call));
@@ -119,7 +125,7 @@ final class NodeFactory {
     Expression function =
         Expressions.transformBottomUp(call, operand -> operand.equals(key) ? parameter : operand);
     return key.type().kind().isText()
-        ? new DictionaryLookupNode(getNode(key), function, parameter)
+        ? new DictionaryLookupNode(List.of(getNode(key)), function, List.of(parameter))
         : new RangeLookupNode(getNode(key), function, parameter);
   }
 }

@@ -3,6 +3,7 @@ package dev.cohash.engine.expression;
 import static com.google.common.math.LongMath.saturatedAdd;
 import static com.google.common.math.LongMath.saturatedSubtract;
 
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.format.TypeLimits;
@@ -10,6 +11,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A lookup by a long-encoded key of a narrow range, such as a date. */
@@ -33,13 +35,13 @@ final class RangeLookupNode extends LookupNode {
   private long entryBudget;
 
   RangeLookupNode(Node key, Expression function, Variable parameter) {
-    super(key, function, parameter);
+    super(List.of(key), function, List.of(parameter));
     keyType = parameter.type();
   }
 
   @Override
-  @Nullable Vector lookUpKeys(Vector keys, int rowCount) {
-    if (!(keys instanceof LongVector longs)) {
+  @Nullable Vector lookUpKeys(Vector[] keys, int rowCount) {
+    if (!(keys[0] instanceof LongVector longs)) {
       return null;
     }
     entryBudget += rowCount;
@@ -93,9 +95,9 @@ final class RangeLookupNode extends LookupNode {
     entryBudget -= keyCount;
     long[] domain = new long[keyCount + 1];
     Arrays.setAll(domain, index -> tableMin + index);
-    table =
-        buildTable(
-            new LongVector(domain, createDomainNulls(keyCount), tableMin, tableMax), keyCount);
+    boolean[] nulls = new boolean[keyCount + 1];
+    nulls[keyCount] = true;
+    table = buildTable(new Vector[] {new LongVector(domain, nulls, tableMin, tableMax)}, keyCount);
     return table;
   }
 }

@@ -43,7 +43,7 @@ class ExpressionCompilerTest {
       Random random = new Random(seed);
       RandomExpressions generator = new RandomExpressions(random);
       Expression expression = generator.createExpression(generator.chooseType(), 1 + seed % 4);
-      NodeFactory factory = new NodeFactory(LAYOUT, /* usesLookups= */ true);
+      NodeFactory factory = new NodeFactory(LAYOUT);
       Node root = factory.getNode(CallRewriter.rewriteExpression(expression));
       RowPredicate predicate = ExpressionCompiler.compilePredicate(expression, LAYOUT);
       Map<Integer, Vector> columns = new HashMap<>();
