@@ -2,11 +2,16 @@ package dev.cohash.engine.decimal;
 
 import static dev.cohash.engine.decimal.SplitDecimals.LIMB_DIGITS;
 import static dev.cohash.engine.decimal.SplitDecimals.POWERS_OF_TEN;
+import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.scalar.NumericMath;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
 import org.jspecify.annotations.Nullable;
@@ -32,73 +37,84 @@ public final class SplitLogarithm {
 
   private SplitLogarithm() {}
 
-  /** Returns the logarithm of a positive {@code value}, or null if it is declined. */
-  public static @Nullable BigDecimal findLogarithm(BigDecimal value, int resultScale) {
-    BigInteger unscaled = value.unscaledValue();
-    int lowBitCount = 53;
-    if (unscaled.bitLength() > 2 * lowBitCount
-        || resultScale > 2 * LIMB_DIGITS
-        || value.scale() < 0) {
-      return null;
-    }
-    DD exact =
-        DD.ofSum(
-            Math.scalb((double) unscaled.shiftRight(lowBitCount).longValue(), lowBitCount),
-            (double) (unscaled.longValue() & ((1L << lowBitCount) - 1)));
-    SplitDecimals result = new SplitDecimals();
-    result.reserveRows(1);
-    return roundRow(computeScaled(exact, value.scale()), resultScale, result, 0)
-        ? result.boxRow(0)
-        : null;
-  }
-
   /**
-   * Writes the logarithms of unscaled values to {@code results}; returns false if one is not
-   * positive or does not fit.
+   * Writes the logarithms of the numerics in {@code input} to {@code results}, and returns false if
+   * one does not fit. A row that is NULL or not positive gets 0; the latter is reported.
    */
   public static boolean computeRows(
-      LongVector input, int scale, int rowCount, SplitDecimals results) {
-    if (scale > LIMB_DIGITS) {
-      return false;
-    }
+      Vector input, DataType type, int rowCount, SplitDecimals results, IntConsumer domainErrors) {
     results.reserveRows(rowCount);
     for (int row = 0; row < rowCount; row++) {
-      long value = input.values()[row];
+      results.clearRow(row);
       if (input.isNull(row)) {
-        results.clearRow(row);
-      } else if (value <= 0 || !computeRow(value, scale, results, row)) {
+        continue;
+      }
+      DD unscaled;
+      int scale = type.scale();
+      if (input instanceof LongVector longs) {
+        unscaled = DD.of(longs.values()[row]);
+      } else {
+        BigDecimal value = (BigDecimal) requireNonNull(input.getValue(type, row));
+        unscaled = convertInteger(value.unscaledValue());
+        scale = value.scale();
+      }
+      if (unscaled.hi() <= 0) {
+        domainErrors.accept(row);
+      } else if (!unscaled.isFinite() || scale > 2 * LIMB_DIGITS) {
+        return false;
+      } else if (!roundUsualRow(computeScaled(unscaled, scale), scale, results, row)
+          && !computeUnusualRow(
+              (BigDecimal) requireNonNull(input.getValue(type, row)), results, row)) {
         return false;
       }
     }
     return true;
   }
 
-  private static boolean computeRow(long value, int scale, SplitDecimals results, int row) {
-    DD logarithm = computeScaled(DD.of(value), scale);
-    // In this range PostgreSQL's scale needs no estimate of the result's magnitude.
-    boolean hasUsualScale = Math.abs(logarithm.hi()) > 0.11 && Math.abs(logarithm.hi()) < 9.9;
-    int resultScale =
-        hasUsualScale
-            ? NumericMath.MIN_SIGNIFICANT_DIGITS
-            : NumericMath.chooseLogarithmScale(BigDecimal.valueOf(value, scale));
-    if (resultScale > 2 * LIMB_DIGITS) {
+  /** Returns the logarithm of a positive {@code value}, or null if it is declined. */
+  public static @Nullable BigDecimal findLogarithm(BigDecimal value, int resultScale) {
+    DD unscaled = convertInteger(value.unscaledValue());
+    SplitDecimals result = new SplitDecimals();
+    result.reserveRows(1);
+    return unscaled.isFinite()
+            && roundRow(computeScaled(unscaled, value.scale()), resultScale, result, 0)
+        ? result.boxRow(0)
+        : null;
+  }
+
+  /** Returns NaN if {@code value} has too many bits. */
+  private static DD convertInteger(BigInteger value) {
+    int lowBitCount = 53;
+    return value.bitLength() > 2 * lowBitCount
+        ? DD.of(Double.NaN)
+        : DD.ofSum(
+            Math.scalb((double) value.shiftRight(lowBitCount).longValue(), lowBitCount),
+            (double) (value.longValue() & ((1L << lowBitCount) - 1)));
+  }
+
+  /** In this range, PostgreSQL's scale needs no estimate of the magnitude of the result. */
+  private static boolean roundUsualRow(
+      DD logarithm, int inputScale, SplitDecimals results, int row) {
+    return Math.abs(logarithm.hi()) > 0.11
+        && Math.abs(logarithm.hi()) < 9.9
+        && roundRow(
+            logarithm, Math.max(NumericMath.MIN_SIGNIFICANT_DIGITS, inputScale), results, row);
+  }
+
+  private static boolean computeUnusualRow(BigDecimal value, SplitDecimals results, int row) {
+    BigDecimal logarithm = NumericMath.computeNaturalLogarithm(value);
+    if (logarithm.scale() > 2 * LIMB_DIGITS) {
       return false;
     }
-    if (roundRow(logarithm, resultScale, results, row)) {
-      return true;
-    }
-    BigInteger[] limbs =
-        NumericMath.computeNaturalLogarithm(BigDecimal.valueOf(value, scale))
-            .movePointRight(2 * LIMB_DIGITS)
-            .toBigIntegerExact()
-            .divideAndRemainder(BigInteger.valueOf(SplitDecimals.BASE));
-    return results.setRow(
-        row, 0, limbs[0].longValueExact(), limbs[1].longValueExact(), resultScale);
+    BigDecimal shifted = logarithm.movePointRight(LIMB_DIGITS);
+    BigDecimal high = shifted.setScale(0, RoundingMode.DOWN);
+    long low = shifted.subtract(high).movePointRight(LIMB_DIGITS).longValueExact();
+    return results.setRow(row, 0, high.longValueExact(), low, logarithm.scale());
   }
 
   /** Returns false if the error of {@code logarithm} leaves its rounding undecided. */
   private static boolean roundRow(DD logarithm, int scale, SplitDecimals results, int row) {
-    if (scale < LIMB_DIGITS) {
+    if (scale < LIMB_DIGITS || scale > 2 * LIMB_DIGITS) {
       return false;
     }
     DD shifted = logarithm.multiply((double) SplitDecimals.BASE);

@@ -84,10 +84,9 @@ final class RangeLookupNode extends LookupNode {
     if (Long.compareUnsigned(span, MAX_KEY_SPAN) > 0 || entryBudget <= span + 2 * margin) {
       return null;
     }
-    tableMin =
-        Math.max(
-            saturatedSubtract(seenMin, margin),
-            Math.min(seenMin, TypeLimits.getMinEncoded(keyType)));
+    // The margin of positive keys stays positive, where ln and division do not fail.
+    long lowest = seenMin > 0 ? 1 : Math.min(seenMin, TypeLimits.getMinEncoded(keyType));
+    tableMin = Math.max(saturatedSubtract(seenMin, margin), lowest);
     tableMax =
         Math.min(
             saturatedAdd(seenMax, margin), Math.max(seenMax, TypeLimits.getMaxEncoded(keyType)));

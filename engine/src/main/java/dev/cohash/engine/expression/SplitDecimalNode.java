@@ -39,7 +39,8 @@ final class SplitDecimalNode extends CallNode {
     List<DataType> types = call.arguments().stream().map(Expression::type).toList();
     boolean readsVariableScale = types.contains(DataType.NUMERIC);
     return switch (call.function()) {
-      case DIVIDE, LN -> call.type().equals(DataType.NUMERIC) && !readsVariableScale;
+      case LN -> call.type().equals(DataType.NUMERIC);
+      case DIVIDE -> call.type().equals(DataType.NUMERIC) && !readsVariableScale;
       case ADD, SUBTRACT, MULTIPLY -> readsVariableScale && call.type().equals(DataType.NUMERIC);
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> readsVariableScale;
       case ROUND ->
@@ -61,9 +62,9 @@ final class SplitDecimalNode extends CallNode {
     Vector first = evaluateArgument(0);
     return switch (call.function()) {
       case LN ->
-          first instanceof LongVector input
-                  && SplitLogarithm.computeRows(input, getScale(0), rowCount, results)
-              ? new ObjectVector(results, input.nulls())
+          SplitLogarithm.computeRows(
+                  first, call.arguments().getFirst().type(), rowCount, results, this::computeRow)
+              ? new ObjectVector(results, first.nulls())
               : null;
       case ROUND, CAST -> convertValues(first, rowCount);
       case DIVIDE -> divideValues(first, evaluateArgument(1), rowCount);

@@ -81,10 +81,16 @@ class SplitDecimalNodeTest {
       Variable value = createVariable(0, random);
       Batch batch = createRows(List.of(value), random, /* isPositive= */ true);
       Expression logarithm = createCall(DataType.NUMERIC, ScalarFunction.LN, value);
+      Expression nested =
+          createCall(
+              DataType.NUMERIC,
+              ScalarFunction.LN,
+              createArithmetic(DIVIDE, value, Expressions.createBigint(7)));
       Projection projection =
-          ExpressionCompiler.compileProjection(List.of(logarithm), List.of(value));
+          ExpressionCompiler.compileProjection(List.of(logarithm, nested), List.of(value));
       projection.bindRows(batch.columns()::get, ROW_COUNT);
       checkColumn(logarithm, projection.evaluateColumn(0), batch);
+      checkColumn(nested, projection.evaluateColumn(1), batch);
       for (int row = 0; row < ROW_COUNT; row++) {
         if (batch.getValue(row, 0) instanceof BigDecimal input) {
           checkLogarithm(input);
