@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the shapes of plans. The system tests check their results. */
 final class PlannerTest {
@@ -57,6 +59,19 @@ final class PlannerTest {
                             Scan customers
                     Scan products
             """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (SELECT max(amount) FROM line_items l WHERE l.order_id = o.order_id) FROM orders o",
+        "SELECT n FROM (SELECT order_id, count(*) n FROM line_items GROUP BY 1) l JOIN orders USING (order_id)",
+        "SELECT n FROM (SELECT order_id, rank() OVER (PARTITION BY order_id ORDER BY amount) n FROM line_items) l JOIN orders USING (order_id)"
+      })
+  void groupsOnlyTheChildrenOfSelectedParents(String sql) {
+    assertThat(formatPlan(sql + " WHERE order_date >= '2024-12-01'").replaceAll("\\s+", " "))
+        .containsPattern(
+            "BY order_id.* Join INNER ON order_id = order_id Scan line_items \\S+( \\S+)? Filter order_date");
   }
 
   @Test

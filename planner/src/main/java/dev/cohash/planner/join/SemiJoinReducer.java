@@ -5,7 +5,9 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.RelationEstimator;
@@ -14,17 +16,26 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Restricts an aggregate that is computed in an earlier round to the keys that its join can use. If
- * a query reads the products of one brand, it needs the average prices of only those products.
+ * Restricts an aggregate or window below a join to the keys that the join can use. If a query reads
+ * the products of one brand, it needs the average prices of only those products; if it reads the
+ * orders of one week, it needs the totals of only their lines.
  */
 public final class SemiJoinReducer {
-  /** A filtered plan over replicated tables, and its output that holds every value of a key. */
-  private record Dimension(PlanNode plan, Variable key) {}
+  /** Keeping a larger share of the rows is not worth a further join. */
+  private static final double MAX_SELECTIVITY = 0.5;
+
+  /**
+   * A filtered plan over replicated tables or over one partitioned table and its parents, and its
+   * output that holds every value of a key.
+   */
+  private record KeySource(PlanNode plan, Variable key) {}
 
   private final PlannerContext context;
+  private final RelationEstimator estimator;
 
   private SemiJoinReducer(PlannerContext context) {
     this.context = context;
+    estimator = new RelationEstimator(context);
   }
 
   public static PlanNode reduceAggregates(PlanNode plan, PlannerContext context) {
@@ -33,22 +44,36 @@ public final class SemiJoinReducer {
       return node;
     }
     SemiJoinReducer reducer = new SemiJoinReducer(context);
+    PlanNode left = join.left();
+    PlanNode right = join.right();
     for (JoinKey key : join.keys()) {
-      Optional<PlanNode> reduced =
-          key.nullsEqual()
-              ? Optional.empty()
-              : reducer
-                  .findDimension(join.left(), key.left())
-                  .flatMap(
-                      dimension -> reducer.restrictAggregate(join.right(), key.right(), dimension));
-      if (reduced.isPresent()) {
-        return join.replaceInputs(List.of(join.left(), reduced.get()));
+      if (key.nullsEqual()) {
+        continue;
+      }
+      Optional<PlanNode> reducedRight = reducer.reduceInput(right, key.right(), left, key.left());
+      if (reducedRight.isPresent()) {
+        return join.replaceInputs(List.of(left, reducedRight.get()));
+      }
+      Optional<PlanNode> reducedLeft =
+          join.type() == JoinType.INNER || join.type() == JoinType.SEMI
+              ? reducer.reduceInput(left, key.left(), right, key.right())
+              : Optional.empty();
+      if (reducedLeft.isPresent()) {
+        return join.replaceInputs(List.of(reducedLeft.get(), right));
       }
     }
     return join;
   }
 
-  private Optional<Dimension> findDimension(PlanNode node, Variable variable) {
+  private Optional<PlanNode> reduceInput(
+      PlanNode input, Variable key, PlanNode other, Variable otherKey) {
+    return Plans.containsMatch(
+            input, node -> node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window)
+        ? findSource(other, otherKey).flatMap(source -> restrictGroups(input, key, source))
+        : Optional.empty();
+  }
+
+  private Optional<KeySource> findSource(PlanNode node, Variable variable) {
     if (!node.getOutputs().contains(variable)) {
       return Optional.empty();
     }
@@ -57,46 +82,85 @@ public final class SemiJoinReducer {
       return Plans.containsMatch(node, PlanNode.Filter.class::isInstance)
               && !Plans.containsMatch(
                   node, item -> item instanceof PlanNode.Limit || item instanceof PlanNode.Window)
-          ? Optional.of(new Dimension(node, variable))
+          ? Optional.of(new KeySource(node, variable))
           : Optional.empty();
+    }
+    if (isSelectiveLookup(node, variable)) {
+      return Optional.of(new KeySource(node, variable));
     }
     if (node instanceof PlanNode.Join join
         && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)) {
-      Optional<Dimension> joined =
+      Optional<KeySource> joined =
           join.keys().stream()
               .filter(key -> key.left().equals(variable))
-              .flatMap(key -> findDimension(join.right(), key.right()).stream())
+              .flatMap(key -> findSource(join.right(), key.right()).stream())
               .findFirst();
       if (joined.isPresent()) {
         return joined;
       }
     }
     return node.getInputs().stream()
-        .flatMap(input -> findDimension(input, variable).stream())
+        .flatMap(input -> findSource(input, variable).stream())
         .findFirst();
   }
 
-  private Optional<PlanNode> restrictAggregate(PlanNode node, Variable key, Dimension dimension) {
-    if (node instanceof PlanNode.Filter || node instanceof PlanNode.Project) {
-      return restrictAggregate(node.getInputs().getFirst(), key, dimension)
-          .map(input -> node.replaceInputs(List.of(input)));
-    }
-    RelationEstimator estimator = new RelationEstimator(context);
-    if (!(node instanceof PlanNode.Aggregate aggregate)
-        || !aggregate.keys().contains(key)
-        || !estimator.isLocal(aggregate.input())
-        || estimator.isLocal(aggregate)) {
+  /** Returns whether a child row can find its row of {@code node} by index, and most find none. */
+  private boolean isSelectiveLookup(PlanNode node, Variable key) {
+    return context.getProperties(node).isUnique(List.of(key))
+        && !Plans.containsMatch(
+            node,
+            item ->
+                switch (item) {
+                  case PlanNode.Scan _, PlanNode.Filter _, PlanNode.Project _ -> false;
+                  case PlanNode.Join join -> join.type() != JoinType.INNER;
+                  default -> true;
+                })
+        && estimator.estimateSelectivity(node) <= MAX_SELECTIVITY;
+  }
+
+  /** Returns {@code node} without the groups whose {@code key} is not in {@code source}. */
+  private Optional<PlanNode> restrictGroups(PlanNode node, Variable key, KeySource source) {
+    Optional<PlanNode> input =
+        switch (node) {
+          case PlanNode.Filter filter -> restrictGroups(filter.input(), key, source);
+          case PlanNode.Project project
+              when Rewrites.getDefinitions(project).get(key) instanceof Variable definition ->
+              restrictGroups(project.input(), definition, source);
+          case PlanNode.Aggregate aggregate when aggregate.keys().contains(key) ->
+              joinSource(node, key, source);
+          case PlanNode.Window window when window.partitionBy().contains(key) ->
+              joinSource(node, key, source);
+          default -> Optional.empty();
+        };
+    return input.map(restricted -> node.replaceInputs(List.of(restricted)));
+  }
+
+  /** Returns the input of {@code grouping} joined with a copy of {@code source}, if that pays. */
+  private Optional<PlanNode> joinSource(PlanNode grouping, Variable key, KeySource source) {
+    PlanNode input = grouping.getInputs().getFirst();
+    PlanProperties sourceProperties = context.getProperties(source.plan());
+    boolean isParent = sourceProperties.isPartitioned();
+    boolean pays =
+        estimator.isLocal(input)
+            && (isParent
+                ? estimator.isLocal(grouping)
+                    && Joins.isColocated(
+                        context.getProperties(input),
+                        sourceProperties,
+                        List.of(new JoinKey(key, source.key(), false)))
+                : !estimator.isLocal(grouping));
+    if (!pays) {
       return Optional.empty();
     }
-    PlanCopy copy = new PlanCopy(dimension.plan(), context);
-    PlanNode restricted =
+    PlanCopy copy = new PlanCopy(source.plan(), context);
+    PlanNode joined =
         new PlanNode.Join(
-            JoinType.SEMI,
-            aggregate.input(),
+            isParent ? JoinType.INNER : JoinType.SEMI,
+            input,
             copy.getPlan(),
-            List.of(new JoinKey(key, copy.getVariable(dimension.key()), false)),
+            List.of(new JoinKey(key, copy.getVariable(source.key()), false)),
             Literal.TRUE);
     return Optional.of(
-        aggregate.replaceInputs(List.of(JoinOrderer.orderJoins(restricted, context))));
+        Plans.selectOutputs(JoinOrderer.orderJoins(joined, context), input.getOutputs()));
   }
 }
