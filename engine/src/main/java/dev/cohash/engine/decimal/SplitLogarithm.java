@@ -125,7 +125,7 @@ public final class SplitLogarithm {
         MAX_ERROR * (double) SplitDecimals.BASE * (double) POWERS_OF_TEN[scale - LIMB_DIGITS];
     return Math.abs(rest.hi() - low + rest.lo()) < 0.5 - error - Math.ulp(1.0)
         && results.setRow(
-            row, 0, (long) high, (long) low * POWERS_OF_TEN[2 * LIMB_DIGITS - scale], scale);
+            row, 0, (long) high, ((long) low) * POWERS_OF_TEN[2 * LIMB_DIGITS - scale], scale);
   }
 
   private static DD computeScaled(DD unscaled, int scale) {

@@ -7,11 +7,11 @@ import dev.cohash.engine.column.LongValues;
  * Loops over longs. Booleans are computed from sign bits, because the JIT vectorizes arithmetic but
  * not conditionals.
  */
-final class LongKernels {
+public final class LongKernels {
   private LongKernels() {}
 
   /** Returns 1 if {@code left < right} and 0 otherwise, even if their difference overflows. */
-  static long isLess(long left, long right) {
+  public static long isLess(long left, long right) {
     long difference = left - right;
     return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
   }

@@ -47,8 +47,8 @@ final class SplitDecimalNode extends CallNode {
           readsVariableScale
               && call.type().hasLongEncoding()
               && (types.size() == 1
-                  || call.arguments().getLast() instanceof Literal(_, Long digits)
-                      && digits == call.type().scale());
+                  || (call.arguments().getLast() instanceof Literal(_, Long digits)
+                      && digits == call.type().scale()));
       case CAST ->
           readsVariableScale
               && (call.type().kind() == TypeKind.DOUBLE

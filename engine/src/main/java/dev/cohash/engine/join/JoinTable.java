@@ -29,6 +29,7 @@ public final class JoinTable {
   /** Shorter columns fit the cache as they are. */
   private static final int MIN_NARROWED_ROW_COUNT = 1 << 14;
 
+  private final RangeIndex rangeIndex;
   private final ExecutionLimits limits;
   private final int[] keyColumnIndexes;
   private final boolean hasIntegerKey;
@@ -38,6 +39,7 @@ public final class JoinTable {
 
   private Batch rows;
   private boolean isUnique;
+  private boolean hasRangeIndex;
   private List<Supplier<Optional<NarrowColumn>>> narrowColumns = List.of();
 
   /** While this is not null, it describes all keys, and {@link #keys} is empty. */
@@ -50,6 +52,7 @@ public final class JoinTable {
   private int[] groupsByRow = {};
 
   public JoinTable(PlanNode.Join join, ExecutionLimits limits) {
+    rangeIndex = new RangeIndex(join, limits);
     this.limits = limits;
     List<Variable> layout = join.right().getOutputs();
     List<Variable> keyVariables = join.keys().stream().map(JoinKey::right).toList();
@@ -95,6 +98,8 @@ public final class JoinTable {
     if (!isUnique) {
       sortRowsByGroup();
     }
+    hasRangeIndex =
+        !isUnique && rangeIndex.buildIndex(rows, groupsByRow, keys.getGroupCount(), rowsByPosition);
   }
 
   /** Adds narrow copies of the columns. For a table that is built once and probed for long. */
@@ -137,6 +142,10 @@ public final class JoinTable {
 
   Batch getRows() {
     return rows;
+  }
+
+  @Nullable RangeIndex findRangeIndex() {
+    return hasRangeIndex ? rangeIndex : null;
   }
 
   GroupTable.KeyFinder createFinder() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A hash join of any type, which enumerates the pairs of rows with equal keys. Without keys it is a
- * nested-loop join.
+ * nested-loop join, unless a {@link RangeIndex} applies.
  */
 final class PairJoinOperator implements Operator {
   private enum State {
@@ -32,6 +32,7 @@ final class PairJoinOperator implements Operator {
   private final HashLookup lookup;
   private final JoinTable table;
   private final @Nullable JoinCondition condition;
+  private final RangeIndex.Probe rangeProbe;
   private final ExecutionLimits limits;
   private final GatheredColumns leftColumns;
   private final GatheredColumns rightColumns;
@@ -56,6 +57,7 @@ final class PairJoinOperator implements Operator {
     this.lookup = lookup;
     this.limits = limits;
     type = join.type();
+    rangeProbe = new RangeIndex.Probe(join);
     table = lookup.getTable();
     leftColumnCount = join.left().getOutputs().size();
     condition = JoinCondition.isPresent(join) ? new JoinCondition(join) : null;
@@ -133,6 +135,10 @@ final class PairJoinOperator implements Operator {
       int group = pendingStarts[row];
       pendingStarts[row] = table.getGroupStart(Math.max(group, 0));
       pendingEnds[row] = table.getGroupStart(group + 1);
+    }
+    RangeIndex rangeIndex = table.findRangeIndex();
+    if (rangeIndex != null) {
+      rangeProbe.narrowRanges(rangeIndex, left, leftRowCount, pendingStarts, pendingEnds);
     }
     Arrays.fill(isLeftMatched, 0, leftRowCount, false);
     state = State.HAS_PAIRS;

@@ -1,0 +1,73 @@
+package dev.cohash.engine.join;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.LongValues;
+import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.expression.Projection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A conjunct {@code left >= right} or {@code left <= right} of a join condition, each operand over
+ * one input. Numbers are converted to double precision, so it holds for all pairs that the original
+ * conjunct, strict or not, accepts.
+ */
+record RangeCondition(Expression left, Expression right) {
+  /** Returns the first conjunct in which the right input gives a lower bound, or else an upper. */
+  static @Nullable RangeCondition findCondition(PlanNode.Join join, boolean isLowerBound) {
+    for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+      if (conjunct instanceof Call call) {
+        List<Expression> ascending =
+            switch (call.function()) {
+              case LESS, LESS_OR_EQUAL -> call.arguments();
+              case GREATER, GREATER_OR_EQUAL -> call.arguments().reversed();
+              default -> List.of();
+            };
+        List<Expression> operands = isLowerBound ? ascending.reversed() : ascending;
+        if (!operands.isEmpty()
+            && isOrderedOperand(operands.getFirst(), join.left())
+            && isOrderedOperand(operands.getLast(), join.right())) {
+          return new RangeCondition(
+              convertOperand(operands.getFirst()), convertOperand(operands.getLast()));
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Evaluates {@code operand} as longs in its order; returns null if a row fails. */
+  static @Nullable LongVector evaluateCodes(
+      Projection operand, ColumnSource rows, int rowCount, long[] buffer) {
+    operand.bindRows(rows, rowCount);
+    try {
+      Vector values = operand.evaluateColumn(0);
+      return values instanceof DoubleVector doubles
+          ? LongValues.encodeDoubles(doubles, rowCount, buffer)
+          : (LongVector) values;
+    } catch (SqlException _) {
+      // The join condition raises the error if a pair of rows needs the operand.
+      return null;
+    }
+  }
+
+  private static boolean isOrderedOperand(Expression operand, PlanNode input) {
+    TypeKind kind = operand.type().kind();
+    return (kind.isNumber() || kind.isTemporal())
+        && input.getOutputs().containsAll(Expressions.getVariables(operand));
+  }
+
+  private static Expression convertOperand(Expression operand) {
+    return operand.type().kind().isNumber()
+        ? Expressions.createCast(operand, DataType.DOUBLE)
+        : operand;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.cohash.engine.join;
+
+import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
+
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.expression.ExpressionCompiler;
+import dev.cohash.engine.expression.LongKernels;
+import dev.cohash.engine.expression.Projection;
+import dev.cohash.engine.kernel.Kernels;
+import dev.cohash.engine.sort.RowSorter;
+import dev.cohash.engine.sort.SortColumn;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the right rows of each key by the lower bound that they give a left value, so that a
+ * binary search finds the few rows whose range may hold it, such as its price band or promotion.
+ * The join condition still tests those pairs. Once built, any thread may read it.
+ */
+final class RangeIndex {
+  /** Testing fewer pairs for each left row is faster than a search. */
+  private static final int MIN_ROWS_PER_GROUP = 8;
+
+  private final PlanNode.Join join;
+  private final ExecutionLimits limits;
+  private final RowSorter sorter;
+  private long[] groups = {};
+
+  /** By position: the lower bound, and the greatest upper bound of the group so far. */
+  private long[] lows = {};
+
+  private long[] maxHighs = {};
+
+  RangeIndex(PlanNode.Join join, ExecutionLimits limits) {
+    this.join = join;
+    this.limits = limits;
+    sorter = new RowSorter(limits);
+  }
+
+  /**
+   * Orders {@code rowsByPosition} by group and then by lower bound. Returns false, and does not, if
+   * the join has no range condition or few rows share a key.
+   */
+  boolean buildIndex(Batch rows, int[] groupsByRow, int groupCount, int[] rowsByPosition) {
+    int rowCount = rows.rowCount();
+    if (rowCount / MIN_ROWS_PER_GROUP < groupCount) {
+      return false;
+    }
+    LongVector rowLows = evaluateBounds(/* isLowerBound= */ true, rows);
+    LongVector rowHighs = evaluateBounds(/* isLowerBound= */ false, rows);
+    if (rowLows == null && rowHighs == null) {
+      return false;
+    }
+    groups = limits.growArray(groups, rowCount);
+    lows = limits.growArray(lows, rowCount);
+    maxHighs = limits.growArray(maxHighs, rowCount);
+    Kernels.getCurrent().widenInts(groupsByRow, 0, rowCount, groups);
+    int[] order =
+        sorter.sortRows(
+            List.of(
+                SortColumn.createAscending(new LongVector(groups, null)),
+                SortColumn.createAscending(Objects.requireNonNullElse(rowLows, rowHighs))),
+            rowCount);
+    for (int position = 0; position < rowCount; position++) {
+      int row = order[position];
+      rowsByPosition[position] = row;
+      lows[position] = getBound(rowLows, row, Long.MIN_VALUE);
+      long high = getBound(rowHighs, row, Long.MAX_VALUE);
+      boolean startsGroup = position == 0 || groups[order[position - 1]] != groups[row];
+      maxHighs[position] = startsGroup ? high : Math.max(high, maxHighs[position - 1]);
+    }
+    return true;
+  }
+
+  /** An absent condition accepts every value, and a NULL bound, at the opposite end, none. */
+  private static long getBound(@Nullable LongVector bounds, int row, long unbounded) {
+    return bounds == null ? unbounded : bounds.isNull(row) ? ~unbounded : bounds.values()[row];
+  }
+
+  private @Nullable LongVector evaluateBounds(boolean isLowerBound, Batch rows) {
+    RangeCondition condition = RangeCondition.findCondition(join, isLowerBound);
+    return condition == null
+        ? null
+        : RangeCondition.evaluateCodes(
+            ExpressionCompiler.compileProjection(
+                List.of(condition.right()), join.right().getOutputs()),
+            rows.columns()::get,
+            rows.rowCount(),
+            new long[rows.rowCount()]);
+  }
+
+  /** Narrows the candidates of left rows on one thread. */
+  static final class Probe {
+    private final @Nullable Projection aboveLow;
+    private final @Nullable Projection belowHigh;
+    private final long[] codes = new long[CHUNK_SIZE];
+
+    Probe(PlanNode.Join join) {
+      aboveLow = compileOperand(join, /* isLowerBound= */ true);
+      belowHigh = compileOperand(join, /* isLowerBound= */ false);
+    }
+
+    private static @Nullable Projection compileOperand(PlanNode.Join join, boolean isLowerBound) {
+      RangeCondition condition = RangeCondition.findCondition(join, isLowerBound);
+      return condition == null
+          ? null
+          : ExpressionCompiler.compileProjection(
+              List.of(condition.left()), join.left().getOutputs());
+    }
+
+    /**
+     * Shrinks each row's positions {@code [starts[row], ends[row])}, which are those of a group.
+     */
+    void narrowRanges(RangeIndex index, ColumnSource left, int rowCount, int[] starts, int[] ends) {
+      LongVector values =
+          aboveLow == null ? null : RangeCondition.evaluateCodes(aboveLow, left, rowCount, codes);
+      for (int row = 0; values != null && row < rowCount; row++) {
+        ends[row] = findFirstAbove(index.lows, starts[row], ends[row], values.values()[row]);
+      }
+      values =
+          belowHigh == null ? null : RangeCondition.evaluateCodes(belowHigh, left, rowCount, codes);
+      for (int row = 0; values != null && row < rowCount; row++) {
+        // Each step adds a candidate, which costs more to test than to find.
+        int start = ends[row];
+        while (start > starts[row] && index.maxHighs[start - 1] >= values.values()[row]) {
+          start--;
+        }
+        starts[row] = start;
+      }
+    }
+
+    /** A binary search without branches on the data, which no predictor could follow. */
+    private static int findFirstAbove(long[] sorted, int start, int end, long value) {
+      int first = start;
+      for (int count = end - start; count > 0; count >>= 1) {
+        int half = count >> 1;
+        first += (count - half) & ((int) LongKernels.isLess(value, sorted[first + half]) - 1);
+      }
+      return first;
+    }
+  }
+}
