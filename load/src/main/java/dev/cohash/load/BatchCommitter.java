@@ -80,6 +80,7 @@ final class BatchCommitter {
         Optional<CommittedBatch> committed =
             identity == null ? Optional.empty() : context.metadata().findBatch(identity.batchId());
         if (identity != null && committed.isPresent()) {
+          context.metadata().publishVersion(committed.get().loadVersion());
           return reportRepeat(
               committed.get().loadVersion(),
               committed.get().contentDigest().equals(identity.contentDigest()));

@@ -3,6 +3,7 @@ package dev.cohash.metadata;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.raft.RatisConsensus;
 import dev.cohash.metadata.repair.CommitSubmitter;
@@ -11,6 +12,7 @@ import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
 import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.repair.VersionPublisher;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.MetadataState;
@@ -49,6 +51,7 @@ public final class MetadataService implements AutoCloseable {
   private final RatisConsensus consensus;
   private final NodeSynchronizer synchronizer;
   private final OpenBatches openBatches;
+  private final VersionPublisher publisher;
   private volatile boolean isClosed;
 
   private MetadataService(MetadataConfig config, Transport transport) {
@@ -56,6 +59,7 @@ public final class MetadataService implements AutoCloseable {
     eventLoop = transport.getEventLoop();
     consensus = new RatisConsensus(config, transport, store);
     synchronizer = new NodeSynchronizer(consensus, transport);
+    publisher = new VersionPublisher(consensus, synchronizer, eventLoop);
     openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
     createCluster(
@@ -80,6 +84,41 @@ public final class MetadataService implements AutoCloseable {
     MetadataState state = store.getState();
     state.checkPlaced();
     return new StateRead(state.toClusterState(), isLinearizable, state.countIncompletePartitions());
+  }
+
+  /**
+   * Like {@link #readState}, at the load version that queries read: it omits the batches that the
+   * replicas are still applying, none of which is acknowledged.
+   */
+  public StateRead readVisibleState(Duration timeout) {
+    long startNanos = eventLoop.getTimeNanos();
+    boolean isLinearizable = confirmState(timeout);
+    MetadataState state = store.getState();
+    state.checkPlaced();
+    Manifest manifest =
+        state.visibleVersion() == null
+            ? state.manifest()
+            : store.findManifest(state.getVisibleVersion()).orElse(null);
+    if (manifest == null) {
+      // No coordinator may serve an earlier version after this one has served the latest.
+      manifest = state.manifest();
+      Duration remaining = timeout.minusNanos(eventLoop.getTimeNanos() - startNanos);
+      isLinearizable =
+          isLinearizable
+              && Futures.awaitResult(
+                  consensus
+                      .submitCommand(new Command.PublishVersion(state.getLoadVersion()), remaining)
+                      .handle((_, failure) -> failure == null));
+    }
+    return new StateRead(
+        new ClusterState(state.catalog(), manifest, state.placement(), state.membership().nodes()),
+        isLinearizable,
+        state.countIncompletePartitions());
+  }
+
+  /** Returns once queries see {@code loadVersion}, which has committed. Else fails with 08007. */
+  public void publishVersion(long loadVersion) {
+    Futures.awaitResult(publisher.publishVersion(loadVersion));
   }
 
   /** Returns the last known state without blocking. Its placement may be unassigned. */
@@ -146,7 +185,8 @@ public final class MetadataService implements AutoCloseable {
    * was aborted or one of its tables was dropped.
    */
   public CommitResult commitBatch(BatchCommit commit) {
-    CommitSubmitter submitter = new CommitSubmitter(consensus, synchronizer, openBatches);
+    CommitSubmitter submitter =
+        new CommitSubmitter(publisher, openBatches, CommitSubmitter.MIN_WITHHELD_ROW_COUNT);
     return Futures.awaitResult(submitter.commitBatch(commit, WRITE_TIMEOUT));
   }
 

@@ -65,12 +65,13 @@ final class QueryRunner {
         Math.min(settings.getDeadline().toNanos() / QUORUM_WAIT_DIVISOR, MAX_QUORUM_WAIT.toNanos());
     return services
         .metadata()
-        .readState(Duration.ofNanos(Math.max(0, receiptNanos + budgetNanos - System.nanoTime())));
+        .readVisibleState(
+            Duration.ofNanos(Math.max(0, receiptNanos + budgetNanos - System.nanoTime())));
   }
 
   /** Reads the latest state for a statement that the deadline does not limit. */
   StateRead readStateForWrite() {
-    return services.metadata().readState(MAX_QUORUM_WAIT);
+    return services.metadata().readVisibleState(MAX_QUORUM_WAIT);
   }
 
   /** Answers an analyst's query. */

@@ -10,49 +10,86 @@ import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 
-/** Commits a staged batch through the log, and publishes it to the nodes. Thread-safe. */
+/**
+ * Commits a staged batch through the log, and has the nodes apply it. Thread-safe.
+ *
+ * @param minWithheldRowCount a batch that costs a node as much as this many rows is withheld from
+ *     queries until it is applied
+ */
 public record CommitSubmitter(
-    Consensus consensus, NodeSynchronizer synchronizer, OpenBatches openBatches) {
+    VersionPublisher publisher, OpenBatches openBatches, long minWithheldRowCount) {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration MIN_APPLY_TIMEOUT = Duration.ofMillis(1_500);
-  private static final long MIN_APPLIED_ROWS_PER_MILLISECOND = 100;
+  private static final Duration APPLY_TIMEOUT = Duration.ofMillis(2_500);
+
+  /** A node applies this many rows in about 50 ms, which a query should not wait for. */
+  public static final long MIN_WITHHELD_ROW_COUNT = 100_000;
+
+  /** Searching this many stored rows for parents and replaced rows costs as much as adding one. */
+  private static final long STORED_ROWS_PER_ADDED_ROW = 100;
+
+  public Consensus consensus() {
+    return publisher.consensus();
+  }
 
   /** {@code entryTimeout} applies to each of the commit's log entries. */
   public CompletableFuture<CommitResult> commitBatch(BatchCommit commit, Duration entryTimeout) {
+    boolean isWithheld =
+        estimateNodeWork(commit, consensus().getLocalState()) >= minWithheldRowCount;
     CompletableFuture<CommandResult> decision =
         CompletableFuture.completedFuture(CommandResult.APPLIED);
-    for (Command command : CommitCodec.encodeCommit(commit)) {
-      decision = decision.thenCompose(_ -> consensus.submitCommand(command, entryTimeout));
+    for (Command command : CommitCodec.encodeCommit(commit, isWithheld)) {
+      decision = decision.thenCompose(_ -> consensus().submitCommand(command, entryTimeout));
     }
-    List<Integer> partitionIndexes =
-        commit.deltas().stream().map(PartitionDelta::partitionIndex).toList();
     return decision.thenCompose(
         decided -> {
           CommitResult result = ((CommandResult.CommitDecided) decided).result();
-          if (result instanceof CommitResult.Conflict
-              || result instanceof CommitResult.CopiesLost) {
-            return CompletableFuture.completedFuture(result);
-          }
-          openBatches.releaseClaim(commit.stagingId());
-          // The batch is durable whether or not this succeeds; nodes that miss it are polled.
-          return consensus
-              .readLatestState(READ_TIMEOUT)
-              .thenCompose(
-                  state ->
-                      synchronizer.publishCommit(
-                          state, partitionIndexes, computeApplyTimeout(commit, state)))
-              .handle((_, _) -> result);
+          return switch (result) {
+            case CommitResult.Conflict _, CommitResult.CopiesLost _ ->
+                CompletableFuture.completedFuture(result);
+            case CommitResult.Committed(long loadVersion) ->
+                finishCommit(commit, loadVersion).thenApply(_ -> result);
+            case CommitResult.Duplicate(long loadVersion) ->
+                finishCommit(commit, loadVersion).thenApply(_ -> result);
+            case CommitResult.DigestMismatch(long loadVersion) ->
+                finishCommit(commit, loadVersion).thenApply(_ -> result);
+          };
         });
   }
 
-  /** Lets a large batch be applied before its loader sends more, and a small one wait little. */
-  private static Duration computeApplyTimeout(BatchCommit commit, MetadataState state) {
-    long rowCount =
-        commit.deltas().stream().mapToLong(delta -> Math.abs(delta.statistics().countRows())).sum();
-    long nodeRowCount =
-        rowCount * state.placement().replicationFactor() / state.membership().nodes().size();
-    return MIN_APPLY_TIMEOUT.plusMillis(nodeRowCount / MIN_APPLIED_ROWS_PER_MILLISECOND);
+  private CompletableFuture<Void> finishCommit(BatchCommit commit, long loadVersion) {
+    openBatches.releaseClaim(commit.stagingId());
+    List<Integer> partitionIndexes =
+        commit.deltas().stream().map(PartitionDelta::partitionIndex).toList();
+    return consensus()
+        .readLatestState(READ_TIMEOUT)
+        .exceptionally(_ -> consensus().getLocalState())
+        .thenCompose(
+            state ->
+                state.getVisibleVersion() < loadVersion
+                    ? publisher.publishVersion(loadVersion)
+                    // The batch is visible whether or not this succeeds; nodes that miss it are
+                    // polled.
+                    : publisher
+                        .synchronizer()
+                        .announceCommit(state, partitionIndexes, APPLY_TIMEOUT)
+                        .handle((_, _) -> null));
+  }
+
+  /** Returns about how many added rows would keep the busiest node as long as {@code commit}. */
+  private static long estimateNodeWork(BatchCommit commit, MetadataState state) {
+    LongSummaryStatistics work =
+        commit.deltas().stream()
+            .mapToLong(
+                delta ->
+                    Math.abs(delta.statistics().countRows())
+                        + state.manifest().getEntry(delta.partitionIndex()).statistics().countRows()
+                            / STORED_ROWS_PER_ADDED_ROW)
+            .summaryStatistics();
+    return Math.max(
+        work.getMax(),
+        work.getSum() * state.placement().replicationFactor() / state.membership().nodes().size());
   }
 }

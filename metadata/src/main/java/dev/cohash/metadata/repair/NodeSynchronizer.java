@@ -21,9 +21,11 @@ import dev.cohash.rpc.replication.SyncRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +83,10 @@ public final class NodeSynchronizer {
 
   /**
    * Tells every node of the latest commit. Completes once each changed partition has a replica that
-   * applied it, or has none that can, so that the next query does not wait for it.
+   * applied it, or has none that did so within {@code timeout}. The result tells whether one of the
+   * latter has a replica that serves the visible version and is still applying.
    */
-  public CompletableFuture<Void> publishCommit(
+  CompletableFuture<Boolean> announceCommit(
       MetadataState state, Collection<Integer> changedPartitionIndexes, Duration timeout) {
     Collection<Integer> partitionIndexes =
         changedPartitionIndexes.contains(REPLICATED_PARTITION_INDEX)
@@ -97,7 +100,9 @@ public final class NodeSynchronizer {
         awaitedReplicaCounts.merge(partitionIndex, 1, Integer::sum);
       }
     }
-    CompletableFuture<Void> published = new CompletableFuture<>();
+    Set<Integer> servedIndexes = new HashSet<>();
+    Set<Integer> currentIndexes = new HashSet<>();
+    CompletableFuture<Boolean> announced = new CompletableFuture<>();
     for (var sync : syncNodes(state.membership().nodes().values(), state, timeout).entrySet()) {
       sync.getValue()
           .whenComplete(
@@ -105,15 +110,22 @@ public final class NodeSynchronizer {
                 for (int partitionIndex : partitionsByNode.get(sync.getKey())) {
                   boolean isCurrent =
                       failure == null && report.canServe(partitionIndex, state.getLoadVersion());
+                  if (isCurrent) {
+                    currentIndexes.add(partitionIndex);
+                  } else if (failure == null
+                      && !report.hasWriteFailure()
+                      && report.canServe(partitionIndex, state.getVisibleVersion())) {
+                    servedIndexes.add(partitionIndex);
+                  }
                   awaitedReplicaCounts.computeIfPresent(
                       partitionIndex, (_, count) -> isCurrent || count == 1 ? null : count - 1);
                 }
                 if (awaitedReplicaCounts.isEmpty()) {
-                  published.complete(null);
+                  announced.complete(!currentIndexes.containsAll(servedIndexes));
                 }
               });
     }
-    return published;
+    return announced;
   }
 
   /** Returns the reports by node id. {@code timeout} starts when a node's request is sent. */

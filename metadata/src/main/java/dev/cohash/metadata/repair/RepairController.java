@@ -51,6 +51,7 @@ public final class RepairController {
   private final Duration gracePeriod;
   private final Map<Integer, NodeReport> lastReports = new HashMap<>();
   private final OutageTracker outages = new OutageTracker();
+  private CompletableFuture<?> publication = CompletableFuture.completedFuture(null);
   private long polledRevision = -1;
   private long lastPollNanos;
 
@@ -74,6 +75,11 @@ public final class RepairController {
   private void runTick() {
     MetadataState state = consensus.getLocalState();
     CompletableFuture<?> round = CompletableFuture.completedFuture(null);
+    if (consensus.isLeader() && state.visibleVersion() != null && publication.isDone()) {
+      publication =
+          new VersionPublisher(consensus, synchronizer, eventLoop)
+              .publishVersion(state.getLoadVersion());
+    }
     if (!consensus.isLeader() || !synchronizer.isLogTrusted()) {
       outages.resetOutages();
     } else if (isPollDue(state)) {

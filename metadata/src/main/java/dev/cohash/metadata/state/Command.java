@@ -39,8 +39,16 @@ public sealed interface Command {
   record UploadChunk(long stagingId, long payloadHash, int chunkIndex, byte[] bytes)
       implements Command {}
 
-  /** Commits the batch whose encoding ends with {@code lastChunk}. */
-  record CommitBatch(UploadChunk lastChunk) implements Command {}
+  /**
+   * Commits the batch whose encoding ends with {@code lastChunk}.
+   *
+   * @param isWithheld whether queries see it only after {@link PublishVersion}; null in entries
+   *     that predate this
+   */
+  record CommitBatch(UploadChunk lastChunk, @Nullable Boolean isWithheld) implements Command {}
+
+  /** Lets queries read {@code loadVersion}, unless they already read a later one. */
+  record PublishVersion(long loadVersion) implements Command {}
 
   /** Releases the staged copies of each partition's deltas up to a load version. */
   record ReleaseDeltas(Map<Integer, Long> loadVersions) implements Command {}

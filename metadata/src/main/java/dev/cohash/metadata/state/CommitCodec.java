@@ -37,7 +37,7 @@ public final class CommitCodec {
   private CommitCodec() {}
 
   /** Returns the commands to submit, in order. */
-  public static List<Command> encodeCommit(BatchCommit commit) {
+  public static List<Command> encodeCommit(BatchCommit commit, boolean isWithheld) {
     List<FlatDelta> deltas = new ArrayList<>();
     for (PartitionDelta delta : commit.deltas()) {
       FlatStatistics statistics = StatisticsCodec.flattenStatistics(delta.statistics());
@@ -69,7 +69,7 @@ public final class CommitCodec {
               payloadHash,
               commands.size(),
               Arrays.copyOfRange(bytes, offset, end));
-      commands.add(end == bytes.length ? new Command.CommitBatch(chunk) : chunk);
+      commands.add(end == bytes.length ? new Command.CommitBatch(chunk, isWithheld) : chunk);
     }
     return commands;
   }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings its cluster id is 0 until the cluster is created
  * @param lastTableId the highest table id ever assigned
  * @param losses by partition index, the latest; null in a snapshot from before they existed
+ * @param visibleVersion the load version that queries read while later ones are withheld, or null
  * @param rollback the evidence that this log lacks acknowledged commands, or null
  */
 public record MetadataState(
@@ -34,6 +35,7 @@ public record MetadataState(
     Membership membership,
     Staging staging,
     Map<Integer, PartitionLoss> losses,
+    @Nullable Long visibleVersion,
     Command.@Nullable RecordRollback rollback) {
 
   public MetadataState {
@@ -46,6 +48,11 @@ public record MetadataState(
 
   public long getLoadVersion() {
     return manifest.loadVersion();
+  }
+
+  /** Returns the load version that queries read. It includes every acknowledged batch. */
+  public long getVisibleVersion() {
+    return visibleVersion == null ? getLoadVersion() : visibleVersion;
   }
 
   public MetadataVersion getVersion() {
@@ -103,6 +110,7 @@ public record MetadataState(
         membership,
         staging,
         losses,
+        visibleVersion,
         rollback);
   }
 }

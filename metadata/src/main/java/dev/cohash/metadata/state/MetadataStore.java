@@ -1,5 +1,6 @@
 package dev.cohash.metadata.state;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -43,6 +44,7 @@ public final class MetadataStore {
           Membership.EMPTY,
           Staging.EMPTY,
           Map.of(),
+          null,
           null);
 
   private final RecentManifests recentManifests = new RecentManifests();
@@ -59,12 +61,18 @@ public final class MetadataStore {
     return recentManifests.getManifest(loadVersion);
   }
 
+  public Optional<Manifest> findManifest(long loadVersion) {
+    return recentManifests.findManifest(loadVersion);
+  }
+
   public synchronized Optional<CommittedBatch> findBatch(String batchId) {
     return history.findBatch(batchId);
   }
 
   public synchronized Map<String, CommittedBatch> listRecentBatches(int maxCount) {
-    return history.listRecentBatches(maxCount);
+    long visibleVersion = state.getVisibleVersion();
+    return Maps.filterValues(
+        history.listRecentBatches(maxCount), batch -> batch.loadVersion() <= visibleVersion);
   }
 
   /** Returns ranges that cover each primary key that a batch has written to a table. */
@@ -111,6 +119,7 @@ public final class MetadataStore {
       case Command.ReleaseDeltas release -> editor.releaseDeltas(release.loadVersions());
       case Command.RefreshFamilies refresh -> editor.refreshFamilies(refresh);
       case Command.AcceptLosses accept -> editor.acceptLosses(accept);
+      case Command.PublishVersion(long loadVersion) -> editor.publishVersion(loadVersion);
       case Command.AbortBatch(long stagingId) -> closeBatch(stagingId, editor);
       case UploadChunk chunk -> {
         if (isOpen(chunk.stagingId())) {
@@ -130,10 +139,10 @@ public final class MetadataStore {
                 ? decideDiscard(discard, editor)
                 : getOutcome(discard.stagingId()));
       }
-      case Command.CommitBatch(UploadChunk lastChunk) -> {
+      case Command.CommitBatch(UploadChunk lastChunk, Boolean isWithheld) -> {
         CommitResult result =
             isOpen(lastChunk.stagingId())
-                ? decideCommit(lastChunk, editor)
+                ? decideCommit(lastChunk, Boolean.TRUE.equals(isWithheld), editor)
                 : getOutcome(lastChunk.stagingId());
         return new CommandResult.CommitDecided(result);
       }
@@ -152,7 +161,7 @@ public final class MetadataStore {
     return new CommandResult.Applied(notices);
   }
 
-  private CommitResult decideCommit(UploadChunk lastChunk, StateEditor editor) {
+  private CommitResult decideCommit(UploadChunk lastChunk, boolean isWithheld, StateEditor editor) {
     state.checkNoRollback();
     BatchCommit commit = CommitCodec.decodeCommit(lastChunk, history.joinChunks(lastChunk));
     CommitResult result = findDuplicate(commit.identity()).orElse(null);
@@ -165,6 +174,7 @@ public final class MetadataStore {
         return new CommitResult.CopiesLost();
       }
       result = new CommitResult.Committed(editor.appendBatch(commit));
+      editor.withholdVersion(isWithheld);
     }
     closeBatch(commit.stagingId(), editor);
     history.recordOutcome(commit, result, state.catalog());

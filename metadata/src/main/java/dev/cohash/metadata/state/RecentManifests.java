@@ -5,6 +5,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The manifests of the latest load versions, within a heap budget. Snapshots omit them. */
@@ -43,6 +44,10 @@ final class RecentManifests {
         || (manifests.size() > 2 && countColumns() > MAX_COLUMN_COUNT)) {
       manifests.pollFirstEntry();
     }
+  }
+
+  synchronized Optional<Manifest> findManifest(long loadVersion) {
+    return Optional.ofNullable(manifests.get(loadVersion)).map(RetainedManifest::manifest);
   }
 
   synchronized Manifest getManifest(long loadVersion) {

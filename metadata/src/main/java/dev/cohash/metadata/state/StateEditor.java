@@ -44,6 +44,9 @@ final class StateEditor {
   /** Every node may stage the replicated tables; recording this many is enough to find a copy. */
   private static final int MAX_HOLDER_COUNT = 8;
 
+  /** Half of the versions that nodes and coordinators keep readable. */
+  private static final int MAX_WITHHELD_VERSION_COUNT = 32;
+
   private final MetadataState original;
   private Command.CreateCluster settings;
   private Catalog catalog;
@@ -55,6 +58,7 @@ final class StateEditor {
   private Membership membership;
   private Staging staging;
   private Map<Integer, PartitionLoss> losses;
+  private @Nullable Long visibleVersion;
   private Command.@Nullable RecordRollback rollback;
 
   StateEditor(MetadataState state) {
@@ -69,6 +73,7 @@ final class StateEditor {
     membership = state.membership();
     staging = state.staging();
     losses = state.losses();
+    visibleVersion = state.visibleVersion();
     rollback = state.rollback();
   }
 
@@ -92,6 +97,7 @@ final class StateEditor {
         membership,
         staging,
         losses,
+        visibleVersion,
         rollback);
   }
 
@@ -267,6 +273,22 @@ final class StateEditor {
   }
 
   /**
+   * Hides the version that was just appended, if {@code isWithheld} or an earlier one is hidden.
+   */
+  void withholdVersion(boolean isWithheld) {
+    if (isWithheld && visibleVersion == null) {
+      visibleVersion = manifest.loadVersion() - 1;
+    }
+    publishVersion(manifest.loadVersion() - MAX_WITHHELD_VERSION_COUNT);
+  }
+
+  void publishVersion(long loadVersion) {
+    if (visibleVersion != null && loadVersion > visibleVersion) {
+      visibleVersion = loadVersion < manifest.loadVersion() ? loadVersion : null;
+    }
+  }
+
+  /**
    * Returns partitions to their surviving content, for the {@link #appendBatch} of {@code deltas}.
    */
   void revertPartitions(List<PartitionDelta> deltas, Map<Integer, PartitionEntry> survivors) {
@@ -274,6 +296,7 @@ final class StateEditor {
     List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
     Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
     Map<Integer, Long> refreshedSizes = new TreeMap<>(familyRefresh.refreshedSizes());
+    visibleVersion = null;
     losses = new HashMap<>(losses);
     for (PartitionDelta delta : deltas) {
       int index = delta.partitionIndex();

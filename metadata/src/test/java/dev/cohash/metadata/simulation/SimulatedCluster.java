@@ -11,6 +11,7 @@ import dev.cohash.metadata.repair.CommitSubmitter;
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
+import dev.cohash.metadata.repair.VersionPublisher;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.node.replication.ReplicationContext;
@@ -64,6 +65,12 @@ final class SimulatedCluster {
   /** Several coordinators, or none, may believe that they lead. */
   int leaderMask = 1;
 
+  /** The coordinators that, from their next start, withhold every batch as if it were large. */
+  int withholdingMask;
+
+  /** Added to each disk operation of the nodes. */
+  Duration diskDelay = Duration.ZERO;
+
   SimulatedCluster(long seed, Settings settings) {
     this.settings = settings;
     simulation = new Simulation(seed);
@@ -107,7 +114,12 @@ final class SimulatedCluster {
     OpenBatches openBatches = new OpenBatches(consensus, transport, coordinatorAddresses);
     coordinators.put(
         index,
-        new Coordinator(transport, new CommitSubmitter(consensus, synchronizer, openBatches)));
+        new Coordinator(
+            transport,
+            new CommitSubmitter(
+                new VersionPublisher(consensus, synchronizer, transport.getEventLoop()),
+                openBatches,
+                (withholdingMask >> index & 1) != 0 ? 0 : CommitSubmitter.MIN_WITHHELD_ROW_COUNT)));
   }
 
   /** Starts a node, which first crashes if it is running. Its port may have been another node's. */
@@ -123,7 +135,8 @@ final class SimulatedCluster {
     SimulatedTransport transport = simulation.startProcess(address);
     nodes.put(nodeId, transport);
     MemoryReplicaStorage disk = disks.computeIfAbsent(nodeId, _ -> new MemoryReplicaStorage());
-    Executor diskExecutor = task -> transport.scheduleTask(Duration.ofNanos(drawDiskNanos()), task);
+    Executor diskExecutor =
+        task -> transport.scheduleTask(diskDelay.plusNanos(drawDiskNanos()), task);
     ReplicationService.start(
         new ReplicationContext(
             nodeId, transport, disk, diskExecutor, new SplittableRandom(random.nextLong())),
@@ -151,7 +164,8 @@ final class SimulatedCluster {
   /** Returns whether every partition is where it should be, and nothing else is on any disk. */
   boolean isConverged() {
     MetadataState state = getState();
-    if (!state.staging().openStagingIds().isEmpty()
+    if (state.visibleVersion() != null
+        || !state.staging().openStagingIds().isEmpty()
         || !state.staging().pendingDeltas().isEmpty()
         || state.placement().partitions().stream().anyMatch(PartitionPlacement::isMoving)
         || !state.membership().getActiveNodeIds().equals(state.membership().nodes().keySet())) {

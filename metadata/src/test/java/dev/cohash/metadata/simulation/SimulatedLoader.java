@@ -262,6 +262,7 @@ final class SimulatedLoader {
 
   private void acknowledgeBatch(Batch batch, long loadVersion) {
     cluster.checker.checkAcknowledgement(batch.batchId(), loadVersion);
+    assertThat(cluster.getState().getVisibleVersion()).isGreaterThanOrEqualTo(loadVersion);
     acknowledgedCount++;
   }
 

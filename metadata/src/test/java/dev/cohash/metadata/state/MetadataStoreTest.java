@@ -269,7 +269,8 @@ class MetadataStoreTest {
             .toList();
     List<Command> commands =
         CommitCodec.encodeCommit(
-            new BatchCommit(beginBatch(), null, 1, List.of(), deltas, getRevision(), Map.of()));
+            new BatchCommit(beginBatch(), null, 1, List.of(), deltas, getRevision(), Map.of()),
+            false);
     assertThat(commands).hasSize(2);
     applyCommand(commands.getFirst());
     Path file = directory.resolve("snapshot");
@@ -356,7 +357,7 @@ class MetadataStoreTest {
 
   private CommitResult commitBatch(BatchCommit commit) {
     List<CommandResult> results =
-        CommitCodec.encodeCommit(commit).stream().map(this::applyCommand).toList();
+        CommitCodec.encodeCommit(commit, false).stream().map(this::applyCommand).toList();
     return ((CommandResult.CommitDecided) results.getLast()).result();
   }
 
