@@ -1,21 +1,18 @@
 package dev.cohash.storage;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.segment.RunWriter.ColumnSource;
-import java.math.BigDecimal;
+import dev.cohash.storage.segment.TableLayout;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The keys of some rows as 128-bit values. A key of one or two integer or temporal columns is its
@@ -28,14 +25,11 @@ final class KeyBlock {
   private long[] lows = {};
   private long[] leadingValues = {};
   private boolean[] nulls = {};
+  private Vector[] vectors = {};
+  private int offset;
 
   KeyBlock(List<DataType> types) {
     this.types = types;
-  }
-
-  /** Returns whether equal values of any two such types have equal long encodings. */
-  static boolean isPlainLong(DataType type) {
-    return type.hasLongEncoding() && type.kind() != TypeKind.NUMERIC;
   }
 
   /** Encodes rows {@code [start, start + count)} of {@code columns} at indexes from 0. */
@@ -47,22 +41,22 @@ final class KeyBlock {
       nulls = new boolean[count];
     }
     Arrays.fill(nulls, 0, count, false);
-    Vector[] vectors = new Vector[columns.size()];
-    int offset = columns.getFirst().getOffset(start);
+    vectors = new Vector[columns.size()];
+    offset = columns.getFirst().getOffset(start);
     boolean isExact = vectors.length <= 2;
     for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
       vectors[columnIndex] = columns.get(columnIndex).readRows(start, count);
-      isExact &= isPlainLong(types.get(columnIndex));
+      isExact &= TableLayout.isPlainLong(types.get(columnIndex));
       boolean[] columnNulls = vectors[columnIndex].nulls();
       for (int index = 0; columnNulls != null && index < count; index++) {
         nulls[index] |= columnNulls[offset + index];
       }
     }
-    if (isPlainLong(types.getFirst())) {
+    if (TableLayout.isPlainLong(types.getFirst())) {
       System.arraycopy(((LongVector) vectors[0]).values(), offset, leadingValues, 0, count);
     }
     if (!isExact) {
-      hashKeys(vectors, offset, count);
+      digestKeys(count);
       return;
     }
     System.arraycopy(leadingValues, 0, highs, 0, count);
@@ -84,40 +78,55 @@ final class KeyBlock {
     return lows[index];
   }
 
-  /** Returns the first column of a key if its type {@link #isPlainLong}, otherwise 0. */
+  /** Returns the first column of a key if its type {@link TableLayout#isPlainLong}, otherwise 0. */
   long getLeadingValue(int index) {
     return leadingValues[index];
   }
 
-  private void hashKeys(Vector[] vectors, int offset, int count) {
+  /** Returns the {@link KeyHasher#hashValue} of one column of a key that has no NULL. */
+  long hashValue(int columnIndex, int index) {
+    return KeyHasher.hashValue(types.get(columnIndex), vectors[columnIndex], offset + index);
+  }
+
+  private void digestKeys(int count) {
+    MessageDigest digest = createDigest();
+    ByteBuffer word = ByteBuffer.allocate(Long.BYTES);
     for (int index = 0; index < count; index++) {
       if (!nulls[index]) {
-        Hasher hasher = Hashing.sha256().newHasher();
         for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
-          hashValue(hasher, types.get(columnIndex), vectors[columnIndex], offset + index);
+          digestValue(digest, word, columnIndex, index);
         }
-        ByteBuffer digest = ByteBuffer.wrap(hasher.hash().asBytes());
-        highs[index] = digest.getLong();
-        lows[index] = digest.getLong();
+        ByteBuffer bytes = ByteBuffer.wrap(digest.digest());
+        highs[index] = bytes.getLong();
+        lows[index] = bytes.getLong();
       }
     }
   }
 
-  private static void hashValue(Hasher hasher, DataType type, Vector vector, int rowIndex) {
-    if (vector instanceof TextVector text) {
+  private void digestValue(MessageDigest digest, ByteBuffer word, int columnIndex, int index) {
+    DataType type = types.get(columnIndex);
+    if (vectors[columnIndex] instanceof TextVector text) {
       TextDictionary dictionary = text.dictionary();
-      int start = dictionary.getStart(text.codes()[rowIndex]);
-      int length = dictionary.getEnd(text.codes()[rowIndex]) - start;
-      hasher.putInt(length).putBytes(dictionary.getBytes(), start, length);
-    } else if (vector instanceof DoubleVector doubles) {
-      // Adding 0 turns -0 into 0, and doubleToLongBits makes every NaN equal.
-      hasher.putLong(Double.doubleToLongBits(doubles.values()[rowIndex] + 0.0));
-    } else if (isPlainLong(type)) {
-      hasher.putLong(((LongVector) vector).values()[rowIndex]);
+      int start = dictionary.getStart(text.codes()[offset + index]);
+      int length = dictionary.getEnd(text.codes()[offset + index]) - start;
+      digest.update(word.putLong(0, length).array());
+      digest.update(dictionary.getBytes(), start, length);
+    } else if (type.kind() == TypeKind.NUMERIC) {
+      byte[] digits = KeyHasher.formatDecimal(type, vectors[columnIndex], offset + index);
+      digest.update(word.putLong(0, digits.length).array());
+      digest.update(digits);
     } else {
-      BigDecimal decimal = (BigDecimal) Objects.requireNonNull(vector.getValue(type, rowIndex));
-      String digits = decimal.stripTrailingZeros().toString();
-      hasher.putInt(digits.length()).putString(digits, StandardCharsets.US_ASCII);
+      // The hash of any other value is the value itself.
+      digest.update(word.putLong(0, hashValue(columnIndex, index)).array());
+    }
+  }
+
+  /** Guava's hashers clone a digest for each key, which costs more than computing it. */
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JVM has SHA-256", e);
     }
   }
 }

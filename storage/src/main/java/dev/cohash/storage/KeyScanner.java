@@ -11,7 +11,8 @@ import java.util.List;
 
 /**
  * Finds the rows whose key is in a {@link KeySet}. A coarse bitmap over the first key column
- * rejects whole blocks by their bounds, and most other rows before their key is hashed.
+ * rejects whole blocks by their bounds, and most other rows before their key is compared. Where
+ * that column is no integer, a {@link HashSearch} finds the rows to compare.
  */
 final class KeyScanner {
   interface MatchConsumer {
@@ -21,6 +22,7 @@ final class KeyScanner {
   private static final int BUCKETS_PER_KEY = 16;
 
   private final KeySet keys;
+  private final HashSearch hashSearch;
   private final BitSet buckets = new BitSet();
   private final long min;
   private final long max;
@@ -29,6 +31,7 @@ final class KeyScanner {
   /** Requires that {@code keys} no longer changes. */
   KeyScanner(KeySet keys) {
     this.keys = keys;
+    this.hashSearch = new HashSearch(keys);
     long[] values = keys.getLeadingValues();
     long minValue = Long.MAX_VALUE;
     long maxValue = Long.MIN_VALUE;
@@ -52,36 +55,65 @@ final class KeyScanner {
       return;
     }
     TableLayout layout = table.readLayout();
-    int[] ordinals = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
-    List<ColumnSource> columns = new ArrayList<>();
-    for (int columnIndex : keyColumns) {
-      ColumnReader reader = new ColumnReader(columnIndex, layout.types().get(columnIndex));
-      columns.add((_, count) -> reader.gatherRows(table, ordinals, count));
+    KeyComparison comparison = new KeyComparison(table, layout, keyColumns, consumer);
+    if (HashSearch.isPreferred(layout, keyColumns)) {
+      hashSearch.findCandidates(table, keyColumns, comparison::addCandidate);
+      comparison.compareCandidates();
+      return;
     }
     int leadingColumn = keyColumns.getFirst();
     ColumnReader leadingReader = new ColumnReader(leadingColumn, layout.types().get(leadingColumn));
-    boolean hasLeadingValues = KeyBlock.isPlainLong(layout.types().get(leadingColumn));
-    KeyBlock block = new KeyBlock(layout.getTypes(keyColumns));
-    long remainingCount =
+    long maxMatchCount =
         keyColumns.equals(layout.primaryKey()) ? keys.getKeyCount() : Long.MAX_VALUE;
     // Recent rows are referenced most, and the scan ends when every unique key is found.
-    for (int end = table.getOrdinalCount(); end > 0 && remainingCount > 0; ) {
+    for (int end = table.getOrdinalCount(); end > 0 && comparison.matchCount < maxMatchCount; ) {
       int start = table.getBlockStart(end - 1);
-      int count =
-          hasLeadingValues
-              ? selectCandidates(table, leadingReader, start, end - start, ordinals)
-              : table.selectLiveRows(start, end - start, ordinals);
-      if (count > 0) {
-        block.encodeKeys(columns, 0, count);
+      comparison.candidateCount =
+          selectCandidates(table, leadingReader, start, end - start, comparison.candidates);
+      comparison.compareCandidates();
+      end = start;
+    }
+  }
+
+  /** Compares the whole keys of candidate rows, a block at a time. */
+  private final class KeyComparison {
+    private final int[] candidates;
+    private final List<ColumnSource> columns = new ArrayList<>();
+    private final KeyBlock block;
+    private final MatchConsumer consumer;
+    private int candidateCount;
+    private long matchCount;
+
+    KeyComparison(
+        TableSnapshot table, TableLayout layout, List<Integer> keyColumns, MatchConsumer consumer) {
+      this.consumer = consumer;
+      candidates = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
+      block = new KeyBlock(layout.getTypes(keyColumns));
+      for (int columnIndex : keyColumns) {
+        ColumnReader reader = new ColumnReader(columnIndex, layout.types().get(columnIndex));
+        columns.add((_, count) -> reader.gatherRows(table, candidates, count));
       }
-      for (int index = 0; index < count; index++) {
+    }
+
+    void addCandidate(int ordinal) {
+      candidates[candidateCount++] = ordinal;
+      if (candidateCount == candidates.length) {
+        compareCandidates();
+      }
+    }
+
+    void compareCandidates() {
+      if (candidateCount > 0) {
+        block.encodeKeys(columns, 0, candidateCount);
+      }
+      for (int index = 0; index < candidateCount; index++) {
         int keyId = keys.findKey(block, index);
         if (keyId >= 0) {
-          consumer.acceptMatch(keyId, ordinals[index]);
-          remainingCount--;
+          consumer.acceptMatch(keyId, candidates[index]);
+          matchCount++;
         }
       }
-      end = start;
+      candidateCount = 0;
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.cohash.storage.TableSnapshot.BLOCK_ROW_COUNT;
 
 import dev.cohash.common.type.DataType;
 import dev.cohash.storage.segment.RunWriter.ColumnSource;
+import dev.cohash.storage.segment.TableLayout;
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,6 +18,9 @@ final class KeySet {
   private long[] lows = new long[8];
   private long[] leadingValues = new long[8];
 
+  /** By column and id; no columns if the key consists of plain longs. */
+  private final long[][] valueHashes;
+
   /** An open-addressing table of each id plus one, at most half full. */
   private int[] slots = new int[16];
 
@@ -24,6 +28,8 @@ final class KeySet {
 
   KeySet(List<DataType> types) {
     this.block = new KeyBlock(types);
+    this.valueHashes =
+        new long[types.stream().allMatch(TableLayout::isPlainLong) ? 0 : types.size()][8];
   }
 
   int getKeyCount() {
@@ -33,6 +39,15 @@ final class KeySet {
   /** Returns the array of each key's {@link KeyBlock#getLeadingValue}, by id. */
   long[] getLeadingValues() {
     return leadingValues;
+  }
+
+  /** Returns the hashes of some columns of the keys, which must not all be plain longs. */
+  SortedHashes hashColumns(List<Integer> positions) {
+    long[] hashes = new long[keyCount];
+    for (int position : positions) {
+      Arrays.setAll(hashes, id -> KeyHasher.extendHash(hashes[id], valueHashes[position][id]));
+    }
+    return new SortedHashes(hashes);
   }
 
   /**
@@ -65,6 +80,9 @@ final class KeySet {
       highs[keyCount] = block.getHigh(index);
       lows[keyCount] = block.getLow(index);
       leadingValues[keyCount] = block.getLeadingValue(index);
+      for (int position = 0; position < valueHashes.length; position++) {
+        valueHashes[position][keyCount] = block.hashValue(position, index);
+      }
       slots[slot] = ++keyCount;
     }
     return slots[slot] - 1;
@@ -83,6 +101,7 @@ final class KeySet {
     highs = Arrays.copyOf(highs, 2 * keyCount);
     lows = Arrays.copyOf(lows, 2 * keyCount);
     leadingValues = Arrays.copyOf(leadingValues, 2 * keyCount);
+    Arrays.setAll(valueHashes, position -> Arrays.copyOf(valueHashes[position], 2 * keyCount));
     slots = new int[4 * keyCount];
     for (int id = 0; id < keyCount; id++) {
       slots[findSlot(highs[id], lows[id])] = id + 1;

@@ -1,5 +1,6 @@
 package dev.cohash.storage;
 
+import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.kernel.RowPicker;
 import dev.cohash.storage.segment.TableLayout;
 
@@ -27,6 +28,30 @@ public final class ParentReader {
   /** Returns bounds of the parent ordinals of a range; -1 counts as NULL. */
   public ValueBounds readBounds(TableSnapshot table, int start, int count) {
     return decoder.readBounds(table, start, count);
+  }
+
+  /**
+   * Writes the live rows of a range whose parent is in {@code parents} to {@code ordinals}; returns
+   * their count.
+   */
+  int selectChildren(TableSnapshot table, Bitmap parents, int start, int count, int[] ordinals) {
+    ValueBounds bounds = readBounds(table, start, count);
+    // Searching the bitmap pays only while it reads fewer words than the range has rows.
+    if (bounds.min() > bounds.max()
+        || (bounds.max() - bounds.min() < (long) count * Long.SIZE
+            && parents.findSetBit((int) bounds.min(), (int) bounds.max() + 1) < 0)) {
+      return 0;
+    }
+    int[] parentOrdinals = readRange(table, start, count);
+    int childCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (parentOrdinals[index] >= 0
+          && parents.isSet(parentOrdinals[index])
+          && !table.isDeleted(start + index)) {
+        ordinals[childCount++] = start + index;
+      }
+    }
+    return childCount;
   }
 
   private int[] finishResult(int count) {

@@ -166,26 +166,22 @@ final class RowRemoval {
   /** Marks the live rows whose parent is in {@code parents}, unless excluded. */
   private static void markChildren(
       TableSnapshot table, Bitmap parents, Bitmap excluded, Bitmap marked) {
-    int firstParent = parents.findSetBit(0);
+    if (parents.findSetBit(0) < 0) {
+      return;
+    }
     ParentReader reader = new ParentReader();
-    for (int start = 0;
-        firstParent >= 0 && start < table.getOrdinalCount();
-        start += BLOCK_ROW_COUNT) {
-      int count = Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount() - start);
-      ValueBounds bounds = reader.readBounds(table, start, count);
-      if (bounds.max() < firstParent
-          || parents.findSetBit(Math.max(firstParent, (int) bounds.min()), (int) bounds.max() + 1)
-              < 0) {
-        continue;
-      }
-      int[] parentOrdinals = reader.readRange(table, start, count);
+    int[] children = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
+    for (int start = 0; start < table.getOrdinalCount(); start += BLOCK_ROW_COUNT) {
+      int count =
+          reader.selectChildren(
+              table,
+              parents,
+              start,
+              Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount() - start),
+              children);
       for (int index = 0; index < count; index++) {
-        int ordinal = start + index;
-        if (parentOrdinals[index] >= 0
-            && parents.isSet(parentOrdinals[index])
-            && !table.isDeleted(ordinal)
-            && !excluded.isSet(ordinal)) {
-          marked.setBit(ordinal);
+        if (!excluded.isSet(children[index])) {
+          marked.setBit(children[index]);
         }
       }
     }

@@ -54,10 +54,19 @@ record SegmentSorter(
     }
     RunWriter.SegmentSource columns =
         columnIndex ->
-            columnIndex == TableLayout.PARENT_COLUMN
-                ? openJoinIndex(order)
-                : ColumnSources.gatherColumn(
-                    source, columnIndex, layout.types().get(columnIndex), sortedOrdinals);
+            switch (columnIndex) {
+              case TableLayout.PARENT_COLUMN -> openJoinIndex(order);
+              case TableLayout.KEY_INDEX_COLUMN ->
+                  KeyHashIndex.buildIndex(
+                      layout,
+                      source,
+                      ordinals,
+                      ordinal -> map.getTarget(ordinal) - firstOrdinal,
+                      scratch);
+              default ->
+                  ColumnSources.gatherColumn(
+                      source, columnIndex, layout.types().get(columnIndex), sortedOrdinals);
+            };
     if (bucketStarts == null) {
       run.writeSegment(SegmentKind.STORED, layout, rowCount, columns);
     } else {

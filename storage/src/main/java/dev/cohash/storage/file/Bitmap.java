@@ -10,6 +10,10 @@ public record Bitmap(MemorySegment memory) {
     return new Bitmap(scratch.allocateBytes((long) Math.ceilDiv(bitCount, Long.SIZE) * Long.BYTES));
   }
 
+  public static Bitmap allocateInHeap(int bitCount) {
+    return new Bitmap(MemorySegment.ofArray(new long[Math.ceilDiv(bitCount, Long.SIZE)]));
+  }
+
   public boolean isSet(int index) {
     return (getWord(index >>> 6) >>> index & 1) != 0;
   }

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A segment has one chunk per column, in a {@link ColumnEncoding}, and then the join index if it
- * is stored and has a parent. {@link TableLayout} describes the layout.
+ * is stored and has a parent, and then the key index if it is stored and its layout has one. Format
+ * version 1 has no key indexes. {@link TableLayout} describes the layout.
  */
 public final class RunWriter {
   /** Supplies the rows of one column. */
@@ -50,7 +51,7 @@ public final class RunWriter {
     }
   }
 
-  /** Opens a column, or for {@link TableLayout#PARENT_COLUMN} the join index. */
+  /** Opens a column, {@link TableLayout#PARENT_COLUMN} or {@link TableLayout#KEY_INDEX_COLUMN}. */
   public interface SegmentSource {
     ColumnSource openColumn(int columnIndex);
   }
@@ -104,8 +105,8 @@ public final class RunWriter {
     long offset = output.getPosition() - runStart;
     long[] buffer = new long[Math.min(rowCount, BLOCK_ROW_COUNT)];
     List<Chunk> chunks = new ArrayList<>();
-    boolean hasJoinIndex =
-        (kind == SegmentKind.STORED || kind == SegmentKind.BUCKETED) && layout.hasParent();
+    boolean isStored = kind == SegmentKind.STORED || kind == SegmentKind.BUCKETED;
+    boolean hasJoinIndex = isStored && layout.hasParent();
     for (int columnIndex = 0; columnIndex < layout.types().size(); columnIndex++) {
       int parentColumn = hasJoinIndex ? layout.findOmittedKeySource(columnIndex) : TableLayout.NONE;
       DataType type = layout.types().get(columnIndex);
@@ -114,6 +115,10 @@ public final class RunWriter {
     if (hasJoinIndex) {
       ColumnSource parents = source.openColumn(TableLayout.PARENT_COLUMN);
       chunks.add(writeChunk(DataType.INTEGER, TableLayout.NONE, rowCount, parents, buffer));
+    }
+    if (isStored && layout.hasKeyIndex()) {
+      ColumnSource entries = source.openColumn(TableLayout.KEY_INDEX_COLUMN);
+      chunks.add(writeChunk(DataType.BIGINT, TableLayout.NONE, rowCount, entries, buffer));
     }
     segments.add(new SegmentEntry(kind, layout, rowCount, offset, chunks, bucketStarts));
   }

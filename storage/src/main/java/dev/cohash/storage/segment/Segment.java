@@ -107,7 +107,16 @@ public final class Segment {
     if (columnIndex >= columnCount) {
       return null;
     }
-    int chunkIndex = columnIndex == TableLayout.PARENT_COLUMN ? columnCount : columnIndex;
+    return getColumn(columnIndex == TableLayout.PARENT_COLUMN ? columnCount : columnIndex);
+  }
+
+  /** Returns the verified entries of the key index, if the segment has one. */
+  public @Nullable PackedLongs findKeyIndex() {
+    int chunkIndex = getParentTableId() == TableLayout.NONE ? columnCount : columnCount + 1;
+    return chunkIndex < chunks.length ? getColumn(chunkIndex).values() : null;
+  }
+
+  private StoredColumn getColumn(int chunkIndex) {
     StoredColumn column = chunks[chunkIndex];
     if (column == null) {
       column = openChunk(chunkIndex);

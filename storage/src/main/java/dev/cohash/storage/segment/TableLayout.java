@@ -42,6 +42,9 @@ public record TableLayout(
   /** The column index of the join index. */
   public static final int PARENT_COLUMN = -1;
 
+  /** The column index of the hash index of the primary key. */
+  public static final int KEY_INDEX_COLUMN = -3;
+
   static final int PARENT_TABLE_ID_OFFSET = 4;
   static final int SORT_COLUMN_OFFSET = 8;
   static final int COLUMN_COUNT_OFFSET = 10;
@@ -123,6 +126,21 @@ public record TableLayout(
 
   public boolean hasParent() {
     return parentTableId != NONE;
+  }
+
+  /**
+   * Returns whether stored segments get a hash index of the primary key. Block bounds cannot narrow
+   * a search for text. Grandchildren whose key contains their parent's are found through the
+   * parent.
+   */
+  public boolean hasKeyIndex() {
+    return !getTypes(primaryKey).stream().allMatch(TableLayout::isPlainLong)
+        && !(depth > 1 && primaryKey.containsAll(parentKey));
+  }
+
+  /** Returns whether equal values of any two such types have equal long encodings. */
+  public static boolean isPlainLong(DataType type) {
+    return type.hasLongEncoding() && type.kind() != TypeKind.NUMERIC;
   }
 
   public List<DataType> getTypes(List<Integer> columnIndexes) {
