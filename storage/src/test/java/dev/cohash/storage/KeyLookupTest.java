@@ -51,7 +51,8 @@ class KeyLookupTest {
   @ParameterizedTest
   @ValueSource(longs = {1, Long.MAX_VALUE})
   void findsExactlyTheLiveRowsWithTheKeys(long minBucketedRowCount, @TempDir Path directory) {
-    try (ReplicaStore store = new ReplicaStore(directory, new Disk(), minBucketedRowCount)) {
+    try (ReplicaStore store =
+        new ReplicaStore(directory, new Disk(), new BucketPolicy(minBucketedRowCount))) {
       loadDelta(store, Map.of(CUSTOMERS, createRows(0, 100, id -> List.of("c" + id))), Map.of());
       for (int start = 0; start < ORDER_COUNT; start += ORDER_COUNT / 4) {
         int end = start + ORDER_COUNT / 4;

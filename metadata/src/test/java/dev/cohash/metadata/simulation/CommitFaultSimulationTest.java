@@ -105,7 +105,7 @@ class CommitFaultSimulationTest {
 
   private boolean isFullyReplicated() {
     CompletableFuture<ReplicaCensus> census =
-        cluster.coordinators.get(0).submitter().synchronizer().requestCensus();
+        cluster.coordinators.get(0).submitter().publisher().synchronizer().requestCensus();
     cluster.simulation.runUntil(census::isDone, TIMEOUT);
     return census.join().computeHealth(true).healthyPartitionCount()
             == cluster.settings.partitionCount()
