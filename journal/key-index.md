@@ -35,3 +35,17 @@ A child table keyed by a UUID, two nodes with 3 GB heaps, a machine at a load av
 
 The first batch includes the JIT warm-up. The same change computes the digests with one reused `MessageDigest`; the two were not
 measured apart. A node's files grew from 404 to 491 MB, five seconds after the last batch.
+
+## Joining a few rows to a large replicated table
+
+A join always hashed its whole right input. With 5 million products, joining one line to its name, or a partial upsert of one product,
+which is such a join, took 1.3 to 1.6 s to fail for memory in a 3 GB node.
+
+The planner cannot know how many rows a filter leaves, so the choice is made at run time. `PrimaryKeyLookup` searches the stored
+table, by block bounds or by the key index, and switches to the hash table once the probes have cost about as much as building it
+would. One line now takes 42 to 57 ms once warm, with integer or text keys, and the partial upsert 150 to 190 ms.
+
+The first threshold was one probe for 32 rows. A join of 5 million lines then spent about 2 s on searches before it hashed the table,
+because a search decodes a whole block, and each chunk reads the bounds of all blocks. It is now one for 128, and a chunk counts as 16 probes.
+
+Not done: a filter such as `sku = 'x'` still scans the text column, 200 to 350 ms for 5 million rows.

@@ -30,4 +30,14 @@ Key checks and conflict detection use the latest version as before.
 
 ## Result
 
-RESULTS
+Two nodes, two partitions of 50 million lines and 1.56 million customers each, a shared machine at a load average of 20 to 40. A
+join over one month was sent every 250 ms, from the start of each statement until 6 s after its end. The two builds differed only in
+the threshold, and ran alternately, twice each, on freshly started processes. The times include starting psql.
+
+| Statement | Not withheld: slowest query; answers not exact | Withheld | `COMMIT` returned after: not withheld; withheld |
+|---|---|---|---|
+| Update 5% of the customers | 2.8 s; 3 of 46, and 7 of 47 | 0.2 and 0.5 s; 0 of 105 | 5.5 and 5.8 s; 7.3 and 7.0 s |
+| Update one customer | 0.3 and 0.4 s; none | 0.14 s; none | 0.5 and 0.8 s; 0.8 s |
+| Delete a month, 2.6 million lines | 1.0 and 0.9 s; none | 0.14 s; none | 2.5 s; 2.8 and 2.5 s |
+
+The upsert still rewrites the descendants. That now costs the loader time and the nodes one core for each partition, and no query waits.

@@ -15,6 +15,7 @@ import dev.cohash.engine.join.HashJoinOperator;
 import dev.cohash.engine.join.IndexLookup;
 import dev.cohash.engine.join.JoinTable;
 import dev.cohash.engine.join.LookupJoinOperator;
+import dev.cohash.engine.join.PrimaryKeyLookup;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.ExpandOperator;
 import dev.cohash.engine.operator.FilterOperator;
@@ -216,6 +217,11 @@ final class OperatorCompiler {
         yield pipelines
             .matchIndexJoin(join)
             .map(indexJoin -> compileIndexJoin(indexJoin, input))
+            .or(
+                () ->
+                    shared
+                        .findLookupTarget(join)
+                        .map(target -> compilePrimaryKeyJoin(join, target, input)))
             .orElseGet(() -> compileHashJoin(join, input));
       }
     };
@@ -237,6 +243,16 @@ final class OperatorCompiler {
         left,
         new IndexLookup(
             ordinalColumnIndex, scan, compilePipeline(join.right(), filter, scan), bucket, limits));
+  }
+
+  private Operator compilePrimaryKeyJoin(
+      PlanNode.Join join, PrimaryKeyLookup.Target target, Operator left) {
+    ScanFilter filter = Pipelines.findScan(join.right()).orElseThrow();
+    IndexScan scan = new IndexScan(filter, shared::getReplicatedPartition);
+    IndexLookup storedRows =
+        new IndexLookup(
+            0, scan, compilePipeline(join.right(), filter, scan), new BucketCursor(cursor), limits);
+    return new LookupJoinOperator(join, left, new PrimaryKeyLookup(join, target, storedRows));
   }
 
   private Operator compileHashJoin(PlanNode.Join join, Operator left) {

@@ -137,7 +137,7 @@ final class Pipelines {
       return true;
     }
     if (!shared.readsPartition(join.right())) {
-      return shared.getJoinTable(join).isUnique();
+      return shared.findLookupTarget(join).isPresent() || shared.getJoinTable(join).isUnique();
     }
     List<PlanNode> rightNodes = listNodes(join.right());
     return rightNodes.getLast() instanceof PlanNode.Aggregate aggregate

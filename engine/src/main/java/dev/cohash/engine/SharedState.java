@@ -4,22 +4,30 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.join.JoinTable;
+import dev.cohash.engine.join.PrimaryKeyLookup;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.operator.UnitSequence;
 import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.TableSnapshot;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -33,6 +41,8 @@ final class SharedState {
   private final ExecutionContext context;
   private final ExecutionLimits limits;
   private final Map<PlanNode, Supplier<JoinTable>> joinTables =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+  private final Map<PlanNode, Optional<PrimaryKeyLookup.Target>> lookupTargets =
       Collections.synchronizedMap(new IdentityHashMap<>());
   private final Map<PlanNode, Supplier<Batch>> batches =
       Collections.synchronizedMap(new IdentityHashMap<>());
@@ -83,9 +93,48 @@ final class SharedState {
     return joinTables.computeIfAbsent(join, _ -> Suppliers.memoize(() -> buildTable(join))).get();
   }
 
+  /** Returns a target if {@code join} is on the primary key of a large replicated table. */
+  Optional<PrimaryKeyLookup.Target> findLookupTarget(PlanNode.Join join) {
+    return lookupTargets.computeIfAbsent(
+        join,
+        _ ->
+            Pipelines.findScan(join.right())
+                .flatMap(filter -> createLookupTarget(join, filter.scan())));
+  }
+
   /** Returns the rows of a plan that reads no partition. */
   Batch getRows(PlanNode plan) {
     return batches.computeIfAbsent(plan, _ -> Suppliers.memoize(() -> computeRows(plan))).get();
+  }
+
+  private Optional<PrimaryKeyLookup.Target> createLookupTarget(
+      PlanNode.Join join, PlanNode.Scan scan) {
+    Table table = getTable(scan.tableId());
+    if (!table.isReplicated()
+        || join.type() == JoinType.FULL
+        || join.keys().isEmpty()
+        || join.keys().size() != table.primaryKey().size()
+        || Plans.containsMatch(join.right(), PlanNode.Join.class::isInstance)) {
+      return Optional.empty();
+    }
+    Map<Integer, Variable> leftByColumn = new HashMap<>();
+    for (JoinKey key : join.keys()) {
+      int outputIndex = scan.outputs().indexOf(key.right());
+      if (outputIndex >= 0) {
+        leftByColumn.put(scan.columnIndexes().get(outputIndex), key.left());
+      }
+    }
+    TableSnapshot rows = replicated.getTable(table.id());
+    return rows.getOrdinalCount() >= PrimaryKeyLookup.MIN_TABLE_ROW_COUNT
+            && leftByColumn.keySet().containsAll(table.primaryKey())
+        ? Optional.of(
+            new PrimaryKeyLookup.Target(
+                rows,
+                table.primaryKey(),
+                table.primaryKey().stream().map(leftByColumn::get).toList(),
+                () -> getJoinTable(join),
+                new AtomicLong()))
+        : Optional.empty();
   }
 
   private JoinTable buildTable(PlanNode.Join join) {

@@ -13,10 +13,12 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PartitionAttribute;
 import dev.cohash.common.plan.PlanNode;
@@ -53,6 +55,29 @@ class EngineTest {
         SqlState.PROGRAM_LIMIT_EXCEEDED, () -> Engine.executePlan(sort, List.of(), context));
     assertThat(Engine.executePlan(new PlanNode.Limit(sort, 1, 2L), List.of(), context).toRows())
         .containsExactly(List.of(99_998L), List.of(99_997L));
+  }
+
+  @Test
+  void joinsFewRowsToALargeReplicatedTableWithoutHashingIt(@TempDir Path directory) {
+    Variable productId = new Variable(4, "product_id", DataType.INTEGER);
+    Variable label = new Variable(5, "label", DataType.TEXT);
+    PlanNode join =
+        new PlanNode.Join(
+            JoinType.INNER,
+            createValues(123_456L, -1L, null),
+            new PlanNode.Scan(TestDatabase.PRODUCTS.id(), List.of(0, 1), List.of(productId, label)),
+            List.of(new JoinKey(VALUE, productId, false)),
+            Literal.TRUE);
+    try (TestDatabase database = new TestDatabase(directory)) {
+      database.loadProducts(1_000, 300_000);
+      PreparedFragment prepared =
+          Engine.prepareFragment(
+              Engine.optimizeFragment(new Fragment(join, null, TestDatabase.TABLES, List.of())),
+              database.getSnapshot(REPLICATED_PARTITION_INDEX),
+              ExecutionContext.createSerial(() -> false, 1 << 20));
+      assertThat(prepared.execute(List.of()).toRows())
+          .containsExactly(List.of(123_456L, 123_456L, "123456"));
+    }
   }
 
   @Test

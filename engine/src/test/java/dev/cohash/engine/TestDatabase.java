@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Random retail rows, both in a replica store and as lists for the reference executor. */
@@ -92,6 +93,17 @@ final class TestDatabase implements AutoCloseable {
       products.add(Arrays.asList(productId, createLabel(7), createAmount()));
     }
     loadRows(REPLICATED_PARTITION_INDEX, Map.of(PRODUCTS, products));
+  }
+
+  /** Adds products whose label is their id. */
+  void loadProducts(long firstId, int count) {
+    loadRows(
+        REPLICATED_PARTITION_INDEX,
+        Map.of(
+            PRODUCTS,
+            LongStream.range(firstId, firstId + count)
+                .mapToObj(id -> Arrays.<@Nullable Object>asList(id, Long.toString(id), null))
+                .toList()));
   }
 
   /** Loads a batch whose orders and lines may refer to rows of earlier batches. */
