@@ -184,7 +184,7 @@ PROBES = {
         for sql in [
             "SELECT count(*) FROM {p}sites JOIN {p}readings ON area = level",
             "UPDATE {p}sites SET site_id = 1",
-            "TRUNCATE {p}readings",
+            "TRUNCATE {p}sites",
             "SELECT random()",
             "WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t) SELECT * FROM t",
             "CREATE TABLE {p}other (id integer PRIMARY KEY, n integer CHECK (n > 0))",

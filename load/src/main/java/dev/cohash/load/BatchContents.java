@@ -2,6 +2,7 @@ package dev.cohash.load;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The spooled statements of a batch.
@@ -9,7 +10,10 @@ import java.util.Map;
  * @param readVersions by table id, the earliest version from whose rows its writes were derived
  */
 record BatchContents(
-    List<DeletedKeys.Chunk> deletions, List<SpooledChunk> chunks, Map<Integer, Long> readVersions) {
+    Set<Integer> truncatedTableIds,
+    List<DeletedKeys.Chunk> deletions,
+    List<SpooledChunk> chunks,
+    Map<Integer, Long> readVersions) {
   /** Returns about the size of the rows in the heap. */
   long estimateByteCount() {
     return chunks.stream().mapToLong(SpooledChunk::estimateByteCount).sum();

@@ -3,15 +3,16 @@ package dev.cohash.load;
 import com.google.common.collect.Iterables;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.ClusterState;
-import dev.cohash.metadata.KeyRanges;
 import dev.cohash.metadata.TableWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Assigns each row of a batch to a partition and enforces its keys, against the batch itself and
@@ -48,12 +49,13 @@ final class BatchRouter implements AutoCloseable {
     this.clusterState = clusterState;
     this.contents = contents;
     this.sink = sink;
-    this.state = new RoutingState(context, clusterState);
+    this.state = new RoutingState(context, clusterState, contents.truncatedTableIds());
     this.mover = new RowMover(context, clusterState, state, sink);
   }
 
   /** {@code countsStoredRows} is as in {@link KeySplitter#detectKeys}. */
   Routing routeBatch(boolean countsStoredRows) {
+    state.getCatalog().tables().forEach(this::routeTruncation);
     routeDeletions();
     DeletedKeys deletedKeys = state.getDeletedKeys();
     List<TableWrite> tableWrites = new ArrayList<>();
@@ -68,13 +70,16 @@ final class BatchRouter implements AutoCloseable {
         routeRows(rows, splitter.captureRows(sink));
         copySplitRows(table, splitter);
       }
+      if (deletedKeys.deletesUnlistedKeys(table)) {
+        state.addKeyRanges(table, context.metadata().getWrittenKeys(table.id()));
+      }
       if (rows.getRowCount() > 0
           || deletedKeys.affectsTable(table)
           || splitRows.containsKey(table.id())) {
         tableWrites.add(
             new TableWrite(
                 table.id(),
-                deletedKeys.cascadesTo(table) ? KeyRanges.ALL : state.getKeyRanges(table),
+                state.getKeyRanges(table),
                 deletedKeys.affectsTable(table),
                 contents.readVersions().getOrDefault(table.id(), TableWrite.NO_READ_VERSION)));
       }
@@ -106,6 +111,40 @@ final class BatchRouter implements AutoCloseable {
       splitRows.put(root.id(), rows);
       state.addKeyRanges(root, splitter.getChangedKeys());
       state.extendRouteDigest(splitter.hashChanges());
+    }
+  }
+
+  private void routeTruncation(Table table) {
+    if (!state.getDeletedKeys().isTruncated(table)) {
+      if (table.referencesAny(contents.truncatedTableIds())) {
+        throw LoadContext.createRetryableError(
+            "table \"%s\", which references a truncated table, was created during the load"
+                .formatted(table.name()));
+      }
+      return;
+    }
+    int[] partitions =
+        IntStream.range(
+                PartitionEntry.REPLICATED_PARTITION_INDEX, state.getCatalog().partitionCount())
+            .filter(
+                index ->
+                    clusterState
+                            .manifest()
+                            .getEntry(index)
+                            .statistics()
+                            .getTable(table.id())
+                            .rowCount()
+                        > 0)
+            .toArray();
+    state.extendRouteDigest(RoutingState.hashRoutes(partitions));
+    sink.addRows(
+        table.id(),
+        RowRole.TRUNCATION,
+        new Batch(List.of(), List.of(), partitions.length),
+        partitions);
+    KeySplitter splitter = state.findSplitter(table);
+    if (splitter != null) {
+      splitter.deleteCopies(splitter.getSplitRows().selectColumns(table.primaryKey()), sink);
     }
   }
 

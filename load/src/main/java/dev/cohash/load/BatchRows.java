@@ -11,8 +11,10 @@ import dev.cohash.common.vector.BatchBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,6 +37,7 @@ final class BatchRows {
   private final List<DeletedKeys.Chunk> deletions = new ArrayList<>();
   private final ListMultimap<Integer, SpooledChunk> chunksByTableId =
       MultimapBuilder.treeKeys().arrayListValues().build();
+  private final Set<Integer> truncatedTableIds = new HashSet<>();
   private final Map<Integer, Buffer> buffersByTableId = new HashMap<>();
 
   BatchRows(SpoolFile spool) {
@@ -82,6 +85,16 @@ final class BatchRows {
   void clearRows(Table table) {
     chunksByTableId.removeAll(table.id());
     buffersByTableId.remove(table.id());
+  }
+
+  void truncateTable(Table table) {
+    clearRows(table);
+    deletions.removeIf(chunk -> chunk.table().id() == table.id());
+    truncatedTableIds.add(table.id());
+  }
+
+  Set<Integer> getTruncatedTableIds() {
+    return truncatedTableIds;
   }
 
   List<DeletedKeys.Chunk> getDeletions() {

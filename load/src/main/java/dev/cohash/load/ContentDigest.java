@@ -47,6 +47,11 @@ final class ContentDigest {
     addEmbeddedRows(query.plan().root(), seed);
   }
 
+  void addTruncation(Table table) {
+    addHashes(
+        hashText(table.id() + " TRUNCATE"), hashText("TRUNCATE " + table.id()), trimmed, untrimmed);
+  }
+
   String formatDigest() {
     return trimmed.formatSum();
   }

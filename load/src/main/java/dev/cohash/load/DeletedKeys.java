@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -31,11 +32,13 @@ final class DeletedKeys {
   }
 
   private final Catalog catalog;
+  private final Set<Integer> truncatedTableIds;
   private final ScratchMemory memory;
   private final Map<Integer, KeyFingerprintSet> deletedKeys = new HashMap<>();
   private final Map<Integer, KeyFingerprintSet> movedKeys = new HashMap<>();
 
-  DeletedKeys(Catalog catalog, ScratchMemory memory) {
+  DeletedKeys(Catalog catalog, Set<Integer> truncatedTableIds, ScratchMemory memory) {
+    this.truncatedTableIds = truncatedTableIds;
     this.catalog = catalog;
     this.memory = memory;
   }
@@ -52,15 +55,23 @@ final class DeletedKeys {
 
   /** Returns whether rows of {@code table} may be removed, directly or with an ancestor. */
   boolean affectsTable(Table table) {
-    return listRemovedKeys(table).stream().anyMatch(sets -> !sets.isEmpty());
+    return isTruncated(table) || listRemovedKeys(table).stream().anyMatch(sets -> !sets.isEmpty());
   }
 
-  /** Returns whether rows of {@code table} may be deleted with an ancestor, under unknown keys. */
-  boolean cascadesTo(Table table) {
-    return listLineage(table).stream()
-        .limit(countCascadingLevels(table))
-        .skip(1)
-        .anyMatch(member -> deletedKeys.containsKey(member.id()));
+  /**
+   * Returns whether all stored rows of {@code table} are deleted, so that none need be searched.
+   */
+  boolean isTruncated(Table table) {
+    return truncatedTableIds.contains(table.id());
+  }
+
+  /** Returns whether rows of {@code table} may be deleted whose keys the batch does not list. */
+  boolean deletesUnlistedKeys(Table table) {
+    return isTruncated(table)
+        || listLineage(table).stream()
+            .limit(countCascadingLevels(table))
+            .skip(1)
+            .anyMatch(member -> deletedKeys.containsKey(member.id()));
   }
 
   /** Returns whether a DELETE of {@code table} itself names each of {@code keys}. */

@@ -212,17 +212,22 @@ final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
     Map<Integer, Batch> rows = new HashMap<>();
     Map<Integer, Batch> deletedKeys = new HashMap<>();
     Set<Integer> upsertedTableIds = new HashSet<>();
+    Set<Integer> truncatedTableIds = new HashSet<>();
     tables.forEach(
         (target, batch) -> {
-          (target.role() == RowRole.DELETED_KEY ? deletedKeys : rows).put(target.tableId(), batch);
+          switch (target.role()) {
+            case INSERTED, UPSERTED -> rows.put(target.tableId(), batch);
+            case DELETED_KEY -> deletedKeys.put(target.tableId(), batch);
+            case TRUNCATION -> truncatedTableIds.add(target.tableId());
+          }
           if (target.role() == RowRole.UPSERTED) {
             upsertedTableIds.add(target.tableId());
           }
         });
-    Delta delta = encoder.encodeDelta(rows, upsertedTableIds, deletedKeys);
+    Delta delta = encoder.encodeDelta(rows, upsertedTableIds, deletedKeys, truncatedTableIds);
     return new PartitionDeltas(
         List.of(deltaSpool.appendBytes(ByteBuffer.wrap(delta.bytes()))),
         delta.statistics(),
-        !upsertedTableIds.isEmpty() || !deletedKeys.isEmpty());
+        tables.keySet().stream().anyMatch(target -> target.role() != RowRole.INSERTED));
   }
 }

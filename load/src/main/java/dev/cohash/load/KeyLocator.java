@@ -67,6 +67,9 @@ final class KeyLocator {
     }
     int[] locations = new int[keys.rowCount()];
     Arrays.fill(locations, KeyIndex.ABSENT);
+    if (deletedKeys.isTruncated(table)) {
+      return locations;
+    }
     int[] remainingCount = {locations.length};
     KeySearch search =
         new KeySearch(

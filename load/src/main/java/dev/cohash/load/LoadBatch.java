@@ -140,6 +140,13 @@ public final class LoadBatch implements AutoCloseable {
     rows.addDeletedKeys(table, keys);
   }
 
+  /** Deletes all rows of {@code table}. The caller truncates the tables that reference it too. */
+  public void truncateTable(Table table) {
+    digest.addTruncation(table);
+    rows.truncateTable(table);
+    keyCheck.resetIndexes();
+  }
+
   /** Returns {@code query} as it reads the tables after the writes so far, or fails with 0A000. */
   public QueryPlan applyWrites(QueryPlan query, Catalog catalog) {
     return new QueryPlan(
@@ -166,7 +173,9 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   public boolean isEmpty() {
-    return rows.getDeletions().isEmpty() && rows.countRows() == 0;
+    return rows.getTruncatedTableIds().isEmpty()
+        && rows.getDeletions().isEmpty()
+        && rows.countRows() == 0;
   }
 
   @Override
@@ -189,7 +198,8 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   BatchContents getContents() {
-    return new BatchContents(rows.getDeletions(), rows.flushChunks(), readVersions);
+    return new BatchContents(
+        rows.getTruncatedTableIds(), rows.getDeletions(), rows.flushChunks(), readVersions);
   }
 
   private long appendRows(RowChunk chunk) {

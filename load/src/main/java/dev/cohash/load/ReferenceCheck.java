@@ -24,7 +24,7 @@ record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys delet
   void checkReferences(Table table, Batch keys) {
     for (Table other : state.catalog().tables()) {
       for (ForeignKey foreignKey : other.foreignKeys()) {
-        if (foreignKey.referencedTableId() != table.id()) {
+        if (foreignKey.referencedTableId() != table.id() || deletedKeys.isTruncated(other)) {
           continue;
         }
         ReferenceSearch search =

@@ -43,11 +43,11 @@ final class RoutingState implements AutoCloseable {
   private final Map<Integer, KeyRanges> keyRanges = new HashMap<>();
   private long routeDigest;
 
-  RoutingState(LoadContext context, ClusterState clusterState) {
+  RoutingState(LoadContext context, ClusterState clusterState, Set<Integer> truncatedTableIds) {
     this.context = context;
     this.clusterState = clusterState;
     memory = new ScratchMemory(context.spoolDirectory());
-    deletedKeys = new DeletedKeys(clusterState.catalog(), memory);
+    deletedKeys = new DeletedKeys(clusterState.catalog(), truncatedTableIds, memory);
     locator = new KeyLocator(context, clusterState, deletedKeys);
     for (Table table : clusterState.catalog().tables()) {
       if (SplitKeys.supportsSplitting(table)) {

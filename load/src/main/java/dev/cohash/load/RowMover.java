@@ -56,7 +56,9 @@ final class RowMover implements AutoCloseable {
    */
   List<SpooledChunk> readCarriedRows(Table table, List<SpooledChunk> chunks) {
     ForeignKey parentKey = table.findParentKey().orElse(null);
-    if (parentKey == null || !leavingRowsByTableId.containsKey(parentKey.referencedTableId())) {
+    if (parentKey == null
+        || state.getDeletedKeys().isTruncated(table)
+        || !leavingRowsByTableId.containsKey(parentKey.referencedTableId())) {
       return List.of();
     }
     KeyFingerprintSet replacedKeys = new KeyFingerprintSet(state.getMemory());

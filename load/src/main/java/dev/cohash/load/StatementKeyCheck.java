@@ -128,6 +128,12 @@ final class StatementKeyCheck implements AutoCloseable {
     }
   }
 
+  /** Must be called after a table was truncated. */
+  void resetIndexes() {
+    writtenKeysByTableId.clear();
+    deletedKeys = null;
+  }
+
   @Override
   public void close() {
     memory.close();
@@ -162,7 +168,7 @@ final class StatementKeyCheck implements AutoCloseable {
     LoadContext.checkTableUnchanged(table, state.catalog());
     if (deletedKeys == null || !state.catalog().equals(deletionCatalog)) {
       deletionCatalog = state.catalog();
-      deletedKeys = new DeletedKeys(deletionCatalog, memory);
+      deletedKeys = new DeletedKeys(deletionCatalog, batchRows.getTruncatedTableIds(), memory);
       indexedDeletionCount = 0;
     }
     for (List<DeletedKeys.Chunk> deletions = batchRows.getDeletions();

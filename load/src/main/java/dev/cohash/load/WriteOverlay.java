@@ -63,11 +63,20 @@ record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocator vari
     PlanNode stored = createScan(table);
     List<Variable> columns = stored.getOutputs();
     List<Expression> removals = new ArrayList<>(listDeletionConditions(table, columns));
+    boolean isTruncated = batchRows.getTruncatedTableIds().contains(table.id());
     List<RowChunk> chunks = batchRows.readRows(table).toList();
-    if (removals.isEmpty() && chunks.isEmpty()) {
+    if (removals.isEmpty() && chunks.isEmpty() && !isTruncated) {
       return scan;
     }
     chunks.forEach(chunk -> LoadContext.checkTableUnchanged(chunk.table(), catalog));
+    List<Batch> writtenRows =
+        chunks.stream().map(chunk -> chunk.rows().selectColumns(scan.columnIndexes())).toList();
+    if (isTruncated) {
+      return new PlanNode.Values(
+          scan.outputs(),
+          Batch.concatenateBatches(
+              scan.outputs().stream().map(Variable::type).toList(), writtenRows));
+    }
     matchKeys(
             selectVariables(columns, table.primaryKey()),
             chunks.stream()
@@ -87,13 +96,8 @@ record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocator vari
           kept,
           Streams.zip(scan.outputs().stream(), keptOutputs.stream(), Assignment::new).toList());
     }
-    PlanNode written =
-        createValues(
-            chunks.stream()
-                .map(chunk -> chunk.rows().selectColumns(scan.columnIndexes()))
-                .toList());
     return new PlanNode.UnionAll(
-        List.of(Plans.selectOutputs(kept, keptOutputs), written), scan.outputs());
+        List.of(Plans.selectOutputs(kept, keptOutputs), createValues(writtenRows)), scan.outputs());
   }
 
   /**

@@ -58,6 +58,7 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
           Command.CreateTableAs _,
           Command.AlterTable _,
           Command.Update _,
+          Command.Truncate _,
           Command.CreateView _,
           Command.Drop _ ->
           Category.WRITE;

@@ -56,6 +56,9 @@ public sealed interface Statement {
    */
   record Delete(Table table, QueryPlan keys) implements Statement {}
 
+  /** Deletes all rows of {@code tables}, which include every table that references one of them. */
+  record Truncate(List<Table> tables, List<String> notices) implements Statement {}
+
   /** COPY FROM STDIN. Field {@code i} of a line holds column {@code columnIndexes[i]}. */
   record CopyFrom(
       Table table,

@@ -71,7 +71,7 @@ final class SqlParserTest {
   @ValueSource(
       strings = {
         "UPDATE orders SET (total) = ROW(0)",
-        "TRUNCATE orders",
+        "TRUNCATE orders RESTART IDENTITY",
         "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "CREATE INDEX ON orders (total)",
         "CREATE MATERIALIZED VIEW v AS SELECT 1",

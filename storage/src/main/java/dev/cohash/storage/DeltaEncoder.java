@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -77,6 +78,15 @@ public final class DeltaEncoder {
       Map<Integer, Batch> rowsByTableId,
       Set<Integer> upsertedTableIds,
       Map<Integer, Batch> deletedKeysByTableId) {
+    return encodeDelta(rowsByTableId, upsertedTableIds, deletedKeysByTableId, Set.of());
+  }
+
+  /** Also deletes all earlier rows of {@code truncatedTableIds}, and their descendants. */
+  public Delta encodeDelta(
+      Map<Integer, Batch> rowsByTableId,
+      Set<Integer> upsertedTableIds,
+      Map<Integer, Batch> deletedKeysByTableId,
+      Set<Integer> truncatedTableIds) {
     Map<Integer, Batch> addedRows = new TreeMap<>(rowsByTableId);
     addedRows.values().removeIf(rows -> rows.rowCount() == 0);
     PartitionStatistics statistics = new DeltaFamilies(catalog, addedRows).computeStatistics();
@@ -95,6 +105,13 @@ public final class DeltaEncoder {
             (tableId, keys) ->
                 writeSegment(
                     run, SegmentKind.DELETED_KEYS, getLayout(tableId).selectPrimaryKey(), keys));
+    for (int tableId : new TreeSet<>(truncatedTableIds)) {
+      writeSegment(
+          run,
+          SegmentKind.TRUNCATION,
+          getLayout(tableId).selectNoColumns(),
+          new Batch(List.of(), List.of(), 1));
+    }
     run.finishRun();
     output.beginChecksum();
     collectRootKeys(addedRows).writeKeys(output);
@@ -143,7 +160,9 @@ public final class DeltaEncoder {
         layout.types().size(),
         rows.columns().size());
     checkArgument(
-        kind == SegmentKind.INSERTED || !layout.primaryKey().isEmpty(),
+        kind == SegmentKind.INSERTED
+            || kind == SegmentKind.TRUNCATION
+            || !layout.primaryKey().isEmpty(),
         "table %s has no primary key",
         layout.tableId());
     run.writeSegment(

@@ -1,5 +1,6 @@
 package dev.cohash.storage;
 
+import com.google.common.primitives.Longs;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.LongVector;
@@ -90,11 +91,10 @@ final class KeyBlock {
 
   private void digestKeys(int count) {
     MessageDigest digest = createDigest();
-    ByteBuffer word = ByteBuffer.allocate(Long.BYTES);
     for (int index = 0; index < count; index++) {
       if (!nulls[index]) {
         for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
-          digestValue(digest, word, columnIndex, index);
+          digestValue(digest, columnIndex, index);
         }
         ByteBuffer bytes = ByteBuffer.wrap(digest.digest());
         highs[index] = bytes.getLong();
@@ -103,21 +103,21 @@ final class KeyBlock {
     }
   }
 
-  private void digestValue(MessageDigest digest, ByteBuffer word, int columnIndex, int index) {
+  private void digestValue(MessageDigest digest, int columnIndex, int index) {
     DataType type = types.get(columnIndex);
     if (vectors[columnIndex] instanceof TextVector text) {
       TextDictionary dictionary = text.dictionary();
       int start = dictionary.getStart(text.codes()[offset + index]);
       int length = dictionary.getEnd(text.codes()[offset + index]) - start;
-      digest.update(word.putLong(0, length).array());
+      digest.update(Longs.toByteArray(length));
       digest.update(dictionary.getBytes(), start, length);
     } else if (type.kind() == TypeKind.NUMERIC) {
       byte[] digits = KeyHasher.formatDecimal(type, vectors[columnIndex], offset + index);
-      digest.update(word.putLong(0, digits.length).array());
+      digest.update(Longs.toByteArray(digits.length));
       digest.update(digits);
     } else {
       // The hash of any other value is the value itself.
-      digest.update(word.putLong(0, hashValue(columnIndex, index)).array());
+      digest.update(Longs.toByteArray(hashValue(columnIndex, index)));
     }
   }
 

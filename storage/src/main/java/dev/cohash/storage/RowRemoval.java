@@ -14,6 +14,7 @@ import dev.cohash.storage.segment.RunWriter;
 import dev.cohash.storage.segment.RunWriter.SegmentSource;
 import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.TableLayout;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class RowRemoval {
   }
 
   private final Scratch scratch;
+  private final Map<Integer, TableStatistics> truncatedTables = new HashMap<>();
   private final Map<Integer, TableRemoval> tables = new LinkedHashMap<>();
 
   RowRemoval(PartitionSnapshot base, DeltaSet deltas, Scratch scratch) {
@@ -47,14 +49,18 @@ final class RowRemoval {
       Scratch scratch) {
     this.scratch = scratch;
     if (deltas.removesRows() || !movedRowsByTableId.isEmpty()) {
-      base.readLayouts()
-          .forEach(
-              layout ->
-                  addTable(
-                      layout,
-                      base.getTable(layout.tableId()),
-                      deltas,
-                      movedRowsByTableId.getOrDefault(layout.tableId(), Bitmap.EMPTY)));
+      for (TableLayout layout : base.readLayouts()) {
+        int tableId = layout.tableId();
+        if (deltas.selectRows(tableId, SegmentKind.TRUNCATION).getOrdinalCount() > 0) {
+          truncateTable(layout, base.getTable(tableId), base.getStatistics().getTable(tableId));
+        } else {
+          addTable(
+              layout,
+              base.getTable(tableId),
+              deltas,
+              movedRowsByTableId.getOrDefault(tableId, Bitmap.EMPTY));
+        }
+      }
     }
   }
 
@@ -69,6 +75,11 @@ final class RowRemoval {
     ImmutableMap.Builder<Integer, TableStatistics> statistics = ImmutableMap.builder();
     tables.forEach(
         (tableId, removal) -> {
+          TableStatistics truncated = truncatedTables.get(tableId);
+          if (truncated != null) {
+            statistics.put(tableId, negateStatistics(truncated));
+            return;
+          }
           IntArray ordinals =
               uniteBitmaps(removal.table, removal.deleted, removal.replaced).listBits(scratch);
           StatisticsCollector collector =
@@ -112,6 +123,14 @@ final class RowRemoval {
           SegmentKind.INSERTED, removal.layout, ordinals.getLength(), removal.gatherRows(ordinals));
     }
     run.finishRun();
+  }
+
+  private void truncateTable(TableLayout layout, TableSnapshot table, TableStatistics statistics) {
+    Bitmap liveRows = uniteBitmaps(table, table.getDeletedRows());
+    liveRows.flipBits(table.getOrdinalCount());
+    tables.put(
+        layout.tableId(), new TableRemoval(layout, table, liveRows, Bitmap.EMPTY, Bitmap.EMPTY));
+    truncatedTables.put(layout.tableId(), statistics);
   }
 
   private void addTable(

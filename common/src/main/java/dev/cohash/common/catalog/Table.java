@@ -4,6 +4,7 @@ import dev.cohash.common.type.DataType;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,10 @@ public record Table(
   /** Returns whether deleting the row that {@code key} references deletes the referencing rows. */
   public boolean cascadesDeletes(ForeignKey key) {
     return onParentDelete == DeleteAction.CASCADE && findParentKey().equals(Optional.of(key));
+  }
+
+  public boolean referencesAny(Set<Integer> tableIds) {
+    return foreignKeys.stream().anyMatch(key -> tableIds.contains(key.referencedTableId()));
   }
 
   public boolean isReplicated() {

@@ -124,6 +124,12 @@ final class StatementExecutor {
               : insertRows(insert, execution);
       case Statement.Update update -> updateRows(update, execution);
       case Statement.CreateTableAs create -> createTableAs(create, execution);
+      case Statement.Truncate truncate -> {
+        checkWritable(AccessLevel.LOADER, "TRUNCATE", execution);
+        truncate.tables().forEach(transaction.getBatch()::truncateTable);
+        sendNotices(truncate.notices(), List.of());
+        yield new Command("TRUNCATE TABLE");
+      }
       case Statement.Delete delete -> deleteRows(delete, execution);
       case Statement.ChangeCatalog change -> changeCatalog(change, execution);
       case Statement.ChangeRoles change -> changeRoles(change.statement(), execution);

@@ -14,6 +14,7 @@ statement
       (FROM tableReference (',' tableReference)*)? (WHERE expression)?             # update
     | DELETE FROM qualifiedName (AS? alias=name)?
       (USING tableReference (',' tableReference)*)? (WHERE expression)?            # delete
+    | TRUNCATE TABLE? qualifiedName (',' qualifiedName)* (CASCADE | RESTRICT)?     # truncate
     | COPY qualifiedName nameList? FROM STDIN copyOptions                          # copyFrom
     | COPY (qualifiedName nameList? | '(' query ')') TO STDOUT copyOptions         # copyTo
     | CREATE temporary? TABLE (IF NOT EXISTS)? qualifiedName

@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -33,10 +34,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
-/** Binds INSERT, UPDATE and DELETE to the queries that compute their rows. */
+/** Binds INSERT, UPDATE and DELETE to the queries that compute their rows, and TRUNCATE. */
 final class ModificationBinder {
   private static final String PROPOSED_ROW_NAME = "excluded";
 
@@ -137,12 +139,35 @@ final class ModificationBinder {
     return new Statement.Delete(table, context.createQueryPlan(query.plan(), query.fields()));
   }
 
+  Statement bindTruncate(Command.Truncate truncate) {
+    Map<Integer, Table> tablesById = new TreeMap<>();
+    for (QualifiedName name : truncate.tables()) {
+      Table table = context.resolvePermanentTarget(name, "TRUNCATE");
+      tablesById.put(table.id(), table);
+    }
+    List<String> notices = new ArrayList<>();
+    for (Table table : context.getCatalog().tables()) {
+      if (!tablesById.containsKey(table.id()) && table.referencesAny(tablesById.keySet())) {
+        if (!truncate.cascade()) {
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "cannot truncate a table referenced in a foreign key constraint of table \"%s\""
+                  .formatted(table.name()),
+              "Truncate that table at the same time, or use TRUNCATE ... CASCADE.");
+        }
+        tablesById.put(table.id(), table);
+        notices.add("truncate cascades to table \"%s\"".formatted(table.name()));
+      }
+    }
+    return new Statement.Truncate(List.copyOf(tablesById.values()), notices);
+  }
+
   private Table resolveKeyedTarget(QualifiedName name, String commandName) {
     Table table = context.resolvePermanentTarget(name, commandName);
     if (table.primaryKey().isEmpty()) {
       throw createUnsupportedError(
           "%s on table \"%s\", which has no primary key,".formatted(commandName, table.name()),
-          "Rows are changed by key. Drop the table and load it again.");
+          "Rows are changed by key. Use TRUNCATE, and load the table again.");
     }
     return table;
   }

@@ -50,6 +50,10 @@ final class CommandBuilder {
             queries.buildFromList(update.tableReference()),
             expressions.buildOptional(update.expression()));
       }
+      case SqlGrammar.TruncateContext truncate ->
+          new Command.Truncate(
+              truncate.qualifiedName().stream().map(Tokens::readQualifiedName).toList(),
+              truncate.CASCADE() != null);
       case SqlGrammar.DeleteContext delete -> {
         QualifiedName table = readQualifiedName(delete.qualifiedName());
         yield new Command.Delete(

@@ -22,7 +22,7 @@ final class SyntaxErrors {
       splitWords(
           "analyze call checkpoint close cluster comment declare do execute fetch grant import"
               + " listen load lock merge move notify prepare reassign refresh reindex"
-              + " revoke security truncate unlisten vacuum");
+              + " revoke security unlisten vacuum");
 
   /** The statements of which the grammar has few forms, which their first words select. */
   private static final Set<String> DEFINITION_WORDS = splitWords("create alter drop discard");
@@ -35,8 +35,6 @@ final class SyntaxErrors {
       splitWords("collate like match on partition randomly tablespace using with");
   private static final Map<String, String> HINTS =
       Map.of(
-          "truncate",
-          "Use DELETE, or drop the table and create it again.",
           "index",
           "Queries use the primary key, the join index and block statistics.",
           "tablesample",
@@ -91,6 +89,9 @@ final class SyntaxErrors {
     if (DEFINITION_WORDS.contains(first) && Set.of("ROLE", "USER").contains(words.get(1))) {
       // The rejected token is not quoted, because it may be a password.
       return "a role option other than LOGIN, PASSWORD 'text' and ACCESS level";
+    }
+    if (first.equals("TRUNCATE") && Set.of("ONLY", "RESTART", "CONTINUE").contains(last)) {
+      return last + " in TRUNCATE";
     }
     if (first.equals("ALTER")) {
       return "ALTER TABLE ... " + last;

@@ -42,6 +42,8 @@ public sealed interface Command {
       @Nullable ParsedExpression where)
       implements Command {}
 
+  record Truncate(List<QualifiedName> tables, boolean cascade) implements Command {}
+
   record Delete(
       QualifiedName table,
       String alias,

@@ -18,6 +18,14 @@ public record Bitmap(MemorySegment memory) {
     return (getWord(index >>> 6) >>> index & 1) != 0;
   }
 
+  /** Inverts the first {@code bitCount} bits. */
+  public void flipBits(int bitCount) {
+    for (int wordIndex = 0; wordIndex < Math.ceilDiv(bitCount, Long.SIZE); wordIndex++) {
+      long mask = wordIndex < bitCount / Long.SIZE ? -1L : ~(-1L << bitCount);
+      memory.setAtIndex(Bytes.LONG, wordIndex, getWord(wordIndex) ^ mask);
+    }
+  }
+
   public void setBit(int index) {
     memory.setAtIndex(Bytes.LONG, index >>> 6, getWord(index >>> 6) | 1L << index);
   }

@@ -11,5 +11,7 @@ public enum SegmentKind {
   /** In a delta: the primary keys of earlier rows to delete with their descendants. */
   DELETED_KEYS,
   /** As {@link #STORED}, but ordered by bucket first. */
-  BUCKETED
+  BUCKETED,
+  /** In a delta: one row without columns, which deletes all earlier rows of the table. */
+  TRUNCATION
 }

@@ -109,6 +109,10 @@ public record TableLayout(
         tableId, NONE, NONE, depth, getTypes(primaryKey), keyColumns, List.of(), List.of());
   }
 
+  public TableLayout selectNoColumns() {
+    return new TableLayout(tableId, NONE, NONE, depth, List.of(), List.of(), List.of(), List.of());
+  }
+
   /** Returns this layout with the columns that {@code other}, a layout of the same table, adds. */
   public TableLayout addColumns(TableLayout other) {
     return other.types.size() <= types.size()

@@ -369,6 +369,69 @@ class TransactionTest {
         .containsExactly("'new'", "now()");
   }
 
+  @Test
+  void replacesAllRowsInOneRepeatableBatch() throws SQLException {
+    assertSqlState("0A000", () -> execute(connection, "TRUNCATE orders, lines"));
+    execute(connection, "BEGIN; TRUNCATE stage");
+    assertThat(readRows("staged")).isEmpty();
+    execute(
+        connection,
+        "ROLLBACK; INSERT INTO final VALUES (1, 'old'); DELETE FROM stage WHERE id = 1");
+    String version =
+        queryColumn(
+                connection,
+                "SELECT load_version FROM cohash.batches ORDER BY started_at DESC NULLS LAST LIMIT 1")
+            .getFirst();
+    for (int sendCount = 0; sendCount < 2; sendCount++) {
+      execute(
+          connection,
+          """
+          BEGIN; SET LOCAL cohash.batch_id = 'truncate'; INSERT INTO stage VALUES (9, 'lost');
+          TRUNCATE TABLE stage, final, lines CASCADE;
+          INSERT INTO stage VALUES (2, 'new'), (9, 'new') ON CONFLICT DO NOTHING; INSERT INTO final TABLE stage;
+          UPDATE orders SET customer_id = 5 WHERE order_id = 10; INSERT INTO lines VALUES (200, 10); COMMIT""");
+    }
+    assertThat(readRows("stage JOIN final USING (id, note)")).containsExactly("2 new", "9 new");
+    assertThat(readRows("lines JOIN orders USING (order_id)")).containsExactly("10 200 5");
+    assertThat(readRows("returns")).isEmpty();
+    assertThat(queryColumn(connection, "SELECT sum(row_count) FROM cohash.partitions"))
+        .containsExactly("25");
+    execute(connection, "SET cohash.load_version = " + version);
+    assertThat(readRows("stage")).containsExactly("2 old");
+  }
+
+  @Test
+  void doesNotRestoreARowThatWasTruncatedAfterItWasRead() throws SQLException {
+    execute(connection, "BEGIN; UPDATE stage SET note = 'new'");
+    try (Connection other = cluster.openConnection()) {
+      execute(other, "TRUNCATE stage");
+    }
+    assertSqlState("40001", () -> execute(connection, "COMMIT"));
+    assertThat(readRows("stage")).isEmpty();
+  }
+
+  @Test
+  void movesAndTruncatesTheChildrenOfASplitKey() throws SQLException {
+    String load =
+        "INSERT INTO sellers VALUES ('a'), ('b'); INSERT INTO sales SELECT 's' || n, 'a' FROM generate_series(1, 50) n";
+    String query = "(SELECT seller, count(*) FROM sales JOIN sellers USING (seller) GROUP BY 1)";
+    execute(
+        connection,
+        """
+        CREATE TABLE sellers (seller text PRIMARY KEY) DISTRIBUTED BY (seller) WITH (split_threshold = 20);
+        CREATE TABLE sales (sale text PRIMARY KEY, seller text REFERENCES sellers)""");
+    for (int round = 0; round < 2; round++) {
+      execute(connection, load);
+      assertThat(readRows("cohash.split_keys")).hasSize(1);
+      execute(connection, "UPDATE sales SET seller = 'b' WHERE sale < 's2'");
+      execute(connection, "UPDATE sales SET seller = 'a' WHERE sale = 's1'");
+      assertThat(readRows(query)).containsExactly("a 40", "b 10");
+      execute(connection, "TRUNCATE sellers CASCADE");
+      assertThat(readRows("cohash.split_keys")).isEmpty();
+      assertThat(readRows("sellers")).isEmpty();
+    }
+  }
+
   private int countChangedRows(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       return statement.executeUpdate(sql);
