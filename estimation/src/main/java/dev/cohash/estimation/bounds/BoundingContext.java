@@ -2,8 +2,10 @@ package dev.cohash.estimation.bounds;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.graph.Traverser;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.plan.AggregateCall;
@@ -15,7 +17,10 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one rewrite of a plan. Not thread-safe. */
@@ -29,15 +34,17 @@ public final class BoundingContext {
   /** The part of the error rate that may be spent on assuming that a rare event did not happen. */
   public static final double RARE_EVENT_SHARE = 0.8;
 
-  /** Knows how many groups the true rows of a plan can form. */
-  public interface GroupLimits {
-    /** Returns infinity if there is no limit. */
+  /** What is known about the whole query before it runs. */
+  public interface QueryFacts {
+    PlanNode query();
+
+    /** Returns the most groups that the true rows of a plan can form, which may be infinity. */
     double getMaxGroupCount(PlanNode logicalPlan, List<Variable> keys);
   }
 
   private final VariableAllocator variables;
   private final PropertyDeriver properties;
-  private final GroupLimits groupLimits;
+  private final QueryFacts facts;
   private final @Nullable ExecutionContext execution;
   private final double errorRate;
   private double selectedShare = 1;
@@ -49,12 +56,12 @@ public final class BoundingContext {
   public BoundingContext(
       VariableAllocator variables,
       PropertyDeriver properties,
-      GroupLimits groupLimits,
+      QueryFacts facts,
       @Nullable ExecutionContext execution,
       double errorRate) {
     this.variables = variables;
     this.properties = properties;
-    this.groupLimits = groupLimits;
+    this.facts = facts;
     this.execution = execution;
     this.errorRate = errorRate;
   }
@@ -92,7 +99,30 @@ public final class BoundingContext {
   }
 
   double getMaxGroupCount(PlanNode logicalPlan, List<Variable> keys) {
-    return groupLimits.getMaxGroupCount(logicalPlan, keys);
+    return facts.getMaxGroupCount(logicalPlan, keys);
+  }
+
+  /** Returns the query's largest numeric expressions that read several of only {@code operands}. */
+  Set<Expression> findExpressions(List<Variable> operands) {
+    Set<Expression> found = new LinkedHashSet<>();
+    Predicate<Expression> isMatch =
+        expression ->
+            expression.type().kind().isNumber()
+                && Expressions.getVariables(expression).size() > 1
+                && operands.containsAll(Expressions.getVariables(expression));
+    for (PlanNode node : Traverser.forTree(PlanNode::getInputs).breadthFirst(facts.query())) {
+      Traverser.<Expression>forGraph(
+              expression ->
+                  isMatch.test(expression) ? List.of() : Expressions.getOperands(expression))
+          .breadthFirst(Plans.getExpressions(node))
+          .forEach(
+              expression -> {
+                if (isMatch.test(expression)) {
+                  found.add(expression);
+                }
+              });
+    }
+    return found;
   }
 
   boolean canExecute() {

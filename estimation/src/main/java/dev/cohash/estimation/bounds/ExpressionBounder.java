@@ -121,18 +121,24 @@ final class ExpressionBounder {
     return BoundedValue.fromParts(value.getParts().stream().map(binder).toList());
   }
 
-  /** Intersects the bounds from interval arithmetic with those from linearization. */
+  /** Confines a linearized value to the bounds from interval arithmetic, which may prove it. */
   private static BoundedValue applyLinearization(BoundedValue value, BoundedValue linearized) {
     Expression hasBounds = negatePredicate(isAbsent(value.low()));
     DataType type = value.estimate().type();
-    Expression decodable =
-        keepWhere(ValueEncoding.isDecodable(linearized.estimate(), type), linearized.estimate());
+    UnaryOperator<Expression> confine =
+        end -> createLeast(createGreatest(end, value.low()), value.high());
+    Expression isUsable =
+        createAnd(
+            ValueEncoding.isDecodable(linearized.estimate(), type),
+            negatePredicate(value.isPoint()));
+    Expression estimate =
+        ValueEncoding.decodeExpression(
+            keepWhere(isUsable, confine.apply(linearized.estimate())), type);
     return value
-        .replaceEstimate(
-            createCoalesce(ValueEncoding.decodeExpression(decodable, type), value.estimate()))
+        .replaceEstimate(createCoalesce(estimate, value.estimate()))
         .replaceBounds(
-            keepWhere(hasBounds, createGreatest(value.low(), linearized.low())),
-            keepWhere(hasBounds, createLeast(value.high(), linearized.high())));
+            keepWhere(hasBounds, confine.apply(linearized.low())),
+            keepWhere(hasBounds, confine.apply(createCoalesce(linearized.high(), PLUS_INFINITY))));
   }
 
   private static Truth boundNullTest(BoundedValue value) {

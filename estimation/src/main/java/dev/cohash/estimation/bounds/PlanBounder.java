@@ -20,21 +20,28 @@ import org.jspecify.annotations.Nullable;
 /** Rewrites a plan, some of whose inputs are uncertain, into a {@link BoundedPlan}. */
 public final class PlanBounder {
   private final BoundingContext context;
-  private final Function<PlanNode, @Nullable BoundedPlan> sources;
+  private final Function<PlanNode, @Nullable Source> sources;
 
   /**
    * @param sources returns the relation of a node that has already run, and null for any other
    */
-  public PlanBounder(BoundingContext context, Function<PlanNode, @Nullable BoundedPlan> sources) {
+  public PlanBounder(BoundingContext context, Function<PlanNode, @Nullable Source> sources) {
     this.context = context;
     this.sources = sources;
   }
 
   public BoundedPlan boundPlan(PlanNode node) {
-    BoundedPlan source = sources.apply(node);
+    Source source = sources.apply(node);
     if (source != null) {
-      return source;
+      return source.boundRows(context);
     }
+    return node instanceof PlanNode.Aggregate aggregate
+        ? new ReplicateBounder(aggregate, sources, context)
+            .boundAggregate(() -> boundOperator(node))
+        : boundOperator(node);
+  }
+
+  private BoundedPlan boundOperator(PlanNode node) {
     if (node instanceof PlanNode.Limit limit && limit.input() instanceof PlanNode.Sort sort) {
       // The limit sorts only the rows that it keeps.
       BoundedPlan rows = boundPlan(sort.input());

@@ -25,8 +25,10 @@ import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +130,30 @@ public final class ValueEncoding {
       }
     }
     return encoded;
+  }
+
+  /** Returns the nearest numbers of {@code type}, with NULL for what is not finite. */
+  static Vector decodeColumn(DataType type, double[] encoded) {
+    boolean[] areNull = new boolean[encoded.length];
+    boolean hasNull = false;
+    for (int rowIndex = 0; rowIndex < encoded.length; rowIndex++) {
+      areNull[rowIndex] = !Double.isFinite(encoded[rowIndex]);
+      hasNull |= areNull[rowIndex];
+    }
+    if (type.kind() == TypeKind.DOUBLE) {
+      return new DoubleVector(encoded, hasNull ? areNull : null);
+    }
+    double scale = type.kind() == TypeKind.NUMERIC ? Math.pow(10, type.scale()) : 1;
+    if (type.hasLongEncoding()
+        && Arrays.stream(encoded).noneMatch(value -> Math.abs(value * scale) > MAX_EXACT_UNITS)) {
+      return new LongVector(
+          Arrays.stream(encoded).mapToLong(value -> Math.round(value * scale)).toArray(),
+          hasNull ? areNull : null);
+    }
+    VectorBuilder builder = new VectorBuilder(type);
+    Arrays.stream(encoded)
+        .forEach(value -> builder.appendValue(decodeValue(type, value, RoundingMode.HALF_EVEN)));
+    return builder.build();
   }
 
   /** Returns {@code encoded} as a value of {@code type}, or null if the type cannot hold it. */

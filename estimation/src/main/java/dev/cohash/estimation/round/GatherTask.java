@@ -4,8 +4,7 @@ import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.estimation.bounds.BoundedPlan;
-import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.Source;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -24,7 +23,7 @@ sealed interface GatherTask permits RowGather, GroupGather {
    *
    * @param replicatedQueries runs a plan over replicated tables, unless no node answers in time
    */
-  Function<BoundingContext, BoundedPlan> interpretResult(
+  Source interpretResult(
       FragmentResult result,
       Batch mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries);

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.round;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -18,10 +19,13 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.AggregateBounder;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.GroupErrors;
+import dev.cohash.estimation.bounds.Source;
 import dev.cohash.estimation.bounds.UnseenRows;
 import dev.cohash.estimation.manifest.NamedPartitions;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.statistics.AggregateDecomposition;
+import dev.cohash.estimation.statistics.GroupErrorEstimator;
 import dev.cohash.estimation.statistics.GroupEstimator;
 import dev.cohash.estimation.statistics.MomentDesign;
 import dev.cohash.estimation.statistics.PartitionSample;
@@ -33,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +101,7 @@ final class GroupGather implements GatherTask {
   }
 
   @Override
-  public Function<BoundingContext, BoundedPlan> interpretResult(
+  public Source interpretResult(
       FragmentResult result,
       Batch mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries) {
@@ -111,35 +116,53 @@ final class GroupGather implements GatherTask {
           finishGroups(BoundedPlan.createCertain(decomposition.createFinalPlan(mergedRows)));
     }
     Set<Expression> smoothExpressions = design.smoothExpressions();
-    boolean isSummedAgain = Plans.containsMatch(scope.query(), this::summarizesGroups);
-    PlanNode candidates =
-        new GroupCandidates(aggregate, source, scope, replicatedQueries)
-            .findCandidates()
-            .orElse(null);
+    Supplier<Optional<PlanNode>> candidates =
+        Suppliers.memoize(
+            new GroupCandidates(aggregate, source, scope, replicatedQueries)::findCandidates);
     double maxGroupCount = scope.getMaxGroupCount(aggregate.input(), aggregate.keys());
-    return context -> {
-      GroupEstimator estimator =
-          new GroupEstimator(
-              decomposition, mergedRows, sample, this::getOrigin, isSummedAgain, context);
-      BoundedPlan seen = estimator.estimateGroups(smoothExpressions);
-      BoundedPlan groups = finishGroups(seen);
-      if (aggregate.keys().isEmpty()) {
-        return groups;
+    return new Source() {
+      @Override
+      public BoundedPlan boundRows(BoundingContext context) {
+        boolean isSummedAgain =
+            Plans.containsMatch(scope.query(), GroupGather.this::summarizesGroups);
+        GroupEstimator estimator =
+            new GroupEstimator(
+                decomposition,
+                mergedRows,
+                sample,
+                GroupGather.this::getOrigin,
+                isSummedAgain,
+                context);
+        BoundedPlan seen = estimator.estimateGroups(smoothExpressions);
+        BoundedPlan groups = finishGroups(seen);
+        if (aggregate.keys().isEmpty()) {
+          return groups;
+        }
+        Batch seenRows = context.executePlan(seen.node());
+        PlanNode.Values names =
+            candidates.get().map(all -> findUnseenNames(all, seenRows, context)).orElse(null);
+        double maxCount =
+            Math.min(
+                maxGroupCount - seenRows.rowCount(),
+                names == null ? Double.POSITIVE_INFINITY : names.rows().rowCount());
+        if (maxCount <= 0) {
+          return groups;
+        }
+        UnseenRows unseen =
+            new UnseenRowEstimator(sample, context)
+                .describeGroups(aggregate, smoothExpressions, estimator);
+        return groups.addUnseenRows(
+            new UnseenRows(unseen.ranges(), unseen.frequency().limitCount(maxCount), names));
       }
-      UnseenRows unseen =
-          new UnseenRowEstimator(sample, context)
-              .describeGroups(aggregate, smoothExpressions, estimator);
-      Batch seenRows = context.executePlan(seen.node());
-      PlanNode.Values names =
-          candidates == null ? null : findUnseenNames(candidates, seenRows, context);
-      double maxCount =
-          Math.min(
-              maxGroupCount - seenRows.rowCount(),
-              names == null ? Double.POSITIVE_INFINITY : names.rows().rowCount());
-      return maxCount <= 0
-          ? groups
-          : groups.addUnseenRows(
-              new UnseenRows(unseen.ranges(), unseen.frequency().limitCount(maxCount), names));
+
+      @Override
+      public Optional<GroupErrors> describeErrors(BoundingContext context) {
+        // A few listed groups, such as those of the split keys, are bounded one by one.
+        return bounder != null || Double.isFinite(maxGroupCount)
+            ? Optional.empty()
+            : GroupErrorEstimator.describeErrors(
+                decomposition, mergedRows, sample, smoothExpressions, context);
+      }
     };
   }
 

@@ -9,6 +9,7 @@ import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.PlanBounder;
 import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.Source;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,13 +31,13 @@ record NodePlan(BoundedPlan rows, List<Batch> inputs, Map<Expression, Range> ran
       Map<Expression, Range> ranges,
       QueryScope scope) {
     List<Batch> inputs = new ArrayList<>();
-    Map<PlanNode, BoundedPlan> sources = new HashMap<>();
+    Map<PlanNode, Source> sources = new HashMap<>();
     for (PlanNode.Broadcast broadcast : site.getBroadcasts()) {
       BoundedPlan result = requireNonNull(results.get(broadcast));
       PlanNode.Values values = (PlanNode.Values) result.node();
-      sources.put(
-          broadcast,
-          result.dropSample().replaceNode(new PlanNode.Input(inputs.size(), values.outputs())));
+      BoundedPlan rows =
+          result.dropSample().replaceNode(new PlanNode.Input(inputs.size(), values.outputs()));
+      sources.put(broadcast, _ -> rows);
       inputs.add(values.rows());
     }
     PlanBounder bounder =

@@ -86,7 +86,8 @@ public final class PlanExplainer {
               .forEach(
                   call ->
                       treatments.put(
-                          call.output(), "aggregate of the bounds of its rows, plus unseen rows"));
+                          call.output(),
+                          "replicates of its rows if they are many estimated totals; else their worst case"));
       case PlanNode.Window window when readsGather ->
           window
               .calls()

@@ -30,7 +30,8 @@ public record QueryScope(
     VariableAllocator variables,
     Catalog catalog,
     Manifest manifest,
-    boolean needsEstimates) {
+    boolean needsEstimates)
+    implements BoundingContext.QueryFacts {
 
   PropertyDeriver createPropertyDeriver() {
     return new PropertyDeriver(catalog, manifest);
@@ -38,15 +39,15 @@ public record QueryScope(
 
   /** See the constructor of {@link BoundingContext}. */
   BoundingContext createContext(@Nullable ExecutionContext execution, double errorRate) {
-    return new BoundingContext(
-        variables, createPropertyDeriver(), this::getMaxGroupCount, execution, errorRate);
+    return new BoundingContext(variables, createPropertyDeriver(), this, execution, errorRate);
   }
 
   /**
    * Returns the most groups that {@code keys} can form if one of them determines the others and has
    * listed values, as the split keys are. Otherwise returns infinity.
    */
-  double getMaxGroupCount(PlanNode plan, List<Variable> keys) {
+  @Override
+  public double getMaxGroupCount(PlanNode plan, List<Variable> keys) {
     PlanFacts facts = new PlanFacts(plan);
     PlanProperties properties = createPropertyDeriver().getProperties(plan);
     double maxCount = Double.POSITIVE_INFINITY;

@@ -23,6 +23,7 @@ import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Certainty;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.RangeEvaluator;
+import dev.cohash.estimation.bounds.Source;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,7 +57,7 @@ public final class RoundScheduler {
 
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
-  private record SiteResult(Function<BoundingContext, BoundedPlan> relation, boolean isExact) {}
+  private record SiteResult(Source relation, boolean isExact) {}
 
   private final QueryScope scope;
   private final FragmentRunner runner;
@@ -92,7 +93,7 @@ public final class RoundScheduler {
     List<GatherSite> sites = GatherSite.findSites(plan, scope.createPropertyDeriver());
     List<SiteResult> results =
         mapConcurrently(sites, site -> runSite(site, laterRoundCount, sites.size() == 1));
-    Map<PlanNode, Function<BoundingContext, BoundedPlan>> sources = new HashMap<>();
+    Map<PlanNode, Source> sources = new HashMap<>();
     for (int index = 0; index < sites.size(); index++) {
       sources.put(sites.get(index).getReplacedNode(), results.get(index).relation());
     }
@@ -142,8 +143,7 @@ public final class RoundScheduler {
             elapsedTime,
             rows.rowCount()));
 
-    Function<BoundingContext, BoundedPlan> relation =
-        task.interpretResult(result, rows, this::runReplicatedQuery);
+    Source relation = task.interpretResult(result, rows, this::runReplicatedQuery);
     if (stages.stream().allMatch(Stage::isExact)) {
       return new SiteResult(
           relation,
@@ -154,8 +154,8 @@ public final class RoundScheduler {
     return new SiteResult(
         context ->
             context.requiresHardBounds()
-                ? Certainty.dropProofs(relation.apply(context), site.getReplacedNode())
-                : relation.apply(context),
+                ? Certainty.dropProofs(relation.boundRows(context), site.getReplacedNode())
+                : relation.boundRows(context),
         false);
   }
 

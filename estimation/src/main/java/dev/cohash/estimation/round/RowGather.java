@@ -10,7 +10,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;
-import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.Source;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.statistics.PartitionSample;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
@@ -47,7 +47,7 @@ final class RowGather implements GatherTask {
   }
 
   @Override
-  public Function<BoundingContext, BoundedPlan> interpretResult(
+  public Source interpretResult(
       FragmentResult result,
       Batch mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries) {

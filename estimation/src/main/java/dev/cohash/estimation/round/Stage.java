@@ -6,6 +6,7 @@ import dev.cohash.engine.ExecutionContext;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.PlanBounder;
+import dev.cohash.estimation.bounds.Source;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +20,14 @@ public final class Stage {
   private static final double MAX_SELECTIVE_SHARE = 0.9;
 
   private final PlanNode plan;
-  private final Map<PlanNode, Function<BoundingContext, BoundedPlan>> sources;
+  private final Map<PlanNode, Source> sources;
   private final boolean isExact;
   private final QueryScope scope;
   private final ExecutionContext execution;
 
   Stage(
       PlanNode plan,
-      Map<PlanNode, Function<BoundingContext, BoundedPlan>> sources,
+      Map<PlanNode, Source> sources,
       boolean isExact,
       QueryScope scope,
       ExecutionContext execution) {
@@ -69,6 +70,7 @@ public final class Stage {
   private static boolean selectsRows(PlanNode node) {
     return switch (node) {
       case PlanNode.Gather _ -> false;
+      case PlanNode.Aggregate aggregate when aggregate.keys().isEmpty() -> false;
       case PlanNode.Filter _, PlanNode.Limit _, PlanNode.Join _ -> true;
       default -> node.getInputs().stream().anyMatch(Stage::selectsRows);
     };
@@ -80,14 +82,13 @@ public final class Stage {
   }
 
   private BoundedPlan boundPlan(BoundingContext context) {
-    Function<PlanNode, @Nullable BoundedPlan> findSource =
+    Function<PlanNode, @Nullable Source> findSource =
         node -> {
           boolean mayBeSite =
               node instanceof PlanNode.Gather
                   || (node instanceof PlanNode.Aggregate aggregate
                       && aggregate.input() instanceof PlanNode.Gather);
-          Function<BoundingContext, BoundedPlan> source = mayBeSite ? sources.get(node) : null;
-          return source == null ? null : source.apply(context);
+          return mayBeSite ? sources.get(node) : null;
         };
     return new PlanBounder(context, findSource).boundPlan(plan);
   }

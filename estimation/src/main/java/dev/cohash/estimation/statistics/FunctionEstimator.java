@@ -59,6 +59,12 @@ final class FunctionEstimator {
     return function.evaluateAt(point);
   }
 
+  /** Returns the standard error of the last result of {@link #computeEstimate}. */
+  double computeStandardError(int group) {
+    linearizeStep(group, function.getResultStep());
+    return Math.sqrt(weights.ratio() * (1 + weights.ratio()) * residualSquares);
+  }
+
   /**
    * Returns the interval of each group, which is unbounded where the function is far from linear.
    *

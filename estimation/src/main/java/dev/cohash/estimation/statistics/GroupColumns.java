@@ -35,4 +35,16 @@ public record GroupColumns(List<Variable> variables, Batch rows) {
     }
     return sums;
   }
+
+  /** Returns at [j][i], for i &lt; j, the sums of the products of those two of {@code totals}. */
+  double[][][] readProducts(List<Variable> totals, AggregateDecomposition decomposition) {
+    double[][][] products = new double[totals.size()][totals.size()][];
+    for (int index = 0; index < totals.size(); index++) {
+      for (int other = 0; other < index; other++) {
+        products[index][other] =
+            readSums(decomposition.getProducts(totals.get(index), totals.get(other)));
+      }
+    }
+    return products;
+  }
 }

@@ -288,13 +288,9 @@ public final class GroupEstimator {
   private void estimateSmoothExpression(Expression expression) {
     SmoothFunction function = new SmoothFunction(expression);
     List<Variable> inputs = function.getInputs();
-    double[][][] products = new double[inputs.size()][inputs.size()][];
+    double[][][] products = groups.readProducts(inputs, decomposition);
     BitSet hasNoEstimate = (BitSet) localGroups.clone();
     for (int index = 0; index < inputs.size(); index++) {
-      for (int other = 0; other < index; other++) {
-        products[index][other] =
-            groups.readSums(decomposition.getProducts(inputs.get(index), inputs.get(other)));
-      }
       IntStream.range(0, groups.getGroupCount())
           .filter(groups.getVector(inputs.get(index))::isNull)
           .forEach(hasNoEstimate::set);

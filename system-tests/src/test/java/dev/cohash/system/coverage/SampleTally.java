@@ -36,12 +36,12 @@ final class SampleTally {
 
   private static final class ColumnCounts {
     int answerCount;
-    long closedCount;
+    long boundedCount;
     long missCount;
     String exampleMiss = "";
 
     double getMissRate() {
-      return (double) missCount / Math.max(1, closedCount);
+      return (double) missCount / Math.max(1, boundedCount);
     }
   }
 
@@ -64,9 +64,9 @@ final class SampleTally {
     for (CheckedInterval interval : check.getIntervals()) {
       ColumnCounts counts = columns.computeIfAbsent(interval.column(), _ -> new ColumnCounts());
       boolean isMiss = !interval.coversTruth();
-      if (isMiss || !interval.isOpen()) {
+      if (interval.low() != null || interval.high() != null) {
         counts.answerCount += judgedColumns.add(counts) ? 1 : 0;
-        counts.closedCount++;
+        counts.boundedCount++;
       }
       if (isMiss) {
         counts.missCount++;

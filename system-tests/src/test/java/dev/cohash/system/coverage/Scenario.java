@@ -3,6 +3,7 @@ package dev.cohash.system.coverage;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
+import dev.cohash.bench.coverage.CoverageReport;
 import dev.cohash.bench.coverage.SkewedSales;
 import dev.cohash.bench.retail.PricingQuery;
 import dev.cohash.bench.retail.RetailSpec;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * A data set and queries on it.
@@ -49,7 +51,7 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
     InProcessWarehouse loadWarehouse(Path directory, int partitionCount) throws IOException;
   }
 
-  /** Returns one of {@link #SCRIPT_NAMES}. */
+  /** Reads a resource such as one of {@link #SCRIPT_NAMES}. */
   static Scenario readScript(String name, long seed) throws IOException {
     return parseScript(
         name,
@@ -85,6 +87,12 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
         (directory, partitionCount) ->
             InProcessWarehouse.createRetail(directory, partitionCount, spec, batchCount),
         drawLiterals(queries, spec));
+  }
+
+  static List<PricingQuery> listRetailQueries() {
+    return Stream.concat(
+            PricingQuery.listQueries().stream(), CoverageReport.listConstructQueries().stream())
+        .toList();
   }
 
   static Scenario createSkewed(long seed, int customerCount, int batchCount) {

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cohash.bench.TextTable;
-import dev.cohash.bench.coverage.CoverageReport;
 import dev.cohash.bench.retail.PricingQuery;
 import dev.cohash.bench.retail.RetailSpec;
 import dev.cohash.system.coverage.CoverageSweep.Result;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -127,14 +125,7 @@ final class SweepCommand implements Callable<Integer> {
         }
       }
       case "retail" ->
-          scenarios.add(
-              Scenario.createRetail(
-                  retail,
-                  batchCount,
-                  Stream.concat(
-                          PricingQuery.listQueries().stream(),
-                          CoverageReport.listConstructQueries().stream())
-                      .toList()));
+          scenarios.add(Scenario.createRetail(retail, batchCount, Scenario.listRetailQueries()));
       case "skewed" -> scenarios.add(Scenario.createSkewed(seed, 25_000, batchCount));
       case "random" -> {
         for (int index = 0; index * RANDOM_QUERIES_PER_DATA_SET < randomQueryCount; index++) {

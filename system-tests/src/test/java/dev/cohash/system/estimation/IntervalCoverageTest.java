@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A seeded slice of the coverage report, and the ways of missing that samples cannot imitate. */
+/** Extreme samples, and the ways of missing that random samples cannot imitate. */
 final class IntervalCoverageTest {
   private static final long SEED = 11;
   private static final int PARTITION_COUNT = 400;
@@ -38,16 +38,6 @@ final class IntervalCoverageTest {
   private final CoverageReport report = new CoverageReport();
 
   @TempDir private Path directory;
-
-  @Test
-  void coversEveryConstructAndPricingQuery() throws IOException {
-    try (InProcessWarehouse warehouse =
-        InProcessWarehouse.createRetail(directory, 200, RETAIL, 3)) {
-      drawSamples(warehouse, CoverageReport.listConstructQueries(), PERCENTS, 10);
-      drawSamples(warehouse, PricingQuery.listQueries(), PERCENTS, 5);
-    }
-    assertThat(report.listFailures()).isEmpty();
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 40})
@@ -98,7 +88,7 @@ final class IntervalCoverageTest {
   void isNarrowWhenFewPartitionsAreMissing() throws IOException {
     try (InProcessWarehouse warehouse =
         InProcessWarehouse.createRetail(directory, 500, new RetailSpec(SEED, 400_000, 0), 1)) {
-      drawSamples(warehouse, PricingQuery.listQueries(), List.of(99.8), 5);
+      drawSamples(warehouse, PricingQuery.listQueries(), List.of(99.8), 25);
     }
     for (PricingQuery query : PricingQuery.listQueries()) {
       assertThat(report.getTally(query.name(), "99.8").getMedianHalfWidth())

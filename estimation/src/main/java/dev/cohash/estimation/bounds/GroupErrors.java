@@ -1,0 +1,73 @@
+package dev.cohash.estimation.bounds;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.PlanNode;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * The estimated groups of an Aggregate on the nodes, with what is needed to imitate their errors.
+ *
+ * @param certainColumns the keys, and the outputs that they determine
+ * @param columns by total, and by smooth expression over the totals
+ * @param supports for each group, the number of sampling units in which it was seen
+ * @param missingShare the probability that a given root key is missing
+ * @param clusterSize the most groups that a typical large root key contributes to
+ */
+public record GroupErrors(
+    PlanNode.Values certainColumns,
+    Map<Expression, GroupErrors.Column> columns,
+    double[] supports,
+    double missingShare,
+    double clusterSize) {
+
+  /**
+   * One value of every group.
+   *
+   * @param estimates NaN for NULL
+   * @param unseenAmount what root keys unlike the counted ones may add to all groups together
+   * @param maxRowAmount the largest magnitude that one missing row may add
+   */
+  public record Column(
+      boolean isTotal,
+      double[] estimates,
+      double[] standardErrors,
+      Range unseenAmount,
+      double maxRowAmount) {}
+
+  int getGroupCount() {
+    return supports.length;
+  }
+
+  /**
+   * Returns a random sample of about {@code share} of the groups, with their part of the unseen
+   * amounts.
+   */
+  GroupErrors selectGroups(double share, RandomGenerator random) {
+    int[] groups =
+        IntStream.range(0, getGroupCount()).filter(_ -> random.nextDouble() < share).toArray();
+    UnaryOperator<double[]> select =
+        values -> Arrays.stream(groups).mapToDouble(group -> values[group]).toArray();
+    Map<Expression, Column> selected = new LinkedHashMap<>();
+    columns.forEach(
+        (value, column) ->
+            selected.put(
+                value,
+                new Column(
+                    column.isTotal,
+                    select.apply(column.estimates),
+                    select.apply(column.standardErrors),
+                    column.unseenAmount.scaleRange(share),
+                    column.maxRowAmount)));
+    return new GroupErrors(
+        new PlanNode.Values(certainColumns.outputs(), certainColumns.rows().selectRows(groups)),
+        selected,
+        select.apply(supports),
+        missingShare,
+        clusterSize);
+  }
+}

@@ -1,0 +1,244 @@
+package dev.cohash.estimation.bounds;
+
+import com.google.common.collect.Streams;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Produces variants of estimated groups that differ from the estimates as the estimates differ from
+ * the truth. Each variant has the same columns: those of {@link #getOutputs}.
+ */
+final class GroupReplicator {
+  /** With a larger mean, a binomial count is drawn from the normal distribution. */
+  private static final double MAX_INVERTED_MEAN = 10;
+
+  private static final int SMOOTH_DIGITS = 13;
+
+  private final GroupErrors errors;
+  private final List<GroupErrors.Column> columns;
+  private final Map<Expression, Variable> variables;
+  private final Variable sign;
+  private final DoubleVector signs;
+
+  private GroupReplicator(
+      GroupErrors errors,
+      Map<Expression, Variable> variables,
+      Variable sign,
+      RandomGenerator random) {
+    this.errors = errors;
+    this.variables = variables;
+    this.sign = sign;
+    columns = List.copyOf(errors.columns().values());
+    signs =
+        new DoubleVector(
+            random.doubles(errors.getGroupCount()).map(draw -> draw < 0.5 ? -1 : 1).toArray(),
+            null);
+  }
+
+  static GroupReplicator createReplicator(
+      GroupErrors errors, BoundingContext context, RandomGenerator random) {
+    Map<Expression, Variable> variables = new LinkedHashMap<>();
+    errors
+        .columns()
+        .forEach(
+            (value, column) ->
+                variables.put(
+                    value,
+                    value instanceof Variable total
+                        ? total
+                        : context.createVariable("smooth", chooseType(value, column))));
+    return new GroupReplicator(
+        errors, variables, context.createVariable("sign", DataType.DOUBLE), random);
+  }
+
+  /** Converting a double to a numeric is slow, so a numeric gets a scale that suits its values. */
+  private static DataType chooseType(Expression smooth, GroupErrors.Column column) {
+    double magnitude =
+        Arrays.stream(column.estimates())
+            .map(Math::abs)
+            .filter(Double::isFinite)
+            .reduce(1, Math::max);
+    int scale = SMOOTH_DIGITS - (int) Math.ceil(Math.log10(magnitude));
+    return smooth.type().kind() == TypeKind.NUMERIC && scale >= SMOOTH_DIGITS / 2
+        ? DataType.createNumeric(SMOOTH_DIGITS + 5, scale)
+        : DataType.DOUBLE;
+  }
+
+  /** Returns a replicator with the same columns for about {@code share} of the groups. */
+  GroupReplicator selectGroups(double share, RandomGenerator random) {
+    return share < 1
+        ? new GroupReplicator(errors.selectGroups(share, random), variables, sign, random)
+        : this;
+  }
+
+  GroupErrors getErrors() {
+    return errors;
+  }
+
+  /** Returns the column that holds a random 1 or -1, which a group has in every variant. */
+  Variable getSign() {
+    return sign;
+  }
+
+  /** Returns the column of each total, and of each smooth expression. */
+  Map<Expression, Variable> getVariables() {
+    return variables;
+  }
+
+  List<Variable> getOutputs() {
+    return Stream.of(errors.certainColumns().outputs(), variables.values(), List.of(sign))
+        .<Variable>flatMap(Collection::stream)
+        .toList();
+  }
+
+  Batch getEstimates() {
+    return createRows(GroupErrors.Column::estimates, _ -> true);
+  }
+
+  /**
+   * Lets each group lose further units by itself. The truth differs from the estimates in the other
+   * direction, so with {@code isMirrored} the values gain what they would lose.
+   */
+  Batch drawReplicate(boolean isMirrored, RandomGenerator random) {
+    return createRows(
+        column -> drawValues(column, isMirrored ? -1 : 1, random),
+        group -> random.nextDouble() >= getLossProbability(group));
+  }
+
+  /** Undoes the scaling of the totals of the groups that most likely lack nothing. */
+  Batch unscaleSparseGroups() {
+    double share = errors.missingShare();
+    double maxSupport = Math.log(0.5) / Math.log1p(-share);
+    return createRows(
+        column ->
+            IntStream.range(0, errors.getGroupCount())
+                .mapToDouble(
+                    group ->
+                        column.estimates()[group]
+                            * (column.isTotal() && errors.supports()[group] <= maxSupport
+                                ? 1 - share
+                                : 1))
+                .toArray(),
+        _ -> true);
+  }
+
+  /** Raises every value by {@code quantile} standard errors, as if all errors were one. */
+  Batch shiftValues(double quantile) {
+    return createRows(
+        column ->
+            IntStream.range(0, errors.getGroupCount())
+                .mapToDouble(
+                    group -> column.estimates()[group] + quantile * column.standardErrors()[group])
+                .toArray(),
+        _ -> true);
+  }
+
+  /** Drops as many groups as would be lost at {@code quantile} if all losses were one event. */
+  Batch dropGroups(double quantile, RandomGenerator random) {
+    return createRows(
+        GroupErrors.Column::estimates,
+        group ->
+            random.nextDouble()
+                >= quantile
+                    * Math.sqrt(getLossProbability(group) * (1 - getLossProbability(group))));
+  }
+
+  boolean hasUnseenAmount() {
+    return columns.stream().anyMatch(column -> column.unseenAmount().getMagnitude() > 0);
+  }
+
+  /** Adds one end of each unseen amount to random groups, as the fewest rows that can hold it. */
+  Batch addUnseenAmounts(boolean isHigh, long seed) {
+    return createRows(
+        column -> {
+          double[] values = column.estimates().clone();
+          double amount = isHigh ? column.unseenAmount().high() : column.unseenAmount().low();
+          int rowCount =
+              Math.clamp((long) (Math.abs(amount) / column.maxRowAmount()), 1, values.length);
+          // The same seed puts the rows of all totals into the same groups.
+          new SplittableRandom(seed)
+              .ints(rowCount, 0, values.length)
+              .forEach(group -> values[group] += amount / rowCount);
+          return values;
+        },
+        _ -> true);
+  }
+
+  /** Returns the probability that all the units in which a group was seen are missing. */
+  private double getLossProbability(int group) {
+    return Math.pow(errors.missingShare(), errors.supports()[group]);
+  }
+
+  private double[] drawValues(GroupErrors.Column column, double direction, RandomGenerator random) {
+    double share = errors.missingShare();
+    double[] values = new double[errors.getGroupCount()];
+    for (int group = 0; group < values.length; group++) {
+      double support = errors.supports()[group];
+      double estimate = column.estimates()[group];
+      double deviate =
+          (support * share - drawLostCount(support, random))
+              / Math.sqrt(support * share * (1 - share));
+      double value = estimate + direction * deviate * column.standardErrors()[group];
+      // Some unit remains, so a clearly signed value does not reach zero.
+      values[group] =
+          column.standardErrors()[group] < Math.abs(estimate)
+                  && value / estimate < 1 / (support + 1)
+              ? estimate / (support + 1)
+              : value;
+    }
+    return values;
+  }
+
+  /** Returns how many of a group's {@code support} units are lost, given that not all are. */
+  private double drawLostCount(double support, RandomGenerator random) {
+    double share = errors.missingShare();
+    double mean = support * share;
+    if (mean > MAX_INVERTED_MEAN) {
+      return Math.clamp(random.nextGaussian(mean, Math.sqrt(mean * (1 - share))), 0, support - 1);
+    }
+    double remainder = random.nextDouble();
+    // The probability of no loss is at least 1 - mean.
+    if (remainder < 1 - mean) {
+      return 0;
+    }
+    double probability = Math.pow(1 - share, support);
+    int count = 0;
+    for (; count < support - 1 && remainder >= probability; count++) {
+      remainder -= probability;
+      probability *= (support - count) / (count + 1) * share / (1 - share);
+    }
+    return count;
+  }
+
+  private Batch createRows(Function<GroupErrors.Column, double[]> values, IntPredicate isKept) {
+    List<Vector> vectors = new ArrayList<>(errors.certainColumns().rows().columns());
+    Streams.forEachPair(
+        variables.values().stream(),
+        columns.stream(),
+        (variable, column) ->
+            vectors.add(ValueEncoding.decodeColumn(variable.type(), values.apply(column))));
+    vectors.add(signs);
+    Batch rows =
+        new Batch(
+            getOutputs().stream().map(Variable::type).toList(), vectors, errors.getGroupCount());
+    int[] keptGroups = IntStream.range(0, rows.rowCount()).filter(isKept).toArray();
+    return keptGroups.length == rows.rowCount() ? rows : rows.selectRows(keptGroups);
+  }
+}

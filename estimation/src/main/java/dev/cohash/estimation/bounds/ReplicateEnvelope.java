@@ -1,0 +1,242 @@
+package dev.cohash.estimation.bounds;
+
+import dev.cohash.common.vector.Batch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.apache.commons.statistics.distribution.NormalDistribution;
+import org.apache.commons.statistics.distribution.TDistribution;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link ReplicatePlan} on its estimates and on variants, and derives an interval for each
+ * result from how far it moves. docs/accuracy.md derives the terms.
+ */
+final class ReplicateEnvelope {
+  private static final int MAX_REPLICATE_COUNT = 32;
+  private static final int MIN_REPLICATE_COUNT = 4;
+
+  /** The replicates read about this many groups in all, so many groups get fewer of them. */
+  private static final int GROUP_BUDGET = 200_000;
+
+  /** Where the plan allows it, the variants have only a sample of about this many groups. */
+  private static final int MAX_SAMPLED_GROUP_COUNT = 25_000;
+
+  /** A result of fewer rows is hardly narrower than its worst case, and is skewed like one row. */
+  static final int MIN_INPUT_ROW_COUNT = 8;
+
+  /** If more of its input changes in a replicate, a result's bias is no longer like theirs. */
+  private static final double MAX_TURNOVER = 0.1;
+
+  /** A spread that is all noise has 1 / (√2 - 1) times the bias of its replicates. */
+  private static final double MAX_BIAS_FACTOR = 1 / (Math.sqrt(2) - 1);
+
+  private final ReplicatePlan plan;
+  private final BoundingContext context;
+  private final Batch estimates;
+  private final Map<List<@Nullable Object>, Integer> rowIndexes = new HashMap<>();
+
+  /** By output after the keys, and by row. The variants hold differences, or NaN without a row. */
+  private final double[][] values;
+
+  /** The same for all groups, of which {@link #values} has only {@link #sampledShare}. */
+  private final double[][] fullValues;
+
+  private final double sampledShare;
+
+  private final List<double[][]> replicates = new ArrayList<>();
+  private final List<double[][]> commonShifts = new ArrayList<>();
+  private final List<double[][]> unseenShifts = new ArrayList<>();
+  private final double[][] scalingChanges;
+  private final double normalQuantile;
+  private final double studentQuantile;
+  private final double clusterSize;
+
+  ReplicateEnvelope(ReplicatePlan fullPlan, BoundingContext context, RandomGenerator random) {
+    this.context = context;
+    double groupCount =
+        fullPlan.inputs().stream().mapToInt(input -> input.getErrors().getGroupCount()).sum();
+    sampledShare = fullPlan.isSeparable() ? Math.min(1, MAX_SAMPLED_GROUP_COUNT / groupCount) : 1;
+    plan = fullPlan.selectGroups(sampledShare, random);
+    int replicateCount =
+        Math.clamp(
+            Math.round(GROUP_BUDGET / (sampledShare * groupCount)),
+            MIN_REPLICATE_COUNT,
+            MAX_REPLICATE_COUNT);
+    normalQuantile =
+        NormalDistribution.of(0, 1).inverseSurvivalProbability(context.getErrorRate() / 2);
+    studentQuantile =
+        TDistribution.of(replicateCount).inverseSurvivalProbability(context.getErrorRate() / 2);
+    clusterSize =
+        plan.inputs().stream()
+            .mapToDouble(input -> input.getErrors().clusterSize())
+            .max()
+            .orElseThrow();
+    estimates = fullPlan.computeEstimates(context);
+    fullValues = readValues(estimates);
+    IntStream.range(0, estimates.rowCount())
+        .forEach(row -> rowIndexes.put(readKeys(estimates, row), row));
+    values = executeVariant(GroupReplicator::getEstimates);
+    for (int index = 0; index < replicateCount; index++) {
+      boolean isMirrored = index % 2 == 1;
+      replicates.add(measureChanges(input -> input.drawReplicate(isMirrored, random)));
+    }
+    scalingChanges = measureChanges(GroupReplicator::unscaleSparseGroups);
+    commonShifts.add(measureChanges(input -> input.shiftValues(normalQuantile)));
+    commonShifts.add(measureChanges(input -> input.dropGroups(normalQuantile, random)));
+    if (plan.inputs().stream().anyMatch(GroupReplicator::hasUnseenAmount)) {
+      for (int index = 0; index < replicateCount / 2; index++) {
+        boolean isHigh = index % 2 == 0;
+        unseenShifts.add(
+            measureChanges(input -> input.addUnseenAmounts(isHigh, random.nextLong())));
+      }
+    }
+  }
+
+  /** Returns the keys and the results at the estimates. */
+  Batch getEstimates() {
+    return estimates;
+  }
+
+  boolean isSampled() {
+    return sampledShare < 1;
+  }
+
+  /** Returns whether the replicates can bound every result of {@code row}. */
+  boolean isReliable(int row) {
+    int firstProbe = plan.results().size();
+    for (int result = 0; result < firstProbe; result++) {
+      if (!Double.isFinite(
+          fullValues[result][row]
+              + sumChanges(result, row, change -> change)
+              + scalingChanges[result][row]
+              + findUnseenChanges(result, row).getMagnitude())) {
+        return false;
+      }
+    }
+    for (int probe = firstProbe; probe < values.length; probe += ReplicatePlan.PROBE_SIZE) {
+      double squares = values[probe][row];
+      double sum = values[probe + 2][row];
+      // Noise inflates a spread, so it must be small beside the spread; a count has Σa² = Σa.
+      if (plan.measuresSpread() && squares != sum) {
+        squares -= sum * sum / values[firstProbe][row];
+      }
+      double changedSquares =
+          sumChanges(probe + 1, row, change -> change * change) / replicates.size();
+      if (!(changedSquares <= MAX_TURNOVER * squares)) {
+        return false;
+      }
+    }
+    // If nearly all rows vanish, every replicate has the same signed sum, which may be small by
+    // chance.
+    double rowCount = values[firstProbe][row];
+    return rowCount >= MIN_INPUT_ROW_COUNT
+        && Math.abs(sumChanges(firstProbe, row, change -> change)) / replicates.size()
+            <= MAX_TURNOVER * rowCount;
+  }
+
+  /** Returns the interval of one of {@link ReplicatePlan#results} in a reliable row. */
+  Range computeInterval(int result, int row) {
+    double estimate = fullValues[result][row];
+    double bias = sumChanges(result, row, change -> change) / replicates.size();
+    double meanSquare = sumChanges(result, row, change -> change * change) / replicates.size();
+    double deviation = Math.sqrt(Math.max(0, meanSquare - bias * bias) * sampledShare);
+    double independentMargin =
+        Math.max(
+            findLargestChange(replicates, result, row) * Math.sqrt(sampledShare),
+            studentQuantile * deviation + Math.abs(bias));
+    // Errors are at most perfectly correlated, and only among the groups of one root key.
+    double correlatedMargin =
+        Math.min(
+            findLargestChange(commonShifts, result, row),
+            normalQuantile * deviation * Math.sqrt(clusterSize));
+    double margin = Math.max(independentMargin, correlatedMargin);
+    Range sampling = new Range(-margin, margin);
+    Range changes =
+        sampling
+            .spanRange(sampling.addOffset((1 - MAX_BIAS_FACTOR) * bias))
+            .spanRange(sampling.addOffset(scalingChanges[result][row]))
+            .addRange(findUnseenChanges(result, row));
+    double resolution =
+        2 * ValueEncoding.getResolution(plan.results().get(result).type(), estimate);
+    return changes
+        .scaleRange(getSampleScale(result))
+        .spanRange(new Range(-resolution, resolution))
+        .addOffset(estimate);
+  }
+
+  /** Returns by how much the changes of all groups exceed those of the sampled ones. */
+  private double getSampleScale(int result) {
+    return Math.pow(sampledShare, -plan.findDegree(plan.results().get(result)));
+  }
+
+  private Range findUnseenChanges(int result, int row) {
+    return unseenShifts.stream()
+        .map(changes -> new Range(changes[result][row], changes[result][row]))
+        .reduce(Range.ZERO, Range::spanRange);
+  }
+
+  private double sumChanges(int output, int row, DoubleUnaryOperator term) {
+    return replicates.stream()
+        .mapToDouble(changes -> term.applyAsDouble(changes[output][row]))
+        .sum();
+  }
+
+  /** A variant without the row counts as an infinite change. */
+  private static double findLargestChange(List<double[][]> variants, int output, int row) {
+    double largest =
+        variants.stream()
+            .mapToDouble(changes -> Math.abs(changes[output][row]))
+            .max()
+            .orElseThrow();
+    return Double.isNaN(largest) ? Double.POSITIVE_INFINITY : largest;
+  }
+
+  private double[][] measureChanges(Function<GroupReplicator, Batch> variants) {
+    double[][] changes = executeVariant(variants);
+    for (int output = 0; output < changes.length; output++) {
+      for (int row = 0; row < estimates.rowCount(); row++) {
+        changes[output][row] -= values[output][row];
+      }
+    }
+    return changes;
+  }
+
+  /** Returns the values of a variant in the order of the estimated rows. */
+  private double[][] executeVariant(Function<GroupReplicator, Batch> variants) {
+    Batch rows = context.executePlan(plan.readVariant(variants));
+    double[][] variantValues = readValues(rows);
+    double[][] ordered = new double[variantValues.length][estimates.rowCount()];
+    Arrays.stream(ordered).forEach(column -> Arrays.fill(column, Double.NaN));
+    for (int variantRow = 0; variantRow < rows.rowCount(); variantRow++) {
+      Integer row = rowIndexes.get(readKeys(rows, variantRow));
+      for (int output = 0; row != null && output < ordered.length; output++) {
+        ordered[output][row] = variantValues[output][variantRow];
+      }
+    }
+    return ordered;
+  }
+
+  private double[][] readValues(Batch rows) {
+    double[][] columns =
+        IntStream.range(plan.keyCount(), rows.columns().size())
+            .mapToObj(column -> ValueEncoding.encodeColumn(rows, column))
+            .toArray(double[][]::new);
+    // A probe of no value is NULL.
+    Arrays.stream(columns, plan.results().size(), columns.length)
+        .forEach(sums -> Arrays.setAll(sums, row -> Double.isNaN(sums[row]) ? 0 : sums[row]));
+    return columns;
+  }
+
+  private List<@Nullable Object> readKeys(Batch rows, int row) {
+    return IntStream.range(0, plan.keyCount())
+        .<@Nullable Object>mapToObj(column -> rows.getValue(row, column))
+        .toList();
+  }
+}

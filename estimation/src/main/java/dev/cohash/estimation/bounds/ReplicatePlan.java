@@ -1,0 +1,351 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.expression.Expressions.createCast;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+
+import com.google.common.collect.Maps;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.Batch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An Aggregate of estimated groups as an ordinary plan whose inputs are variants of those groups.
+ * Its outputs are the keys, the results as doubles, and the probes.
+ *
+ * <p>A <em>probe</em> measures how much of a result's input changes between two variants, without
+ * pairing their rows. It is three sums over a value a: Σa², Σsa and Σa, where s is each group's
+ * random sign. The squared change of the second has the expectation Σ(Δa)². The first probe has a =
+ * 1.
+ *
+ * @param results the outputs of the Aggregate, and the expressions over them that the query reads
+ * @param extremes the outputs that are the value of one group
+ */
+record ReplicatePlan(
+    PlanNode node,
+    List<GroupReplicator> inputs,
+    int keyCount,
+    List<Expression> results,
+    Set<Variable> extremes) {
+  static final int PROBE_SIZE = 3;
+
+  /** Returns empty unless every uncertain source of {@code aggregate} can be replicated. */
+  static Optional<ReplicatePlan> createPlan(
+      PlanNode.Aggregate aggregate,
+      Function<PlanNode, @Nullable Source> sources,
+      BoundingContext context,
+      RandomGenerator random) {
+    List<Source> leaves = new ArrayList<>();
+    if (!aggregate.calls().stream().allMatch(ReplicatePlan::isReplicable)
+        || !collectSources(aggregate.input(), sources, leaves)) {
+      return Optional.empty();
+    }
+    Map<Source, GroupErrors> errors = new HashMap<>();
+    leaves.forEach(
+        source -> source.describeErrors(context).ifPresent(found -> errors.put(source, found)));
+    if (errors.values().stream()
+        .allMatch(found -> found.getGroupCount() < ReplicateEnvelope.MIN_INPUT_ROW_COUNT)) {
+      return Optional.empty();
+    }
+    Rewriter rewriter =
+        new Rewriter(sources, errors, context, random, new ArrayList<>(), new HashMap<>());
+    PlanNode rows = rewriter.rewriteNode(aggregate.input());
+    Variable sign = rows == null ? null : rewriter.findSign(rows).orElse(null);
+    if (rows == null || sign == null) {
+      return Optional.empty();
+    }
+    PlanNode.Aggregate plain =
+        (PlanNode.Aggregate) rewriter.readSmoothColumns(aggregate.replaceInputs(List.of(rows)));
+    List<AggregateCall> probes = new ArrayList<>();
+    for (Expression value : listProbedValues(plain)) {
+      for (Expression factor : List.of(value, sign, ONE)) {
+        probes.add(
+            AggregateCall.createCall(
+                context.createVariable("probe", DataType.DOUBLE),
+                AggregateFunction.SUM,
+                createProduct(value, factor)));
+      }
+    }
+    List<Variable> outputs = aggregate.calls().stream().map(AggregateCall::output).toList();
+    List<Expression> results =
+        Stream.concat(outputs.stream(), context.findExpressions(outputs).stream()).toList();
+    List<Assignment> assignments =
+        new ArrayList<>(Plans.createIdentityAssignments(aggregate.keys()));
+    results.forEach(
+        result ->
+            assignments.add(
+                new Assignment(
+                    context.createVariable("result", DataType.DOUBLE),
+                    ValueEncoding.encodeExpression(result))));
+    assignments.addAll(
+        Plans.createIdentityAssignments(probes.stream().map(AggregateCall::output).toList()));
+    PlanNode probed =
+        new PlanNode.Aggregate(
+            rows,
+            aggregate.keys(),
+            Stream.concat(plain.calls().stream(), probes.stream()).toList());
+    return Optional.of(
+        new ReplicatePlan(
+            new PlanNode.Project(probed, assignments),
+            rewriter.inputs(),
+            aggregate.keys().size(),
+            results,
+            findExtremes(aggregate)));
+  }
+
+  /** Returns whether a result has as many operands as a variance, and so may measure a spread. */
+  boolean measuresSpread() {
+    return results.stream().anyMatch(result -> Expressions.getVariables(result).size() >= 3);
+  }
+
+  /**
+   * Returns whether each group adds its own term to the results, so that a sample of them shows the
+   * errors.
+   */
+  boolean isSeparable() {
+    PlanNode rows = getAggregate().input();
+    return inputs.size() == 1
+        && extremes.isEmpty()
+        && getAggregate().calls().stream().noneMatch(AggregateCall::distinct)
+        && results.stream().noneMatch(result -> Double.isNaN(findDegree(result)))
+        && !Plans.containsMatch(
+            rows,
+            operator ->
+                switch (operator) {
+                  case PlanNode.Join join -> join.type() != JoinType.INNER;
+                  case PlanNode.Aggregate _, PlanNode.Window _, PlanNode.Limit _ -> true;
+                  default -> false;
+                });
+  }
+
+  /**
+   * Returns the power of the number of groups with which {@code result} grows: 1 for a total, 0 for
+   * a mean, and NaN if that is not known.
+   */
+  double findDegree(Expression result) {
+    if (result instanceof Variable output) {
+      return getAggregate().calls().stream()
+              .anyMatch(
+                  call ->
+                      call.output().equals(output)
+                          && (call.function() == AggregateFunction.COUNT
+                              || call.function() == AggregateFunction.SUM
+                              || call.function() == AggregateFunction.REPRODUCIBLE_SUM))
+          ? 1
+          : 0;
+    }
+    if (!(result instanceof Call call) || call.type().kind() == TypeKind.BOOLEAN) {
+      return 0;
+    }
+    double[] degrees = call.arguments().stream().mapToDouble(this::findDegree).toArray();
+    double largest = Arrays.stream(degrees).max().orElse(0);
+    return switch (call.function()) {
+      case MULTIPLY -> degrees[0] + degrees[1];
+      case DIVIDE -> degrees[0] - degrees[1];
+      case SQRT -> largest / 2;
+      case ADD, SUBTRACT, NEGATE, ABS, CAST, CASE, COALESCE, GREATEST, LEAST, ROUND -> largest;
+      default -> Arrays.stream(degrees).allMatch(degree -> degree == 0) ? 0 : Double.NaN;
+    };
+  }
+
+  ReplicatePlan selectGroups(double share, RandomGenerator random) {
+    return new ReplicatePlan(
+        node,
+        inputs.stream().map(input -> input.selectGroups(share, random)).toList(),
+        keyCount,
+        results,
+        extremes);
+  }
+
+  /** Returns the keys and the results at the estimates. */
+  Batch computeEstimates(BoundingContext context) {
+    return context.executePlan(
+        Plans.selectOutputs(
+            readVariant(GroupReplicator::getEstimates),
+            node.getOutputs().subList(0, keyCount + results.size())));
+  }
+
+  /** Returns the plan over the given variant of each input. */
+  PlanNode readVariant(Function<GroupReplicator, Batch> variants) {
+    return Plans.transformBottomUp(
+        node,
+        leaf ->
+            leaf instanceof PlanNode.Input input
+                ? new PlanNode.Values(
+                    input.outputs(), variants.apply(inputs.get(input.inputIndex())))
+                : leaf);
+  }
+
+  private PlanNode.Aggregate getAggregate() {
+    return (PlanNode.Aggregate) node.getInputs().getFirst();
+  }
+
+  /** Ignores an extreme of zeros, by which a formula detects NaN. */
+  private static Set<Variable> findExtremes(PlanNode.Aggregate aggregate) {
+    return aggregate.calls().stream()
+        .filter(
+            call ->
+                call.function() == AggregateFunction.MIN
+                    || call.function() == AggregateFunction.MAX)
+        .filter(
+            call ->
+                RangeEvaluator.evaluateRange(call.arguments().getFirst(), Map.of()).getMagnitude()
+                    > 0)
+        .map(AggregateCall::output)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns false if an operator has several branches, through which no sign is passed. */
+  private static boolean collectSources(
+      PlanNode node, Function<PlanNode, @Nullable Source> sources, List<Source> leaves) {
+    Source source = sources.apply(node);
+    if (source != null) {
+      return leaves.add(source);
+    }
+    return !(node instanceof PlanNode.UnionAll || node instanceof PlanNode.Expand)
+        && node.getInputs().stream().allMatch(input -> collectSources(input, sources, leaves));
+  }
+
+  private static boolean isReplicable(AggregateCall call) {
+    return call.output().type().kind().isNumber()
+        && call.function() != AggregateFunction.SINGLE_VALUE;
+  }
+
+  private static Set<Expression> listProbedValues(PlanNode.Aggregate aggregate) {
+    Set<Expression> values = new LinkedHashSet<>(List.of(ONE));
+    for (AggregateCall call : aggregate.calls()) {
+      Expression value = Reduction.getAggregatedValue(call.arguments(), call.filter());
+      values.add(
+          call.function() == AggregateFunction.COUNT
+              ? keepWhere(negatePredicate(isAbsent(value)), ONE)
+              : ValueEncoding.encodeExpression(value));
+    }
+    return values;
+  }
+
+  /** Replaces the sources by inputs, and passes their additional columns up the plan. */
+  private record Rewriter(
+      Function<PlanNode, @Nullable Source> sources,
+      Map<Source, GroupErrors> errorsBySource,
+      BoundingContext context,
+      RandomGenerator random,
+      List<GroupReplicator> inputs,
+      Map<Expression, Variable> smoothColumns) {
+
+    @Nullable PlanNode rewriteNode(PlanNode original) {
+      Source source = sources.apply(original);
+      if (source != null) {
+        return rewriteSource(source);
+      }
+      List<PlanNode> rewritten = new ArrayList<>();
+      for (PlanNode input : original.getInputs()) {
+        PlanNode result = rewriteNode(input);
+        if (result == null) {
+          return null;
+        }
+        rewritten.add(result);
+      }
+      return switch (readSmoothColumns(original.replaceInputs(rewritten))) {
+        case PlanNode.Project project -> {
+          List<Variable> added =
+              project.input().getOutputs().stream()
+                  .filter(output -> isSign(output) || smoothColumns.containsValue(output))
+                  .toList();
+          yield new PlanNode.Project(
+              project.input(),
+              Stream.concat(
+                      project.assignments().stream(),
+                      Plans.createIdentityAssignments(added).stream())
+                  .toList());
+        }
+        case PlanNode.Aggregate aggregate -> passSign(aggregate);
+        case PlanNode other -> other;
+      };
+    }
+
+    private @Nullable PlanNode rewriteSource(Source source) {
+      GroupErrors errors = errorsBySource.get(source);
+      if (errors == null) {
+        BoundedPlan rows = source.boundRows(context);
+        return rows.isCertain() ? context.materializePlan(rows).node() : null;
+      }
+      GroupReplicator replicator = GroupReplicator.createReplicator(errors, context, random);
+      smoothColumns.putAll(Maps.filterKeys(replicator.getVariables(), Call.class::isInstance));
+      inputs.add(replicator);
+      return new PlanNode.Input(inputs.size() - 1, replicator.getOutputs());
+    }
+
+    /** A smooth expression has its own error, since those of its totals are correlated. */
+    PlanNode readSmoothColumns(PlanNode node) {
+      Set<Variable> available = new HashSet<>();
+      node.getInputs().forEach(input -> available.addAll(input.getOutputs()));
+      return Plans.mapExpressions(
+          node,
+          root ->
+              Expressions.transformBottomUp(
+                  root,
+                  expression -> {
+                    Variable column = smoothColumns.get(expression);
+                    return column != null && available.contains(column)
+                        ? createCast(column, expression.type())
+                        : expression;
+                  }));
+    }
+
+    private PlanNode passSign(PlanNode.Aggregate aggregate) {
+      Variable sign = findSign(aggregate.input()).orElse(null);
+      if (sign == null) {
+        return aggregate;
+      }
+      AggregateCall first =
+          AggregateCall.createCall(
+              context.createVariable("sign", DataType.DOUBLE), AggregateFunction.ANY_VALUE, sign);
+      return Plans.appendAssignments(
+          new PlanNode.Aggregate(
+              aggregate.input(),
+              aggregate.keys(),
+              Stream.concat(aggregate.calls().stream(), Stream.of(first)).toList()),
+          List.of(new Assignment(sign, first.output())));
+    }
+
+    /** Returns the sign of the input with the most groups among those that {@code node} has. */
+    Optional<Variable> findSign(PlanNode node) {
+      return inputs.stream()
+          .filter(input -> node.getOutputs().contains(input.getSign()))
+          .max(Comparator.comparingInt(input -> input.getErrors().getGroupCount()))
+          .map(GroupReplicator::getSign);
+    }
+
+    private boolean isSign(Variable variable) {
+      return inputs.stream().anyMatch(input -> input.getSign().equals(variable));
+    }
+  }
+}

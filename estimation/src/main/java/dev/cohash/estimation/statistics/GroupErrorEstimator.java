@@ -1,0 +1,158 @@
+package dev.cohash.estimation.statistics;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Locality;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.GroupErrors;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.manifest.Covariate;
+import dev.cohash.estimation.manifest.Extent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Gives every seen group its estimates and their standard errors, for replicates. */
+public final class GroupErrorEstimator {
+  private final AggregateDecomposition decomposition;
+  private final PartitionSample sample;
+  private final GroupColumns groups;
+
+  private GroupErrorEstimator(
+      AggregateDecomposition decomposition, Batch mergedRows, PartitionSample sample) {
+    this.decomposition = decomposition;
+    this.sample = sample;
+    groups = new GroupColumns(decomposition.readRows(mergedRows).getOutputs(), mergedRows);
+  }
+
+  /** Returns empty unless all calls are totals, and the counted units are a random sample. */
+  public static Optional<GroupErrors> describeErrors(
+      AggregateDecomposition decomposition,
+      Batch mergedRows,
+      PartitionSample sample,
+      Set<Expression> smoothExpressions,
+      BoundingContext context) {
+    PlanNode.Aggregate aggregate = decomposition.getAggregate();
+    boolean isApplicable =
+        !decomposition.hasValueSets()
+            && mergedRows.rowCount() > 0
+            && aggregate.calls().stream()
+                .allMatch(
+                    call ->
+                        call.function() == AggregateFunction.ANY_VALUE
+                            || (decomposition.findMeasure(call.output()).isPresent()
+                                && call.output().type().kind().isNumber()))
+            && sample.getSource().getProperties().getLocality(aggregate.keys())
+                instanceof Locality.Spanning
+            && sample.isRepresentative()
+            && sample.representsCutOffPartitions()
+            && sample.getRowWeights().hasResiduals();
+    return isApplicable
+        ? new GroupErrorEstimator(decomposition, mergedRows, sample)
+            .describeGroups(smoothExpressions, new ScoreInterval(context.getErrorRate()))
+        : Optional.empty();
+  }
+
+  private Optional<GroupErrors> describeGroups(
+      Set<Expression> smoothExpressions, ScoreInterval interval) {
+    double[] supports = groups.readSums(decomposition.getSupport());
+    UnitWeights weights = sample.getRowWeights();
+    if (supports[0] == 0 || weights.ratio() == 0) {
+      return Optional.empty();
+    }
+    List<Variable> certainOutputs = new ArrayList<>(decomposition.getAggregate().getOutputs());
+    Map<Variable, SampledTotal> totals = new HashMap<>();
+    Map<Expression, GroupErrors.Column> columns = new LinkedHashMap<>();
+    for (AggregateCall call : decomposition.getAggregate().calls()) {
+      Measure measure = decomposition.findMeasure(call.output()).orElse(null);
+      if (measure != null) {
+        TotalBounds bounds = TotalBounds.getBounds(call, sample);
+        // The totals of an expression must share their covariate.
+        Covariate covariate =
+            smoothExpressions.stream()
+                    .anyMatch(item -> Expressions.getVariables(item).contains(call.output()))
+                ? sample.getSource().getRowCovariate()
+                : measure.covariate();
+        totals.put(call.output(), new SampledTotal(measure, covariate, bounds, groups, sample));
+        Range unseenAmount =
+            new UnseenAllowance(bounds, weights, 1, new double[0], interval).getLargestAmount();
+        double maxRowAmount =
+            call.function() == AggregateFunction.COUNT
+                ? 1
+                : sample
+                    .getSource()
+                    .getRange(call.arguments().getFirst(), sample.getMissingSummary())
+                    .getMagnitude();
+        if (!Double.isFinite(unseenAmount.getMagnitude())) {
+          return Optional.empty();
+        }
+        columns.put(
+            call.output(),
+            estimateColumn(call.output(), totals, unseenAmount, maxRowAmount, interval));
+        certainOutputs.remove(call.output());
+      }
+    }
+    smoothExpressions.forEach(
+        expression ->
+            columns.put(expression, estimateColumn(expression, totals, Range.ZERO, 0, interval)));
+    return Optional.of(
+        new GroupErrors(
+            new PlanNode.Values(
+                certainOutputs,
+                groups
+                    .rows()
+                    .selectColumns(
+                        certainOutputs.stream().map(groups.variables()::indexOf).toList())),
+            columns,
+            supports,
+            weights.getMissingShare(),
+            Math.max(
+                1,
+                sample.getSource().getMaxRowCount(sample.getTypicalSummary(), Extent.ROOT_KEY))));
+  }
+
+  private GroupErrors.Column estimateColumn(
+      Expression expression,
+      Map<Variable, SampledTotal> totals,
+      Range unseenAmount,
+      double maxRowAmount,
+      ScoreInterval interval) {
+    SmoothFunction function = new SmoothFunction(expression);
+    List<Variable> inputs = function.getInputs();
+    FunctionEstimator estimator =
+        new FunctionEstimator(
+            function,
+            inputs.stream().map(input -> requireNonNull(totals.get(input))).toList(),
+            groups.readProducts(inputs, decomposition),
+            sample);
+    // Few units make the errors themselves uncertain, which Student's quantile allows for.
+    double inflation =
+        interval.getQuantile(sample.getRowWeights().getDegrees())
+            / interval.getQuantile(Double.POSITIVE_INFINITY);
+    double[] estimates = new double[groups.getGroupCount()];
+    double[] standardErrors = new double[estimates.length];
+    for (int group = 0; group < estimates.length; group++) {
+      estimates[group] = estimator.computeEstimate(group);
+      standardErrors[group] = inflation * estimator.computeStandardError(group);
+    }
+    for (Variable input : inputs) {
+      IntStream.range(0, estimates.length)
+          .filter(groups.getVector(input)::isNull)
+          .forEach(group -> estimates[group] = Double.NaN);
+    }
+    return new GroupErrors.Column(
+        expression instanceof Variable, estimates, standardErrors, unseenAmount, maxRowAmount);
+  }
+}

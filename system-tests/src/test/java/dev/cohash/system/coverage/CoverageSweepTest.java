@@ -1,0 +1,83 @@
+package dev.cohash.system.coverage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.system.coverage.CoverageSweep.Result;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Seeded slices of {@code system-tests/sweep-coverage}. */
+final class CoverageSweepTest {
+  private static final long SEED = 11;
+  private static final int THREAD_COUNT = 4;
+  private static final int SCREENING_DRAW_COUNT = 20;
+
+  @TempDir private Path directory;
+
+  static List<String> listScripts() {
+    return Scenario.SCRIPT_NAMES;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listScripts")
+  void coversScript(String name) throws IOException {
+    sweepScenario(Scenario.readScript(name, SEED), 1000, CoverageSweep.ALL_PERCENTS);
+  }
+
+  @Test
+  void coversEveryConstructAndPricingQuery() throws IOException {
+    sweepScenario(
+        Scenario.createRetail(new RetailSpec(SEED, 20_000, 0), 3, Scenario.listRetailQueries()),
+        100,
+        List.of(5.0, 50.0, 99.0));
+  }
+
+  @Test
+  void coversRandomQueriesOnPartlyReadPartitions() throws IOException {
+    sweepScenario(Scenario.createRandom(SEED, 10), 8, List.of(30.0));
+  }
+
+  /** Each of these covered under 93% before the term that it names was added. */
+  @ParameterizedTest(name = "{3}")
+  @CsvSource({
+    "1001, 5, 90, the worst case of an extreme",
+    "1003, 16, 50, the noise of a spread",
+    "1010, 6, 99.9, mirrored replicates",
+    "1019, 15, 5, the share of rows that vanish",
+    "1020, 6, 99.9, a linearized value that is proven",
+    "1021, 6, 90, the scaling of sparse groups"
+  })
+  void coversRandomQuery(long dataSeed, int queryIndex, double percent, String unusedTerm)
+      throws IOException {
+    sweepScenario(
+        Scenario.createRandom(dataSeed, queryIndex + 1).selectQueries(".*/" + queryIndex),
+        1000,
+        List.of(percent));
+  }
+
+  @Test
+  void aggregatesOfEstimatesAreNarrow() throws IOException {
+    List<Result> results =
+        sweepScenario(Scenario.readScript("aggregates_of_estimates", SEED), 400, List.of(99.7));
+
+    assertThat(results)
+        .allSatisfy(
+            result -> assertThat(result.halfWidth()).as(result.queryName()).isLessThan(0.05));
+  }
+
+  private List<Result> sweepScenario(Scenario scenario, int partitionCount, List<Double> percents)
+      throws IOException {
+    List<Result> results =
+        new CoverageSweep(SEED, partitionCount, percents, SCREENING_DRAW_COUNT, THREAD_COUNT)
+            .runScenario(scenario, directory);
+    assertThat(SweepCommand.describeFailures(results)).isEmpty();
+    return results;
+  }
+}
