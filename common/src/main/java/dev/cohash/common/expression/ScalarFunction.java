@@ -193,6 +193,8 @@ public enum ScalarFunction {
   ARRAY_CONSTRUCT,
   /** (array, int index) -> element, counted from 1; NULL outside the array. */
   ARRAY_SUBSCRIPT,
+  /** (array, int first, int last) -> the elements at those positions and between them. */
+  ARRAY_SLICE,
   /** (element, array) -> boolean: {@code element = ANY (array)}; three-valued. */
   EQUAL_ANY,
   /** (array, element) -> integer, or NULL if the element is absent. */

@@ -154,6 +154,7 @@ expression
 operand
     : primary                                                                      # plainPrimary
     | operand '[' expression ']'                                                   # subscript
+    | operand '[' lower=expression? ':' upper=expression? ']'                      # slice
     | operand '::' typeName                                                        # postfixCast
     | operator=('+' | '-') operand                                                 # sign
     | operand COLLATE (label '.')? label                                           # collate

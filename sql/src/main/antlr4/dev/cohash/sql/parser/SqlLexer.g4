@@ -70,7 +70,7 @@ ACCEPT: 'accept'; LOST: 'lost'; PARTITIONS: 'partitions';
 ACTION: 'action'; NO: 'no'; RENAME: 'rename'; TRUNCATE: 'truncate';
 
 SEMICOLON: ';'; COMMA: ','; DOT: '.'; DOUBLE_COLON: '::'; ARROW: '=>'; COLON_EQUAL: ':=';
-LEFT_PARENTHESIS: '('; RIGHT_PARENTHESIS: ')'; LEFT_BRACKET: '['; RIGHT_BRACKET: ']';
+LEFT_PARENTHESIS: '('; RIGHT_PARENTHESIS: ')'; LEFT_BRACKET: '['; RIGHT_BRACKET: ']'; COLON: ':';
 PLUS: '+'; MINUS: '-'; STAR: '*'; SLASH: '/'; PERCENT: '%'; CARET: '^';
 EQUAL: '='; NOT_EQUAL: '<>'; BANG_EQUAL: '!='; LESS: '<'; LESS_OR_EQUAL: '<='; GREATER: '>';
 GREATER_OR_EQUAL: '>=';

@@ -127,10 +127,8 @@ final class CallBinder {
     ExpressionBinder inner =
         new ExpressionBinder(context, scope.enterClause(Clause.AGGREGATE_ARGUMENT));
     List<Expression> arguments =
-        name.equals("count")
-                && call.arguments().size() == 1
-                && call.arguments().getFirst() instanceof Row row
-            ? List.of(encodeRow(inner.bindExpressions(row.fields())))
+        name.equals("count") && call.arguments().size() == 1
+            ? bindCountedValue(call, inner)
             : inner.bindExpressions(getAggregateArguments(call));
     List<SortExpression> order = inner.bindSortItems(call.orderBy());
     Expression filter = call.filter() == null ? null : inner.bindCondition(call.filter(), "FILTER");
@@ -179,6 +177,31 @@ final class CallBinder {
     }
     return functions.lowerOrderedSetAggregate(
         name, arguments, order.getFirst().value(), order.getFirst().descending());
+  }
+
+  /** Binds the argument of count, which may also be a row or the whole row of a table. */
+  private List<Expression> bindCountedValue(FunctionCall call, ExpressionBinder inner) {
+    ParsedExpression argument = call.arguments().getFirst();
+    if (argument instanceof Row row) {
+      return List.of(encodeRow(inner.bindExpressions(row.fields())));
+    }
+    if (!(argument instanceof Star(List<String> qualifier)) || qualifier.isEmpty()) {
+      return inner.bindExpressions(getAggregateArguments(call));
+    }
+    // A key identifies its row, and is NULL only where an outer join found none.
+    List<? extends Expression> key = scope.resolveRelation(qualifier).primaryKey();
+    if (key.isEmpty()) {
+      throw createUnsupportedError(
+          "counting the rows of \"%s\", which has no primary key,".formatted(qualifier.getLast()),
+          "Count a column that is never NULL.");
+    }
+    return List.of(
+        call.distinct() && key.size() > 1
+            ? Expressions.createCase(
+                Expressions.createIsNull(key.getFirst()),
+                createText(null),
+                encodeRow(List.copyOf(key)))
+            : key.getFirst());
   }
 
   private Variable addAggregate(SelectCalls calls, SelectCalls.Aggregate aggregate, DataType type) {

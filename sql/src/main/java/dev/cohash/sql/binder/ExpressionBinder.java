@@ -41,6 +41,7 @@ import dev.cohash.sql.syntax.ParsedExpression.Parameter;
 import dev.cohash.sql.syntax.ParsedExpression.Predicate;
 import dev.cohash.sql.syntax.ParsedExpression.Row;
 import dev.cohash.sql.syntax.ParsedExpression.ScalarSubquery;
+import dev.cohash.sql.syntax.ParsedExpression.Slice;
 import dev.cohash.sql.syntax.ParsedExpression.Star;
 import dev.cohash.sql.syntax.ParsedExpression.SubqueryComparison;
 import dev.cohash.sql.syntax.ParsedExpression.Subscript;
@@ -124,9 +125,10 @@ final class ExpressionBinder {
       case ArrayConstructor array -> bindArray(array.elements());
       case Subscript subscript ->
           ArrayFunctions.createSubscript(
-              bindExpression(subscript.array()),
-              coercer.convertArgument(
-                  bindExpression(subscript.index()), DataType.INTEGER, "a subscript"));
+              bindExpression(subscript.array()), bindIndex(subscript.index()));
+      case Slice slice ->
+          ArrayFunctions.createSlice(
+              bindExpression(slice.array()), bindIndex(slice.lower()), bindIndex(slice.upper()));
       case FieldSelection selection -> bindFieldSelection(selection);
       case Case parsedCase -> bindCase(parsedCase);
       case FunctionCall call -> checkLowered(new CallBinder(context, scope).bindCall(call));
@@ -144,7 +146,7 @@ final class ExpressionBinder {
    * Lowering may use an argument several times. Nested calls then grow exponentially, and a
    * repeated subquery would define its variables twice.
    */
-  private Expression checkLowered(Expression lowered) {
+  Expression checkLowered(Expression lowered) {
     Set<Expression> subqueries = Sets.newIdentityHashSet();
     if (Expressions.containsMatch(
         lowered,
@@ -157,6 +159,10 @@ final class ExpressionBinder {
           "Move the subquery to the FROM clause.");
     }
     return lowered;
+  }
+
+  private Expression bindIndex(ParsedExpression index) {
+    return coercer.convertArgument(bindExpression(index), DataType.INTEGER, "a subscript");
   }
 
   private PredicateBinder createPredicateBinder() {

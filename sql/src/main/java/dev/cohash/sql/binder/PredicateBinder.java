@@ -186,7 +186,6 @@ final class PredicateBinder {
               .map(candidate -> binder.bindExpression(compareRows("=", row, candidate)))
               .toList());
     }
-    Expression operand = binder.bindExpression(value);
     Map<Boolean, List<Expression>> byConstancy =
         binder.bindExpressions(candidates).stream()
             .collect(
@@ -196,7 +195,8 @@ final class PredicateBinder {
     byConstancy.forEach(
         (areConstants, items) -> {
           if (!items.isEmpty()) {
-            tests.add(createInList(operand, items, !areConstants));
+            // A second binding gives a subquery in the value a plan of its own.
+            tests.add(createInList(binder.bindExpression(value), items, !areConstants));
           }
         });
     return Expressions.createOr(tests);
@@ -214,7 +214,7 @@ final class PredicateBinder {
     List<Expression> operands = new ArrayList<>(List.of(value));
     operands.addAll(candidates);
     if (byOperator && operands.stream().anyMatch(item -> item.type().kind() == TypeKind.CHAR)) {
-      return compareEach(value, "=", false, candidates);
+      return binder.checkLowered(compareEach(value, "=", false, candidates));
     }
     for (Expression candidate : candidates) {
       if (!Coercer.isUnknown(value) && !Coercer.isUnknown(candidate)) {

@@ -38,13 +38,30 @@ public final class ArrayFunctions {
 
   /** Returns {@code array[subscript]}. */
   public static Expression createSubscript(Expression array, Expression subscript) {
+    return getElement(array, convertToPosition(array, subscript));
+  }
+
+  /** Returns {@code array[lower:upper]}. */
+  public static Expression createSlice(Expression array, Expression lower, Expression upper) {
+    if (array.type().equals(PseudoTypes.VECTOR)) {
+      throw Errors.createUnsupportedError("a slice of an int2vector or oidvector");
+    }
+    return createCall(
+        array.type(),
+        ScalarFunction.ARRAY_SLICE,
+        array,
+        convertToPosition(array, lower),
+        convertToPosition(array, upper));
+  }
+
+  private static Expression convertToPosition(Expression array, Expression subscript) {
     if (array.type().kind() != TypeKind.ARRAY) {
       throw createError(
           SqlState.DATATYPE_MISMATCH,
           "cannot subscript type %s because it does not support subscripting",
           Types.describeType(array.type()));
     }
-    return getElement(array, shiftIndex(array, ScalarFunction.ADD, subscript));
+    return shiftIndex(array, ScalarFunction.ADD, subscript);
   }
 
   /** Returns the element at {@code position}, counted from 1 whatever the lower bound. */

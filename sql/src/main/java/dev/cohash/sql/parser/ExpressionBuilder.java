@@ -14,6 +14,7 @@ import dev.cohash.sql.syntax.ParsedExpression.NumberLiteral;
 import dev.cohash.sql.syntax.ParsedExpression.Operation;
 import dev.cohash.sql.syntax.ParsedExpression.Predicate;
 import dev.cohash.sql.syntax.ParsedExpression.PredicateKind;
+import dev.cohash.sql.syntax.ParsedExpression.Slice;
 import dev.cohash.sql.syntax.ParsedExpression.SubqueryComparison;
 import dev.cohash.sql.syntax.ParsedExpression.Subscript;
 import dev.cohash.sql.syntax.SortItem;
@@ -198,6 +199,13 @@ final class ExpressionBuilder {
     return switch (context) {
       case SqlGrammar.SubscriptContext subscript ->
           new Subscript(first, buildExpression(subscript.expression()));
+      case SqlGrammar.SliceContext slice ->
+          new Slice(
+              first,
+              slice.lower == null ? new NumberLiteral("1") : buildExpression(slice.lower),
+              slice.upper == null
+                  ? new NumberLiteral(Integer.toString(Integer.MAX_VALUE))
+                  : buildExpression(slice.upper));
       case SqlGrammar.PostfixCastContext cast ->
           new Cast(first, Tokens.readTypeName(cast.typeName()));
       case SqlGrammar.SignContext sign ->

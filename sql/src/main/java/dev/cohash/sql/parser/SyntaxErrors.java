@@ -4,11 +4,13 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,27 @@ final class SyntaxErrors {
           "SET cohash.sample_percent, which also gives confidence intervals.",
           "unique",
           "Only the primary key can be unique.");
+
+  /** Constructs, by the tokens up to and including the first that the grammar rejects. */
+  private static final ImmutableMap<String, String> CONSTRUCTS_BY_ENDING =
+      ImmutableMap.<String, String>builder()
+          .put("(YEAR|DAY|HOUR|MINUTE) TO", "a range of interval fields")
+          .put("IS( NOT)? (DOCUMENT|NORMALIZED|NFK?[CD])", "this IS test")
+          .put("SUBSTRING \\( .* (SIMILAR \\S+|FOR .* FROM)", "this form of SUBSTRING")
+          .put("(::|AS) .* ARRAY|::.* \\[ \\d+", "this spelling of an array type")
+          .put("ARRAY \\[ \\[|\\[ ] \\[", "an array of several dimensions")
+          .put("(CURRENT_TIMESTAMP|LOCALTIMESTAMP) \\(", "a precision of the current time")
+          .put("ORDER BY .* USING", "ORDER BY ... USING")
+          .put("GROUP BY (ALL|DISTINCT)", "GROUP BY ALL or DISTINCT")
+          .put("USING \\( [^()]* \\) AS", "an alias of USING columns")
+          .put("SELECT FROM", "an empty select list")
+          .put("ROWS FROM", "ROWS FROM")
+          .put("BETWEEN ASYMMETRIC", "ASYMMETRIC, which is the default,")
+          .put("(NUMERIC|DECIMAL) \\( \\d+ , -", "a negative scale")
+          .buildOrThrow();
+
+  /** An ending is sought in this many tokens, which bounds the time of its pattern. */
+  private static final int MAX_ENDING_LENGTH = 30;
 
   private SyntaxErrors() {}
 
@@ -115,7 +138,16 @@ final class SyntaxErrors {
     if (last.equals("WITH") && previous.startsWith("ROW")) {
       return "FETCH WITH TIES";
     }
-    return last.equals("FOR") ? "FOR UPDATE or FOR SHARE" : null;
+    String ending =
+        words.stream()
+            .skip(Math.max(0, words.size() - MAX_ENDING_LENGTH))
+            .map(word -> Ascii.truncate(word, MAX_QUOTED_LENGTH, ""))
+            .collect(Collectors.joining(" ", " ", ""));
+    return CONSTRUCTS_BY_ENDING.entrySet().stream()
+        .filter(entry -> ending.matches("(?s).* (" + entry.getKey() + ")"))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(last.equals("FOR") ? "FOR UPDATE or FOR SHARE" : null);
   }
 
   private static Set<String> splitWords(String words) {

@@ -65,6 +65,10 @@ public sealed interface ParsedExpression {
 
   record ArrayConstructor(List<ParsedExpression> elements) implements ParsedExpression {}
 
+  /** {@code array[lower:upper]}. */
+  record Slice(ParsedExpression array, ParsedExpression lower, ParsedExpression upper)
+      implements ParsedExpression {}
+
   record Subscript(ParsedExpression array, ParsedExpression index) implements ParsedExpression {}
 
   record Row(List<ParsedExpression> fields) implements ParsedExpression {}

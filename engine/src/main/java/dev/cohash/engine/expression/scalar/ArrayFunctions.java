@@ -23,6 +23,11 @@ final class ArrayFunctions {
         int position = arguments.getInt(1);
         yield position >= 1 && position <= array.size() ? array.get(position - 1) : null;
       }
+      case ARRAY_SLICE -> {
+        List<?> array = arguments.getArray(0);
+        int start = Math.clamp(arguments.getLong(1) - 1, 0, array.size());
+        yield array.subList(start, Math.clamp(arguments.getLong(2), start, array.size()));
+      }
       case ARRAY_LENGTH ->
           arguments.getLong(1) != 1 || arguments.getArray(0).isEmpty()
               ? null

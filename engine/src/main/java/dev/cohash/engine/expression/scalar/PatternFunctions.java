@@ -142,7 +142,21 @@ final class PatternFunctions {
   /** Rewrites the escapes that PostgreSQL and RE2 spell differently. */
   private static String translateEscapes(String pattern) {
     StringBuilder output = new StringBuilder();
+    int bracketEnd = 0;
     for (int index = 0; index < pattern.length(); index++) {
+      if (index >= bracketEnd) {
+        bracketEnd = RegexParser.findBracketEnd(pattern, index);
+      } else if (pattern.startsWith("[.", index) || pattern.startsWith("[=", index)) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a collating element in regular expression \"%s\" is not supported".formatted(pattern));
+      }
+      if (pattern.startsWith("\\s", index) || pattern.startsWith("\\S", index)) {
+        // RE2's own class lacks the vertical tab.
+        String name = pattern.charAt(++index) == 's' ? "[:space:]" : "[:^space:]";
+        output.append(index < bracketEnd ? name : "[" + name + "]");
+        continue;
+      }
       output.append(pattern.charAt(index));
       if (pattern.charAt(index) == '\\' && index + 1 < pattern.length()) {
         char escaped = pattern.charAt(++index);

@@ -23,10 +23,12 @@ final class RegexParser {
   private static final Pattern QUANTIFIER =
       Pattern.compile(
           "(?:(?<symbol>[*+?])|\\{(?<min>\\d+)(?<comma>,(?<max>\\d+)?)?})(?<lazy>\\?)?");
+  private static final Pattern BRACKETS =
+      Pattern.compile("\\[\\^?+]?+(?:\\[:\\^?\\w+:]|\\\\.|[^]])*+]", Pattern.DOTALL);
   private static final Pattern SINGLE_CHARACTER =
       Pattern.compile(
-          "\\[\\^?+]?+(?:\\[:\\w+:]|\\\\.|[^]])*+]"
-              + "|\\\\(?:0[0-7]{0,2}|x\\p{XDigit}{2}(?!\\p{XDigit})|[dDsSwWafnrtv]|\\P{Alnum})|[^\\\\(]",
+          BRACKETS.pattern()
+              + "|\\\\(?:0[0-7]{0,2}|x\\p{XDigit}{2}(?!\\p{XDigit})|[dDwWafnrtv]|\\P{Alnum})|[^\\\\(]",
           Pattern.DOTALL);
   private static final Map<String, Character> ASSERTIONS =
       Map.of("^", '^', "\\A", '^', "$", '$', "\\z", '$', "\\b", 'b', "\\B", 'B');
@@ -70,6 +72,12 @@ final class RegexParser {
   /** {@code flags} are those of RE2. */
   static Part parsePattern(String pattern, int flags) {
     return new RegexParser(pattern, flags).parseAlternation(0);
+  }
+
+  /** Returns the end of the bracket expression at {@code start}, or {@code start} without one. */
+  static int findBracketEnd(String pattern, int start) {
+    Matcher matcher = BRACKETS.matcher(pattern).region(start, pattern.length());
+    return matcher.lookingAt() ? matcher.end() : start;
   }
 
   private Part parseAlternation(int depth) {
