@@ -64,3 +64,10 @@ committed and the schema unchanged; the opposite order could drop a table whose 
 `DROP TABLE customers CASCADE` also dropped the orders and lines, where PostgreSQL drops only their foreign keys. A colocated table
 cannot be stored without its parent, from which it reads its key, so the statement is now refused if such a table has rows.
 The check is in the session and not in the state machine, which must replay old log entries as they first ran.
+
+## What a random comparison found
+
+Random transactions of upserts, moves, deletions and truncations on four levels were compared with SQLite, between statements and
+after each commit. The first version let only a statement that reads the table replace an earlier row of its batch; a plain upsert of
+the same key was left to fail at `COMMIT`, and until then a query saw both rows. Every `INSERT` now replaces such a row, and a read
+fails if the batch repeats a key.

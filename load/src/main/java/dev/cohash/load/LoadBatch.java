@@ -116,11 +116,6 @@ public final class LoadBatch implements AutoCloseable {
     RowChunk chunk = RowChunk.numberRows(table, onConflict, newRows).fillDefaults(defaults);
     if (onConflict == ConflictAction.REPLACE) {
       readVersions.merge(table.id(), query.readVersion(), Math::min);
-      // Past the limits the query cannot have read the table, and the commit rejects a repeated
-      // key.
-      if (WriteOverlay.isWithinLimits(rows, table)) {
-        supersedeRows(table, chunk.getKeys());
-      }
     }
     digest.addStatement(table, query);
     return appendRows(chunk);
@@ -136,7 +131,7 @@ public final class LoadBatch implements AutoCloseable {
     }
     readVersions.merge(table.id(), query.readVersion(), Math::min);
     digest.addStatement(table, query);
-    supersedeRows(table, keys);
+    keyCheck.supersedeRows(table, keys, false);
     rows.addDeletedKeys(table, keys);
   }
 
@@ -214,6 +209,11 @@ public final class LoadBatch implements AutoCloseable {
       }
       return keyCheck.appendNewRows(chunk.table(), chunks);
     }
+    // Past the limits no statement can read the table, and the commit rejects a repeated key.
+    if (chunk.onConflict() == ConflictAction.REPLACE
+        && WriteOverlay.isWithinLimits(rows, chunk.table())) {
+      keyCheck.supersedeRows(chunk.table(), chunk.getKeys(), true);
+    }
     rows.appendRows(chunk);
     keyCheck.recordRows(chunk.table(), chunk::getKeys);
     return rowCount;
@@ -221,12 +221,6 @@ public final class LoadBatch implements AutoCloseable {
 
   private static boolean skipsConflicts(Table table, ConflictAction onConflict) {
     return onConflict == ConflictAction.IGNORE && !table.primaryKey().isEmpty();
-  }
-
-  private void supersedeRows(Table table, Batch keys) {
-    if (rows.countRows(table.id()) > 0) {
-      keyCheck.supersedeRows(table, keys);
-    }
   }
 
   /** The commit applies all deletions first, so they would miss the references in earlier rows. */

@@ -62,7 +62,7 @@ record RowChunk(Table table, ConflictAction onConflict, Batch rows, long[] lineN
               SqlState.CARDINALITY_VIOLATION,
               rowIndex,
               table.primaryKey(),
-              "a statement cannot update a row a second time: " + reason);
+              "the batch cannot update this row a second time: " + reason);
       case ERROR ->
           createViolation(
               SqlState.UNIQUE_VIOLATION,

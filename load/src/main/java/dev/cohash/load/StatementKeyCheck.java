@@ -27,7 +27,7 @@ final class StatementKeyCheck implements AutoCloseable {
   private final BatchRows batchRows;
   private final ScratchMemory memory;
 
-  /** The keys of {@code batchRows}, for each table into which ON CONFLICT DO NOTHING inserted. */
+  /** The keys of {@code batchRows}, for each table in which a statement has looked for them. */
   private final Map<Integer, KeyFingerprintSet> writtenKeysByTableId = new HashMap<>();
 
   private @Nullable DeletedKeys deletedKeys;
@@ -54,8 +54,7 @@ final class StatementKeyCheck implements AutoCloseable {
     if (rows.getRowCount() == 0) {
       return 0;
     }
-    KeyFingerprintSet writtenKeys =
-        writtenKeysByTableId.computeIfAbsent(table.id(), _ -> indexRows(table));
+    KeyFingerprintSet writtenKeys = getWrittenKeys(table);
     ClusterState state = context.metadata().getLastKnownState();
     KeyLocator locator = createLocator(table, state);
     LongAdder appendedCount = new LongAdder();
@@ -93,10 +92,16 @@ final class StatementKeyCheck implements AutoCloseable {
   /**
    * Removes the rows of the batch that have {@code keys}, which a later statement replaces or
    * deletes. The commit will not see those rows, so their key violations are reported here.
+   *
+   * @param areKeysRewritten whether the caller appends rows with all of {@code keys}
    */
-  void supersedeRows(Table table, Batch keys) {
+  void supersedeRows(Table table, Batch keys, boolean areKeysRewritten) {
+    if (table.primaryKey().isEmpty()
+        || batchRows.countRows(table.id()) == 0
+        || !Booleans.contains(getWrittenKeys(table).markKeys(keys), true)) {
+      return;
+    }
     List<RowChunk> keptChunks = new ArrayList<>();
-    boolean isChanged = false;
     try (ScratchMemory statementMemory = new ScratchMemory(context.spoolDirectory())) {
       KeyFingerprintSet supersededKeys = new KeyFingerprintSet(statementMemory);
       KeyFingerprintSet seenKeys = new KeyFingerprintSet(statementMemory);
@@ -104,7 +109,7 @@ final class StatementKeyCheck implements AutoCloseable {
       for (RowChunk chunk : batchRows.readRows(table).toList()) {
         boolean[] isSuperseded = supersededKeys.markKeys(chunk.getKeys());
         if (Booleans.contains(isSuperseded, true)) {
-          isChanged = true;
+
           checkKeys(
               chunk.selectRows(
                   IntStream.range(0, isSuperseded.length)
@@ -121,9 +126,9 @@ final class StatementKeyCheck implements AutoCloseable {
         }
       }
     }
-    if (isChanged) {
-      batchRows.clearRows(table);
-      keptChunks.forEach(batchRows::appendRows);
+    batchRows.clearRows(table);
+    keptChunks.forEach(batchRows::appendRows);
+    if (!areKeysRewritten) {
       writtenKeysByTableId.remove(table.id());
     }
   }
@@ -156,6 +161,10 @@ final class StatementKeyCheck implements AutoCloseable {
         }
       }
     }
+  }
+
+  private KeyFingerprintSet getWrittenKeys(Table table) {
+    return writtenKeysByTableId.computeIfAbsent(table.id(), _ -> indexRows(table));
   }
 
   private KeyFingerprintSet indexRows(Table table) {

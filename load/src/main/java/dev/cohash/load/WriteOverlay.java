@@ -12,7 +12,6 @@ import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
-import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -69,6 +68,7 @@ record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocator vari
       return scan;
     }
     chunks.forEach(chunk -> LoadContext.checkTableUnchanged(chunk.table(), catalog));
+    checkDistinctKeys(table, chunks);
     List<Batch> writtenRows =
         chunks.stream().map(chunk -> chunk.rows().selectColumns(scan.columnIndexes())).toList();
     if (isTruncated) {
@@ -77,16 +77,12 @@ record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocator vari
           Batch.concatenateBatches(
               scan.outputs().stream().map(Variable::type).toList(), writtenRows));
     }
-    matchKeys(
-            selectVariables(columns, table.primaryKey()),
-            chunks.stream()
-                .filter(
-                    chunk ->
-                        chunk.onConflict() == ConflictAction.REPLACE
-                            && !table.primaryKey().isEmpty())
-                .map(RowChunk::getKeys)
-                .toList())
-        .ifPresent(removals::add);
+    if (!table.primaryKey().isEmpty()) {
+      matchKeys(
+              selectVariables(columns, table.primaryKey()),
+              chunks.stream().map(RowChunk::getKeys).toList())
+          .ifPresent(removals::add);
+    }
     PlanNode kept =
         Plans.createFilter(
             stored, Expressions.createAnd(removals.stream().map(Expressions::createNot).toList()));
@@ -132,6 +128,24 @@ record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocator vari
       }
     }
     return conditions;
+  }
+
+  /** The commit would fail too, and until then no query may see two rows with one key. */
+  private static void checkDistinctKeys(Table table, List<RowChunk> chunks) {
+    if (table.primaryKey().isEmpty() || chunks.isEmpty()) {
+      return;
+    }
+    List<Batch> keys = chunks.stream().map(RowChunk::getKeys).toList();
+    int[] keyIndexes =
+        DistinctKeys.findKeys(Batch.concatenateBatches(keys.getFirst().types(), keys)).keyIndexes();
+    int rowNumber = 0;
+    for (RowChunk chunk : chunks) {
+      for (int rowIndex = 0; rowIndex < chunk.rows().rowCount(); rowIndex++, rowNumber++) {
+        if (keyIndexes[rowNumber] != rowNumber) {
+          throw chunk.createKeyConflict(rowIndex, "it occurs earlier in this batch");
+        }
+      }
+    }
   }
 
   private Optional<Expression> matchDeletedKeys(Table table, List<Variable> key) {

@@ -117,6 +117,18 @@ class TransactionTest {
     assertThat(countChangedRows("DELETE FROM stage WHERE id IN (2, 4)")).isZero();
     execute(connection, "COMMIT");
     assertThat(readRows("stage")).containsExactly("1 old++", "3 new++");
+    String replace =
+        "INSERT INTO stage VALUES (1, '%s') ON CONFLICT (id) DO UPDATE SET note = excluded.note;";
+    execute(connection, replace.formatted("first") + replace.formatted("second"));
+    assertThat(readRows("stage")).containsExactly("1 second", "3 new++");
+  }
+
+  @Test
+  void neverShowsTwoRowsWithOneKey() throws SQLException {
+    execute(connection, "BEGIN; INSERT INTO stage VALUES (1, 'new'), (5, 'new')");
+    assertThat(readRows("stage")).containsExactly("1 new", "2 old", "5 new");
+    execute(connection, "INSERT INTO stage VALUES (5, 'again')");
+    assertSqlState("23505", () -> readRows("stage"));
   }
 
   @Test
