@@ -32,6 +32,8 @@ public final class SplitDecimals implements ObjectVector.Unboxed {
   /** Bounds the relative error of the few double-double operations of a conversion. */
   private static final double CONVERSION_ERROR = 0x1p-98;
 
+  private static final DD LOW_UNIT = DD.ofSquare((double) BASE).reciprocal();
+
   long[] wholes = {};
   long[] highs = {};
   long[] lows = {};
@@ -59,13 +61,19 @@ public final class SplitDecimals implements ObjectVector.Unboxed {
 
   /** Stores limbs of any sign and size; returns false if the value is out of range. */
   boolean setRow(int row, long whole, long high, long low, int scale) {
-    long lowCarry = Math.floorDiv(low, BASE);
-    long highCarry = Math.floorDiv(high + lowCarry, BASE);
+    long lowCarry = findCarry(low);
+    long highCarry = findCarry(high + lowCarry);
     wholes[row] = whole + highCarry;
     highs[row] = high + lowCarry - highCarry * BASE;
     lows[row] = low - lowCarry * BASE;
     scales[row] = scale;
     return Math.abs(wholes[row]) <= MAX_WHOLE;
+  }
+
+  /** Returns {@code floorDiv(limb, BASE)}, which has a branch that signs would mispredict. */
+  private static long findCarry(long limb) {
+    long sign = limb >> 63;
+    return ((limb ^ sign) / BASE) ^ sign;
   }
 
   void clearRow(int row) {
@@ -164,19 +172,20 @@ public final class SplitDecimals implements ObjectVector.Unboxed {
 
   /** Returns the double nearest to a row. */
   public double convertToDouble(int row) {
-    DD value = toDoubleDouble(row);
-    double error = (Math.abs((double) wholes[row]) + Math.abs(value.hi())) * CONVERSION_ERROR;
-    return value.hi() + (value.lo() + error) == value.hi() + (value.lo() - error)
-        ? value.hi()
-        : boxRow(row).doubleValue();
-  }
-
-  private DD toDoubleDouble(int row) {
     double base = (double) BASE;
-    return DD.fromQuotient((double) lows[row], base)
-        .add((double) highs[row])
-        .divide(base)
-        .add((double) wholes[row]);
+    double upper = (double) highs[row] * base;
+    DD units = DD.ofSum(upper, (double) lows[row]);
+    double unitsError = units.lo() + Math.fma((double) highs[row], base, -upper);
+    double fraction = units.hi() * LOW_UNIT.hi();
+    double fractionError =
+        Math.fma(units.hi(), LOW_UNIT.hi(), -fraction)
+            + units.hi() * LOW_UNIT.lo()
+            + unitsError * LOW_UNIT.hi();
+    DD value = DD.ofSum((double) wholes[row], fraction);
+    double rest = value.lo() + fractionError;
+    double error = (Math.abs((double) wholes[row]) + fraction) * CONVERSION_ERROR;
+    double lower = value.hi() + (rest - error);
+    return lower == value.hi() + (rest + error) ? lower : boxRow(row).doubleValue();
   }
 
   BigDecimal boxRow(int row) {

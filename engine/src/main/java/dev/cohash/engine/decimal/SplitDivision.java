@@ -18,6 +18,11 @@ public final class SplitDivision {
   private final int dividendScale;
   private final int divisorScale;
 
+  private long[] remainders = {};
+
+  /** The absolute values of the divisors, at the common scale. */
+  private long[] magnitudes = {};
+
   public SplitDivision(int dividendScale, int divisorScale) {
     this.dividendScale = dividendScale;
     this.divisorScale = divisorScale;
@@ -39,61 +44,74 @@ public final class SplitDivision {
     long maxDividend = MAX_EXACT_DOUBLE / dividendFactor;
     long maxDivisor = MAX_EXACT_DOUBLE / divisorFactor;
     results.reserveRows(rowCount);
+    if (remainders.length < rowCount) {
+      remainders = new long[rowCount];
+      magnitudes = new long[rowCount];
+    }
     for (int row = 0; row < rowCount; row++) {
-      long dividend = dividends.values()[row];
-      long divisor = divisors.values()[row];
+      long dividend = Math.abs(dividends.values()[row]);
+      long divisor = Math.abs(divisors.values()[row]);
       if (divisor == 0 || dividends.isNull(row) || divisors.isNull(row)) {
-        results.clearRow(row);
-      } else if (Long.compareUnsigned(Math.abs(dividend), maxDividend) >= 0
-          || Long.compareUnsigned(Math.abs(divisor), maxDivisor) >= 0
-          || !divideRow(
-              Math.abs(dividend) * dividendFactor,
-              Math.abs(divisor) * divisorFactor,
-              (dividend ^ divisor) >> 63 | 1,
-              results,
-              row)) {
+        dividend = 0;
+        divisor = 1;
+      }
+      if (Long.compareUnsigned(dividend, maxDividend) >= 0
+          || Long.compareUnsigned(divisor, maxDivisor) >= 0) {
         return false;
       }
+      remainders[row] = dividend * dividendFactor;
+      magnitudes[row] = divisor * divisorFactor;
     }
-    return true;
-  }
-
-  private boolean divideRow(
-      long dividend, long divisor, long sign, SplitDecimals results, int row) {
-    int scale = chooseScale(dividend, divisor);
-    int highDigits = Math.min(scale, LIMB_DIGITS);
-    int lowDigits = Math.min(scale - highDigits, LIMB_DIGITS);
-    double reciprocal = 1 / (double) divisor;
-    long whole = (long) ((double) dividend / (double) divisor);
-    long remainder = dividend - whole * divisor;
-    long high = divideShifted(remainder, highDigits, divisor, reciprocal);
-    remainder = remainder * POWERS_OF_TEN[highDigits] - high * divisor;
-    long low = divideShifted(remainder, lowDigits, divisor, reciprocal);
-    remainder = remainder * POWERS_OF_TEN[lowDigits] - low * divisor;
-    long increment = (divisor - 2 * remainder - 1) >>> 63;
-    if (lowDigits == 0) {
-      high += increment;
-    } else {
-      low += increment;
+    // Each step is a loop of its own, so that the latencies of many rows overlap.
+    for (int row = 0; row < rowCount; row++) {
+      results.scales[row] = chooseScale(remainders[row], magnitudes[row]);
     }
-    return (scale <= 2 * LIMB_DIGITS || remainder == 0)
-        && results.setRow(
-            row,
-            sign * whole,
-            sign * high * POWERS_OF_TEN[LIMB_DIGITS - highDigits],
-            sign * low * POWERS_OF_TEN[LIMB_DIGITS - lowDigits],
-            scale);
+    for (int row = 0; row < rowCount; row++) {
+      results.wholes[row] = (long) ((double) remainders[row] / (double) magnitudes[row]);
+      remainders[row] -= results.wholes[row] * magnitudes[row];
+    }
+    divideRemainders(results.scales, 0, rowCount, results.highs);
+    divideRemainders(results.scales, LIMB_DIGITS, rowCount, results.lows);
+    boolean fits = true;
+    for (int row = 0; row < rowCount; row++) {
+      fits &= roundRow((dividends.values()[row] ^ divisors.values()[row]) >> 63 | 1, results, row);
+    }
+    return fits;
   }
 
   /**
-   * Returns {@code remainder * 10^digits / divisor}. The estimate is off by at most 1, so its
-   * remainder is small, and is right although the products overflow.
+   * Writes the next limb of each quotient, truncated to its scale. An estimate is off by at most 1,
+   * so its remainder is small, and is right although the products overflow.
    */
-  private static long divideShifted(long remainder, int digits, long divisor, double reciprocal) {
-    long factor = POWERS_OF_TEN[digits];
-    long estimate = (long) ((double) remainder * reciprocal * (double) factor);
-    long rest = remainder * factor - estimate * divisor;
-    return estimate + (rest >> 63) + ((divisor - 1 - rest) >>> 63);
+  private void divideRemainders(int[] scales, int previousDigits, int rowCount, long[] limbs) {
+    for (int row = 0; row < rowCount; row++) {
+      int digits = Math.max(0, Math.min(scales[row] - previousDigits, LIMB_DIGITS));
+      long factor = POWERS_OF_TEN[digits];
+      long divisor = magnitudes[row];
+      long estimate = (long) ((double) remainders[row] * (double) factor / (double) divisor);
+      long rest = remainders[row] * factor - estimate * divisor;
+      long correction = (rest >> 63) + ((divisor - 1 - rest) >>> 63);
+      remainders[row] = rest - correction * divisor;
+      limbs[row] = (estimate + correction) * POWERS_OF_TEN[LIMB_DIGITS - digits];
+    }
+  }
+
+  /**
+   * Rounds half away from zero, and applies {@code sign}; returns false if the row does not fit.
+   */
+  private boolean roundRow(long sign, SplitDecimals results, int row) {
+    int scale = results.scales[row];
+    long increment = (magnitudes[row] - 2 * remainders[row] - 1) >>> 63;
+    long high = results.highs[row];
+    long low = results.lows[row];
+    if (scale <= LIMB_DIGITS) {
+      high += increment * POWERS_OF_TEN[LIMB_DIGITS - scale];
+    } else if (scale <= 2 * LIMB_DIGITS) {
+      low += increment * POWERS_OF_TEN[2 * LIMB_DIGITS - scale];
+    } else if (remainders[row] != 0) {
+      return false;
+    }
+    return results.setRow(row, sign * results.wholes[row], sign * high, sign * low, scale);
   }
 
   /** The rule of {@code NumericMath.divideNumerics}. */

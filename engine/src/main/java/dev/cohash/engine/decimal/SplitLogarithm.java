@@ -18,22 +18,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The natural logarithm of a numeric in double-double arithmetic. It declines a value whose last
- * digit its error could change, so every result is the correctly rounded one.
+ * digit its error could change, so every result is the correctly rounded one. Products are written
+ * with FMA, which {@link DD} does not use; see journal/variable-scale-numerics.md.
  */
 public final class SplitLogarithm {
   /** Bounds the absolute error, most of which comes from the cubic term of the series. */
-  private static final double MAX_ERROR = 1e-24;
+  private static final double MAX_ERROR = 2e-24;
 
   private static final int STEP_COUNT = 256;
 
   /** The logarithms of 1 to 2, in {@link #STEP_COUNT} steps. */
-  private static final DD[] STEP_LOGARITHMS =
+  private static final Constant[] STEP_LOGARITHMS =
       IntStream.rangeClosed(0, STEP_COUNT)
-          .mapToObj(step -> sumSeries(DD.fromQuotient(step, 2 * STEP_COUNT + step)))
-          .toArray(DD[]::new);
+          .mapToObj(
+              step -> Constant.splitValue(sumSeries(DD.fromQuotient(step, 2 * STEP_COUNT + step))))
+          .toArray(Constant[]::new);
 
-  private static final DD LOG_OF_TWO = STEP_LOGARITHMS[STEP_COUNT];
-  private static final DD LOG_OF_TEN = computeLogarithm(DD.of(10));
+  private static final Constant LOG_OF_TWO = STEP_LOGARITHMS[STEP_COUNT];
+
+  /** 10 is 2³ · 1.25. */
+  private static final Constant LOG_OF_TEN =
+      Constant.splitValue(
+          sumSeries(DD.fromQuotient(1, 3)).multiply(3).add(sumSeries(DD.fromQuotient(1, 9))));
+
+  /** {@code coarse} is a multiple of 2^-42, so that small multiples of several add exactly. */
+  private record Constant(double coarse, double fine) {
+    static Constant splitValue(DD value) {
+      double coarse = Math.rint(value.hi() * 0x1p42) / 0x1p42;
+      return new Constant(coarse, value.subtract(coarse).doubleValue());
+    }
+  }
 
   private SplitLogarithm() {}
 
@@ -117,35 +131,43 @@ public final class SplitLogarithm {
     if (scale < LIMB_DIGITS || scale > 2 * LIMB_DIGITS) {
       return false;
     }
-    DD shifted = logarithm.multiply((double) SplitDecimals.BASE);
-    double high = Math.rint(shifted.hi());
-    DD rest = shifted.subtract(high).multiply((double) POWERS_OF_TEN[scale - LIMB_DIGITS]);
-    double low = Math.rint(rest.hi());
-    double error =
-        MAX_ERROR * (double) SplitDecimals.BASE * (double) POWERS_OF_TEN[scale - LIMB_DIGITS];
-    return Math.abs(rest.hi() - low + rest.lo()) < 0.5 - error - Math.ulp(1.0)
+    double base = (double) SplitDecimals.BASE;
+    double factor = (double) POWERS_OF_TEN[scale - LIMB_DIGITS];
+    double high = Math.rint(logarithm.hi() * base);
+    // This is below 1, and has an error of 1e-16, which is 1e-28 of the logarithm.
+    double rest = (Math.fma(logarithm.hi(), base, -high) + logarithm.lo() * base) * factor;
+    double low = Math.rint(rest);
+    return Math.abs(rest - low) < 0.5 - MAX_ERROR * base * factor
         && results.setRow(
             row, 0, (long) high, ((long) low) * POWERS_OF_TEN[2 * LIMB_DIGITS - scale], scale);
   }
 
+  /** Divides {@code unscaled} by a power of two and the nearest step, which leaves about 1. */
   private static DD computeScaled(DD unscaled, int scale) {
-    return computeLogarithm(unscaled).subtract(LOG_OF_TEN.multiply(scale));
-  }
-
-  /** Divides {@code value} by a power of two and the nearest step, which leaves about 1. */
-  private static DD computeLogarithm(DD value) {
-    int exponent = Math.getExponent(value.hi());
-    DD mantissa = value.scalb(-exponent);
-    int step = (int) ((mantissa.hi() - 1) * STEP_COUNT + 0.5);
-    double nearest = 1 + (double) step / STEP_COUNT;
-    DD ratio = mantissa.subtract(nearest).divide(mantissa.add(nearest));
-    double square = ratio.hi() * ratio.hi();
-    double tail = ratio.hi() * square * (1.0 / 3 + square * (1.0 / 5 + square * (1.0 / 7)));
-    return ratio
-        .add(tail)
-        .multiply(2)
-        .add(STEP_LOGARITHMS[step])
-        .add(LOG_OF_TWO.multiply(exponent));
+    int exponent = Math.getExponent(unscaled.hi());
+    double power = Double.longBitsToDouble((long) (Double.MAX_EXPONENT - exponent) << 52);
+    double mantissa = unscaled.hi() * power;
+    double mantissaRest = unscaled.lo() * power;
+    double step = Math.rint((mantissa - 1) * STEP_COUNT);
+    double nearest = 1 + step / STEP_COUNT;
+    DD divisor = DD.ofSum(mantissa, nearest);
+    double reciprocal = 1 / divisor.hi();
+    double ratio = (mantissa - nearest) * reciprocal;
+    double ratioRest =
+        (Math.fma(-ratio, divisor.hi(), mantissa - nearest)
+                + mantissaRest
+                - ratio * (divisor.lo() + mantissaRest))
+            * reciprocal;
+    double square = (ratio + ratioRest) * (ratio + ratioRest);
+    double tail =
+        (ratio + ratioRest) * square * (1.0 / 3 + square * (1.0 / 5 + square * (1.0 / 7)));
+    Constant stepLogarithm = STEP_LOGARITHMS[(int) step];
+    DD sum =
+        DD.ofSum(
+            stepLogarithm.coarse + exponent * LOG_OF_TWO.coarse - scale * LOG_OF_TEN.coarse,
+            2 * ratio);
+    double fine = stepLogarithm.fine + exponent * LOG_OF_TWO.fine - scale * LOG_OF_TEN.fine;
+    return DD.ofSum(sum.hi(), 2 * (tail + ratioRest) + (fine + sum.lo()));
   }
 
   /** Returns {@code ln((1 + ratio) / (1 - ratio))} for a {@code ratio} of at most a third. */

@@ -1,5 +1,6 @@
 package dev.cohash.engine.expression;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Literal;
@@ -19,6 +20,7 @@ import dev.cohash.engine.expression.scalar.ScalarFunctions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class SplitDecimalNode extends CallNode {
   private final SplitDecimals results = new SplitDecimals();
   private final SplitDecimals converted = new SplitDecimals();
+  private final Supplier<SplitDivision> division =
+      Suppliers.memoize(() -> new SplitDivision(getScale(0), getScale(1)));
   private final Buffers nullBuffers = new Buffers();
 
   SplitDecimalNode(NodeFactory factory, Call call) {
@@ -78,8 +82,7 @@ final class SplitDecimalNode extends CallNode {
 
   private @Nullable Vector divideValues(Vector first, Vector second, int rowCount) {
     if (!(first instanceof LongVector dividends && second instanceof LongVector divisors)
-        || !new SplitDivision(getScale(0), getScale(1))
-            .divideRows(dividends, divisors, rowCount, results)) {
+        || !division.get().divideRows(dividends, divisors, rowCount, results)) {
       return null;
     }
     for (int row = 0; divisors.min() <= 0 && row < rowCount; row++) {
