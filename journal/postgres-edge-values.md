@@ -17,7 +17,7 @@ every rule:
 | Sorted subqueries | 50 | Regular expressions | 25 |
 | Frames and ordered sums | 44 | Percentiles; text; numbers; times | 4; 4; 1; 1 |
 
-After the listed statements were fixed, the first 6,600 generated queries found six more differences: a `char`
+After the listed statements were fixed, 14,300 generated queries found six more differences: a `char`
 separator was padded in `concat_ws` and `array_to_string`; `format('%I', NULL)` succeeded; `MSK` in `date_trunc`;
 number templates without a digit before the point; `to_char` of NaN; and Java's shortest text of a large float, which
 may lie exactly between two floats (`2.799999999999999e+16`), where PostgreSQL writes one more digit.
@@ -71,3 +71,8 @@ with PostgreSQL on the first 1,300 generated patterns, where RE2 had failed one 
 ## Left as documented
 `CASE` and `UNION` still give numerics one scale (`0.00` for `0`): the numbers are equal, and a scale per row would take
 every `sum(CASE ...)` off the 64-bit path. Floating-point underflow gives 0 where PostgreSQL raises an error.
+So `'$' || coalesce(amount, 0)` is `$0.00`, not `$0`. Pushing the cast to text into the branches would fix that form, but
+the text would then disagree with the value as it is displayed, and depend on which projections the planner merges.
+
+A further 115 statements written by hand found two more results that differed: `\s` lacked the vertical tab, and
+`[[.a.]]` was read as a plain class. They also showed 14 valid forms reported as syntax errors, which now get 0A000.
