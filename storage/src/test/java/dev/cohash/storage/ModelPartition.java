@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The expected rows of one partition of {@link TestSchema}, which it changes at random. */
 final class ModelPartition {
@@ -52,6 +53,14 @@ final class ModelPartition {
 
   boolean hasSpreadChildren(Object customerKey) {
     return spreadKeys.contains(customerKey);
+  }
+
+  /** Makes exactly the customers that satisfy {@code isSplit} split, with their children spread. */
+  void resetSplitKeys(Predicate<Object> isSplit) {
+    splitKeys.clear();
+    spreadKeys.clear();
+    getRows(CUSTOMERS).stream().map(List::getFirst).filter(isSplit).forEach(splitKeys::add);
+    spreadKeys.addAll(splitKeys);
   }
 
   ModelPartition copyModel() {

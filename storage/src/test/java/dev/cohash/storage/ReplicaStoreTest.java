@@ -10,8 +10,6 @@ import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.storage.file.Extent;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -218,21 +216,6 @@ class ReplicaStoreTest {
         new DeltaEncoder(TestSchema.createSingleTable(types.toArray(DataType[]::new)))
             .encodeDelta(Map.of(1, row));
     assertThat(delta.bytes().length).isLessThan(100 * 90);
-  }
-
-  /** The fixture is an export of this partition; a change to the format must keep reading it. */
-  @Test
-  void readsFormatVersion1() throws IOException {
-    loader.loadBatch(store, Map.of(0, model.insertRows(40)));
-    loader.loadBatch(store, Map.of(0, model.changeRows(40)));
-    store.dropPartitions(Set.of(0));
-
-    try (InputStream fixture = ReplicaStoreTest.class.getResourceAsStream("partition-v1.data");
-        PartitionImport copy = store.beginImport(0)) {
-      copy.appendBytes(fixture.readAllBytes());
-      copy.finishImport();
-    }
-    assertMatchesModel(loader.getSnapshot(store, 0), model);
   }
 
   private static Batch createKeys(LongStream keys) {

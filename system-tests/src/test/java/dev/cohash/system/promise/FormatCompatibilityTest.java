@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Resources;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.SqlUrl;
+import dev.cohash.storage.ReplicaStore;
+import dev.cohash.system.BucketOrder;
 import dev.cohash.system.ProcessCluster;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -16,9 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +64,54 @@ class FormatCompatibilityTest {
       try (Connection connection = openExactConnection(cluster)) {
         assertLoadedRows(connection);
       }
+    }
+  }
+
+  /** All nodes are killed after each round of queries, until they have converted every replica. */
+  @Test
+  void convertsVersion1ToBucketOrderAcrossCrashes()
+      throws IOException, SQLException, InterruptedException {
+    extractArchive("version-1.zip");
+    Path clusterDirectory = directory.resolve("cluster");
+    String[] nodeIds = {"node-0", "node-1", "node-2"};
+    try (BucketOrder _ = BucketOrder.forceIf(true);
+        ProcessCluster cluster =
+            ProcessCluster.start(
+                clusterDirectory, LocalCluster.openCluster(clusterDirectory).getSpec())) {
+      for (int crashCount = 0; ; crashCount++) {
+        assertArchivedResults(cluster);
+        cluster.killProcesses(nodeIds);
+        boolean isConverted =
+            Stream.of(nodeIds)
+                .map(clusterDirectory::resolve)
+                .allMatch(FormatCompatibilityTest::isBucketed);
+        cluster.restartProcesses(nodeIds);
+        if (isConverted) {
+          break;
+        }
+        assertThat(crashCount).as("crashes before the conversion finished").isLessThan(10);
+        Thread.sleep(Duration.ofSeconds(crashCount));
+      }
+      assertArchivedResults(cluster);
+      try (Connection connection = openExactConnection(cluster)) {
+        assertArchivedKeys(connection);
+        loadMoreRows(connection);
+        assertLoadedRows(connection);
+      }
+    }
+  }
+
+  /** Returns whether all partitions of a stopped node are in bucket order. */
+  private static boolean isBucketed(Path nodeDirectory) {
+    try (ReplicaStore store = ReplicaStore.open(nodeDirectory, Long.MAX_VALUE)) {
+      return store.getReplicaStates().entrySet().stream()
+          .filter(entry -> entry.getKey() >= 0)
+          .allMatch(
+              entry ->
+                  store
+                      .findSnapshot(entry.getKey(), entry.getValue().contentId())
+                      .orElseThrow()
+                      .isBucketed());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.cohash.system.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.system.BucketOrder;
 import dev.cohash.system.Sql;
 import dev.cohash.system.TestCluster;
 import dev.cohash.system.sql.QueryGenerator.GeneratedQuery;
@@ -36,25 +37,32 @@ final class RandomQueryTest {
 
   static Stream<Arguments> listSchemas() {
     return Stream.of(
-        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED), 7, false),
-        Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED), 5, false),
-        Arguments.of(SyntheticSchema.createSparseSchema(DATA_SEED), 16, false),
-        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED).splitKeys(4), 7, false),
-        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED + 1).splitKeys(2), 4, true),
-        Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED).splitKeys(3), 5, true),
-        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED + 1), 3, true),
-        Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED + 1), 2, true));
+        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED), 7, false, false),
+        Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED), 5, false, false),
+        Arguments.of(SyntheticSchema.createSparseSchema(DATA_SEED), 16, false, true),
+        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED).splitKeys(4), 7, false, true),
+        Arguments.of(
+            SyntheticSchema.createRetailSchema(DATA_SEED + 1).splitKeys(2), 4, true, false),
+        Arguments.of(
+            SyntheticSchema.createCompositeKeySchema(DATA_SEED).splitKeys(3), 5, true, true),
+        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED + 1), 3, true, true),
+        Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED + 1), 2, true, false));
   }
 
   @ParameterizedTest
   @MethodSource("listSchemas")
   void matchesReference(
-      SyntheticSchema schema, int partitionCount, boolean modified, @TempDir Path directory)
+      SyntheticSchema schema,
+      int partitionCount,
+      boolean modified,
+      boolean bucketed,
+      @TempDir Path directory)
       throws IOException, SQLException {
     List<String> failures = new ArrayList<>();
     int comparedCount = 0;
     int nonEmptyCount = 0;
-    try (TestCluster cluster = TestCluster.start(directory, 2, partitionCount);
+    try (BucketOrder _ = BucketOrder.forceIf(bucketed);
+        TestCluster cluster = TestCluster.start(directory, 2, partitionCount);
         Connection cohash = cluster.openConnection();
         Connection sampled = cluster.openConnection();
         ReferenceConnection reference = new ReferenceConnection(schema, modified)) {

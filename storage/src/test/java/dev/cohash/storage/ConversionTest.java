@@ -1,0 +1,126 @@
+package dev.cohash.storage;
+
+import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.catalog.DistributionKeys;
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.type.DataType;
+import dev.cohash.storage.file.Disk;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Converts a partition that format version 1 exported, which must never be rewritten. */
+class ConversionTest {
+  /** The customers of the fixture that hash to partition 1 count as copies of split keys. */
+  private static final DistributionKeys KEYS =
+      new DistributionKeys(2, Map.of(TestSchema.CUSTOMERS, List.of(0)));
+
+  @TempDir Path directory;
+  private final TestLoader loader = new TestLoader();
+  private final ModelPartition model = new ModelPartition(3);
+  private final List<TestLoader.Commit> commits = new ArrayList<>();
+  private ModelPartition committedModel = model;
+  private int imageCount;
+
+  @Test
+  void answersAtOnceAndConvertsOnceItKnowsTheDistributionKeys() throws IOException {
+    try (ReplicaStore store = openStore(directory, new TestDisk())) {
+      importFixture(store);
+      store.compactReplicas();
+      PartitionSnapshot unconverted = loader.getSnapshot(store, 0);
+      assertThat(unconverted.isBucketed()).isFalse();
+
+      store.setDistributionKeys(KEYS);
+      store.compactReplicas();
+
+      assertThat(loader.getSnapshot(store, 0).isBucketed()).isTrue();
+      assertMatchesModel(loader.getSnapshot(store, 0), model);
+      assertMatchesModel(unconverted, model);
+    }
+  }
+
+  @Test
+  void survivesAPowerLossAtEverySyncWhileBatchesArrive() throws IOException {
+    VolatileDisk disk = new VolatileDisk();
+    Path root = directory.resolve("store");
+    Set<Boolean> recoveredOrders = new HashSet<>();
+    try (ReplicaStore store = openStore(root, disk)) {
+      importFixture(store);
+      store.setDistributionKeys(KEYS);
+      Runnable checkImages = () -> recoveredOrders.addAll(assertRecovers(disk, root));
+      // The first sync lies between the merge and its publication.
+      disk.setSyncListener(
+          () -> {
+            disk.setSyncListener(checkImages);
+            checkImages.run();
+            loadBatch(store);
+            loadBatch(store);
+          });
+      store.compactReplicas();
+      loadBatch(store);
+      checkImages.run();
+
+      assertThat(loader.getSnapshot(store, 0).isBucketed()).isTrue();
+    }
+    assertThat(recoveredOrders).containsExactlyInAnyOrder(false, true);
+  }
+
+  private void loadBatch(ReplicaStore store) {
+    commits.add(loader.stageBatch(store, Map.of(0, model.changeRows(20))));
+    committedModel = model.copyModel();
+    assertThat(commits.getLast().applyTo(store)).containsEntry(0, ApplyOutcome.APPLIED);
+  }
+
+  /** Returns whether each image was in bucket order before it finished the conversion. */
+  private Set<Boolean> assertRecovers(VolatileDisk disk, Path root) {
+    Set<Boolean> orders = new HashSet<>();
+    for (boolean keepsUnsyncedNames : new boolean[] {false, true}) {
+      Path image = directory.resolve("image-" + imageCount++);
+      disk.writeImage(root, image, keepsUnsyncedNames);
+      try (ReplicaStore store = openStore(image, new TestDisk())) {
+        store.setDistributionKeys(KEYS);
+        commits.forEach(
+            commit -> assertThat(commit.applyTo(store)).containsEntry(0, ApplyOutcome.APPLIED));
+        long contentId = store.getReplicaStates().get(0).contentId();
+        PartitionSnapshot recovered = store.findSnapshot(0, contentId).orElseThrow();
+        orders.add(recovered.isBucketed());
+        assertMatchesModel(recovered, committedModel);
+
+        store.compactReplicas();
+        PartitionSnapshot converted = store.findSnapshot(0, contentId).orElseThrow();
+        assertThat(converted.isBucketed()).isTrue();
+        assertMatchesModel(converted, committedModel);
+      }
+    }
+    return orders;
+  }
+
+  /** The fixture holds the first two batches of {@code model}. */
+  private void importFixture(ReplicaStore store) throws IOException {
+    loader.loadBatch(store, Map.of(0, model.insertRows(40)));
+    loader.loadBatch(store, Map.of(0, model.changeRows(40)));
+    store.dropPartitions(Set.of(0));
+    model.resetSplitKeys(
+        key -> PartitionHash.computePartition(List.of(DataType.TEXT), List.of(key), 2) != 0);
+    committedModel = model.copyModel();
+    try (InputStream fixture = ConversionTest.class.getResourceAsStream("partition-v1.data");
+        PartitionImport copy = store.beginImport(0)) {
+      copy.appendBytes(fixture.readAllBytes());
+      copy.finishImport();
+    }
+  }
+
+  /** Each run of the fixture is large enough to be converted in a step of its own. */
+  private static ReplicaStore openStore(Path root, Disk disk) {
+    return new ReplicaStore(root, disk, new BucketPolicy(1, 10));
+  }
+}
