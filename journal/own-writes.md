@@ -46,6 +46,11 @@ another batch commits one of those keys first, the reported count has become wro
 clients that each inserted it, which breaks the common use as a claim, so the commit fails with the retryable `40001`.
 PostgreSQL blocks the second writer instead; Cohash holds no locks.
 
+The first version forgot the skipped rows. One of ten runs of `cohash verify` showed the consequence: a concurrent batch
+deleted an invoice between the statement and the commit, and the batch's lines failed with `23503`, although no single version
+rejects that batch. Without lines, the invoice would just have been missing. The commit now looks the skipped keys up again, and
+fails with `40001` if one is gone.
+
 ## Schema changes that lost data
 
 Rereading the documented differences found two more ways to lose a table.

@@ -1,6 +1,7 @@
 package dev.cohash.load;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.PartitionEntry;
@@ -10,8 +11,10 @@ import dev.cohash.metadata.TableWrite;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -55,6 +58,7 @@ final class BatchRouter implements AutoCloseable {
 
   /** {@code countsStoredRows} is as in {@link KeySplitter#detectKeys}. */
   Routing routeBatch(boolean countsStoredRows) {
+    Set<Integer> skippingTableIds = checkSkippedKeys();
     state.getCatalog().tables().forEach(this::routeTruncation);
     routeDeletions();
     DeletedKeys deletedKeys = state.getDeletedKeys();
@@ -74,6 +78,7 @@ final class BatchRouter implements AutoCloseable {
         state.addKeyRanges(table, context.metadata().getWrittenKeys(table.id()));
       }
       if (rows.getRowCount() > 0
+          || skippingTableIds.contains(table.id())
           || deletedKeys.affectsTable(table)
           || splitRows.containsKey(table.id())) {
         tableWrites.add(
@@ -91,6 +96,25 @@ final class BatchRouter implements AutoCloseable {
   public void close() {
     mover.close();
     state.close();
+  }
+
+  /**
+   * Checks that the rows for which ON CONFLICT DO NOTHING skipped others still exist, before the
+   * batch's own deletions. Returns their tables, in which a concurrent deletion must conflict.
+   */
+  private Set<Integer> checkSkippedKeys() {
+    Set<Integer> tableIds = new HashSet<>();
+    for (DeletedKeys.Chunk chunk : contents.skippedKeys()) {
+      LoadContext.checkTableUnchanged(chunk.table(), state.getCatalog());
+      if (Ints.contains(
+          state.getLocator().locateKeys(chunk.table(), chunk.readKeys()), KeyIndex.ABSENT)) {
+        throw LoadContext.createRetryableError(
+            "could not serialize access: a concurrent batch deleted a row of table \"%s\" after ON CONFLICT DO NOTHING had skipped its key"
+                .formatted(chunk.table().name()));
+      }
+      tableIds.add(chunk.table().id());
+    }
+    return tableIds;
   }
 
   private void routeRows(TableRows rows, RowSink tableSink) {

@@ -35,6 +35,7 @@ final class BatchRows {
 
   private final SpoolFile spool;
   private final List<DeletedKeys.Chunk> deletions = new ArrayList<>();
+  private final List<DeletedKeys.Chunk> skippedKeys = new ArrayList<>();
   private final ListMultimap<Integer, SpooledChunk> chunksByTableId =
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final Set<Integer> truncatedTableIds = new HashSet<>();
@@ -81,6 +82,19 @@ final class BatchRows {
     }
   }
 
+  /**
+   * Records at most one chunk of the stored keys for which ON CONFLICT DO NOTHING skipped a row.
+   */
+  void addSkippedKeys(Table table, Batch keys) {
+    if (keys.rowCount() > 0) {
+      skippedKeys.add(DeletedKeys.Chunk.spoolKeys(table, keys, spool));
+    }
+  }
+
+  List<DeletedKeys.Chunk> getSkippedKeys() {
+    return skippedKeys;
+  }
+
   /** Removes the rows of {@code table}, and keeps its deleted keys. */
   void clearRows(Table table) {
     chunksByTableId.removeAll(table.id());
@@ -90,6 +104,7 @@ final class BatchRows {
   void truncateTable(Table table) {
     clearRows(table);
     deletions.removeIf(chunk -> chunk.table().id() == table.id());
+    skippedKeys.removeIf(chunk -> chunk.table().id() == table.id());
     truncatedTableIds.add(table.id());
   }
 

@@ -194,7 +194,11 @@ public final class LoadBatch implements AutoCloseable {
 
   BatchContents getContents() {
     return new BatchContents(
-        rows.getTruncatedTableIds(), rows.getDeletions(), rows.flushChunks(), readVersions);
+        rows.getTruncatedTableIds(),
+        rows.getDeletions(),
+        rows.getSkippedKeys(),
+        rows.flushChunks(),
+        readVersions);
   }
 
   private long appendRows(RowChunk chunk) {

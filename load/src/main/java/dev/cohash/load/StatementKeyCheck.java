@@ -23,6 +23,23 @@ import org.jspecify.annotations.Nullable;
  * the earlier rows of the batch, and with the latest stored rows that it does not delete.
  */
 final class StatementKeyCheck implements AutoCloseable {
+  private record SplitChunk(RowChunk unstoredRows, Batch storedKeys) {
+    /** {@code partitions} holds the stored partition of each row's key, or ABSENT. */
+    static SplitChunk splitRows(RowChunk chunk, int[] partitions) {
+      return new SplitChunk(
+          chunk.selectRows(
+              IntStream.range(0, partitions.length)
+                  .filter(index -> partitions[index] == ABSENT)
+                  .toArray()),
+          chunk
+              .getKeys()
+              .selectRows(
+                  IntStream.range(0, partitions.length)
+                      .filter(index -> partitions[index] != ABSENT)
+                      .toArray()));
+    }
+  }
+
   private final LoadContext context;
   private final BatchRows batchRows;
   private final ScratchMemory memory;
@@ -73,14 +90,11 @@ final class StatementKeyCheck implements AutoCloseable {
       rows.processChunks(
           (chunk, firstRowNumber) -> {
             int[] partitions = storedPartitions.getPartitions(firstRowNumber, chunk.getRowCount());
-            return chunk
-                .readChunk()
-                .selectRows(
-                    IntStream.range(0, partitions.length)
-                        .filter(index -> partitions[index] == ABSENT)
-                        .toArray());
+            return SplitChunk.splitRows(chunk.readChunk(), partitions);
           },
-          unstored -> {
+          split -> {
+            batchRows.addSkippedKeys(table, split.storedKeys());
+            RowChunk unstored = split.unstoredRows();
             int[] rowIndexes = writtenKeys.addKeys(unstored.getKeys());
             batchRows.appendRows(unstored.selectRows(rowIndexes));
             appendedCount.add(rowIndexes.length);

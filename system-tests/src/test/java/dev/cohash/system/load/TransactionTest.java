@@ -203,6 +203,24 @@ class TransactionTest {
   }
 
   @Test
+  void failsIfAConcurrentBatchDeletesTheRowThatDoNothingKept() throws SQLException {
+    execute(connection, "BEGIN");
+    assertThat(
+            countChangedRows(
+                "INSERT INTO stage VALUES (1, 'skipped'), (3, 'new') ON CONFLICT DO NOTHING"))
+        .isEqualTo(1);
+    try (Connection other = cluster.openConnection()) {
+      execute(other, "DELETE FROM stage WHERE id = 1");
+    }
+    assertSqlState("40001", () -> execute(connection, "COMMIT"));
+
+    execute(
+        connection,
+        "BEGIN; INSERT INTO stage VALUES (2, 'skipped'), (3, 'new') ON CONFLICT DO NOTHING; DELETE FROM stage WHERE id = 2; COMMIT");
+    assertThat(readRows("stage")).containsExactly("3 new");
+  }
+
+  @Test
   void cascadesOnlyWhereATableDeclaresIt() throws SQLException {
     for (String sql :
         List.of(
