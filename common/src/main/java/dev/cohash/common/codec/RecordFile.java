@@ -39,7 +39,7 @@ public record RecordFile<T>(int magic, int formatVersion, Class<T> type) {
     }
   }
 
-  /** Fails with XX001 if {@code file} is corrupt, and with 55000 if it has another version. */
+  /** Fails with XX001 if {@code file} is corrupt, and with 55000 if it has a later version. */
   public T readRecord(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int checksumOffset = bytes.length - Integer.BYTES;
@@ -57,10 +57,10 @@ public record RecordFile<T>(int magic, int formatVersion, Class<T> type) {
           "%s has checksum %08x, expected %08x"
               .formatted(file, checksum, buffer.getInt(checksumOffset)));
     }
-    if (buffer.getInt(Integer.BYTES) != formatVersion) {
+    if (buffer.getInt(Integer.BYTES) > formatVersion) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "%s has format version %d, expected %d"
+          "%s has format version %d; this release reads versions up to %d"
               .formatted(file, buffer.getInt(Integer.BYTES), formatVersion));
     }
     return Cbor.decodeValue(Arrays.copyOfRange(bytes, HEADER_BYTES, checksumOffset), type);

@@ -30,7 +30,7 @@ import org.apache.ratis.util.MD5FileUtil;
 
 /** Adapts a {@link MetadataStore} to Ratis. A log entry is a {@link LogEntry} in CBOR. */
 final class RatisStateMachine extends BaseStateMachine {
-  private static final int LOG_FORMAT_VERSION = 1;
+  private static final int LOG_FORMAT_VERSION = 2;
 
   private record LogEntry(int formatVersion, Command command) {}
 
@@ -115,8 +115,8 @@ final class RatisStateMachine extends BaseStateMachine {
     byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
     LogEntry entry = Cbor.decodeValue(bytes, LogEntry.class);
     checkState(
-        entry.formatVersion() == LOG_FORMAT_VERSION,
-        "log entry %s has format version %s, expected %s",
+        entry.formatVersion() <= LOG_FORMAT_VERSION,
+        "log entry %s has format version %s; this release reads versions up to %s",
         proto.getIndex(),
         entry.formatVersion(),
         LOG_FORMAT_VERSION);

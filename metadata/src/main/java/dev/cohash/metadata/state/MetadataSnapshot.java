@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 record MetadataSnapshot(
     MetadataState state, List<FlatEntry> entries, CommitHistory.Contents history) {
   private static final RecordFile<MetadataSnapshot> FORMAT =
-      new RecordFile<>(0x43484d53, 1, MetadataSnapshot.class);
+      new RecordFile<>(0x43484d53, 2, MetadataSnapshot.class);
 
   record FlatEntry(long contentId, FlatStatistics statistics) {
     static FlatEntry flattenEntry(PartitionEntry entry) {
