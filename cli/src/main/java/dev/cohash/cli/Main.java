@@ -35,6 +35,8 @@ public final class Main {
           CredentialsCommand.class,
           SqlCommand.class,
           LoadCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           GenerateCommand.class,
           BenchCommand.class,
           VerifyCommand.class);

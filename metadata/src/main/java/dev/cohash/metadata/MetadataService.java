@@ -5,6 +5,8 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.metadata.backup.MaintenanceContext;
+import dev.cohash.metadata.backup.PurgeRunner;
 import dev.cohash.metadata.raft.RatisConsensus;
 import dev.cohash.metadata.repair.CommitSubmitter;
 import dev.cohash.metadata.repair.LossAssessor;
@@ -17,6 +19,8 @@ import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.MetadataStore;
+import dev.cohash.rpc.Acknowledgement;
+import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
@@ -28,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -47,6 +52,7 @@ public final class MetadataService implements AutoCloseable {
   private final RandomGenerator random = new SecureRandom();
   private final MetadataStore store = new MetadataStore();
   private final Transport transport;
+  private final List<Address> coordinatorAddresses;
   private final EventLoop eventLoop;
   private final RatisConsensus consensus;
   private final NodeSynchronizer synchronizer;
@@ -56,12 +62,20 @@ public final class MetadataService implements AutoCloseable {
 
   private MetadataService(MetadataConfig config, Transport transport) {
     this.transport = transport;
+    coordinatorAddresses = config.coordinatorAddresses();
     eventLoop = transport.getEventLoop();
     consensus = new RatisConsensus(config, transport, store);
     synchronizer = new NodeSynchronizer(consensus, transport);
     publisher = new VersionPublisher(consensus, synchronizer, eventLoop);
     openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
+    transport.registerBlockingHandler(
+        PurgeRunner.TakeSnapshot.class,
+        _ -> {
+          checkWritable();
+          takeSnapshot();
+          return new Acknowledgement();
+        });
     createCluster(
         new Command.CreateCluster(
             random.nextLong(1, Long.MAX_VALUE),
@@ -248,6 +262,17 @@ public final class MetadataService implements AutoCloseable {
   public ClusterHealth checkHealth() {
     boolean isConfirmed = confirmState(HEALTH_READ_TIMEOUT);
     return takeCensus().computeHealth(isConfirmed);
+  }
+
+  /** Returns the means for one backup, restore or purge. */
+  public MaintenanceContext openMaintenance(BooleanSupplier isCancelled) {
+    Supplier<ReplicaCensus> censusTaker =
+        () -> {
+          checkWritable();
+          return takeCensus();
+        };
+    return new MaintenanceContext(
+        consensus, store, openBatches, transport, coordinatorAddresses, censusTaker, isCancelled);
   }
 
   /** Takes a snapshot now, and purges the log that it covers. */

@@ -1,6 +1,7 @@
 package dev.cohash.node;
 
 import com.google.common.io.Closer;
+import dev.cohash.node.backup.MaintenanceService;
 import dev.cohash.node.load.KeyLookupService;
 import dev.cohash.node.load.StagingService;
 import dev.cohash.node.query.EngineBackend;
@@ -51,6 +52,7 @@ public final class DataNode implements AutoCloseable {
             store,
             readiness);
     resources.register(replication::close);
+    resources.register(new MaintenanceService(transport, config.id(), store, replication)::close);
     MetricsService.registerHandler(transport, config.dataDirectory());
     StagingService.registerHandler(transport, config.id(), store);
     KeyLookupService.registerHandler(transport, store, replication::awaitVersion);

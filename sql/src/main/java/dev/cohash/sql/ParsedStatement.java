@@ -47,6 +47,9 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
       case Command.Utility(Statement.ChangeRoles _),
           Command.Utility(Statement.DecommissionNode _),
           Command.Utility(Statement.DiscardPartitions _),
+          Command.Utility(Statement.Backup _),
+          Command.Utility(Statement.Restore _),
+          Command.Utility(Statement.Purge _),
           Command.Utility(Statement.AcceptPartitions _) ->
           Category.WRITE;
       case Command.Utility _ -> Category.SESSION;

@@ -106,6 +106,13 @@ public sealed interface Statement {
 
   record AcceptPartitions(List<Integer> partitionIndexes) implements Statement {}
 
+  record Backup(String directory) implements Statement {}
+
+  /** {@code source} is a backup directory, or the index file of one backup. */
+  record Restore(String source) implements Statement {}
+
+  record Purge() implements Statement {}
+
   /** DISCARD ALL. */
   record Discard() implements Statement {}
 

@@ -1,16 +1,20 @@
 package dev.cohash.storage;
 
+import com.google.common.collect.Maps;
 import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.file.FileFormat;
 import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.Segment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Decides which runs to merge and which files to empty. See journal/compaction.md. */
 final class CompactionPolicy {
@@ -84,8 +88,7 @@ final class CompactionPolicy {
 
   /** Returns the files that are largely garbage, and the smallest ones if there are too many. */
   static Set<DataFile> chooseFilesToEmpty(List<Extent> liveExtents) {
-    Map<DataFile, Long> liveByteCounts = new HashMap<>();
-    liveExtents.forEach(extent -> liveByteCounts.merge(extent.file(), extent.length(), Long::sum));
+    Map<DataFile, Long> liveByteCounts = countLiveBytes(liveExtents);
     Set<DataFile> files = new HashSet<>();
     liveByteCounts.forEach(
         (file, liveByteCount) -> {
@@ -103,6 +106,22 @@ final class CompactionPolicy {
       files.addAll(smallFiles.subList(0, smallFiles.size() - MAX_SMALL_FILE_COUNT / 2));
     }
     return files;
+  }
+
+  /** Returns the first run with a row that is deleted or of a dropped table, or the run count. */
+  static int findFirstRunWithDeletions(PartitionSnapshot snapshot) {
+    return (int) Arrays.stream(countDeletedRows(snapshot)).takeWhile(count -> count == 0).count();
+  }
+
+  static Set<DataFile> findFilesWithGarbage(List<Extent> liveExtents) {
+    return Maps.filterEntries(
+            countLiveBytes(liveExtents),
+            entry -> FileFormat.HEADER_SIZE + entry.getValue() < entry.getKey().getByteCount())
+        .keySet();
+  }
+
+  private static Map<DataFile, Long> countLiveBytes(List<Extent> liveExtents) {
+    return liveExtents.stream().collect(Collectors.toMap(Extent::file, Extent::length, Long::sum));
   }
 
   static long countRows(Run run) {

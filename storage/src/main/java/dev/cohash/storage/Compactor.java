@@ -1,5 +1,7 @@
 package dev.cohash.storage;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
@@ -9,11 +11,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,14 +45,48 @@ final class Compactor {
 
   /** Makes one pass over all replicas; returns whether it changed any. */
   synchronized boolean compactReplicas() {
+    return rewriteReplicas(CompactionPolicy::chooseFirstRun, CompactionPolicy::chooseFilesToEmpty);
+  }
+
+  /** Rewrites replicas until none uses a file that had a deleted row or unused bytes. */
+  synchronized void purgeReplicas() {
+    Set<DataFile> impureFiles = new HashSet<>();
+    do {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new SqlException(SqlState.QUERY_CANCELED, "the purge was interrupted");
+      }
+      impureFiles.clear();
+      replicas
+          .listCurrent()
+          .forEach(
+              snapshot ->
+                  snapshot.getVersion().runs().stream()
+                      .skip(CompactionPolicy.findFirstRunWithDeletions(snapshot))
+                      .map(Extent::file)
+                      .forEach(impureFiles::add));
+      rewriteReplicas(
+          CompactionPolicy::findFirstRunWithDeletions,
+          keptExtents -> {
+            impureFiles.addAll(CompactionPolicy.findFilesWithGarbage(keptExtents));
+            return impureFiles;
+          });
+    } while (replicas.listCurrent().stream()
+        .flatMap(snapshot -> snapshot.getVersion().listExtents().stream())
+        .map(Extent::file)
+        .anyMatch(impureFiles::contains));
+  }
+
+  private boolean rewriteReplicas(
+      ToIntFunction<PartitionSnapshot> firstRunChooser,
+      Function<List<Extent>, Set<DataFile>> fileChooser) {
     Map<PartitionSnapshot, Integer> firstRunIndexes = new LinkedHashMap<>();
     List<Extent> keptExtents = new ArrayList<>();
     for (PartitionSnapshot snapshot : replicas.listCurrent()) {
-      firstRunIndexes.put(snapshot, CompactionPolicy.chooseFirstRun(snapshot));
+      firstRunIndexes.put(snapshot, firstRunChooser.applyAsInt(snapshot));
     }
     firstRunIndexes.forEach(
         (snapshot, firstRunIndex) -> keptExtents.addAll(listKeptExtents(snapshot, firstRunIndex)));
-    Set<DataFile> filesToEmpty = CompactionPolicy.chooseFilesToEmpty(keptExtents);
+    Set<DataFile> filesToEmpty = fileChooser.apply(keptExtents);
     Deque<Map.Entry<PartitionSnapshot, Integer>> pending =
         new ArrayDeque<>(firstRunIndexes.entrySet());
     pending.removeIf(

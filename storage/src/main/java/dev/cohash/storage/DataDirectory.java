@@ -84,6 +84,10 @@ final class DataDirectory {
     return manifest;
   }
 
+  Path getPath() {
+    return directory;
+  }
+
   DataFileWriter createFile() {
     return new DataFileWriter(disk, nameFile(lastFileId.incrementAndGet()));
   }

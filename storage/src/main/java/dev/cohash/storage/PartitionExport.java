@@ -46,6 +46,18 @@ public final class PartitionExport {
     return snapshot.getVersion().state();
   }
 
+  /**
+   * Returns the bytes, unverified, cut so that a run is a part of its own in every version that has
+   * it.
+   */
+  public List<MemorySegment> listParts() {
+    return List.copyOf(parts);
+  }
+
+  public void verifyChecksums() {
+    snapshot.verifyChecksums();
+  }
+
   public long getByteCount() {
     return parts.stream().mapToLong(MemorySegment::byteSize).sum();
   }
@@ -57,7 +69,7 @@ public final class PartitionExport {
   public byte[] readBytes(long offset, int maxByteCount) {
     checkIndex(offset, getByteCount() + 1);
     if (offset == 0) {
-      snapshot.verifyChecksums();
+      verifyChecksums();
     }
     byte[] bytes = new byte[(int) Math.min(maxByteCount, getByteCount() - offset)];
     long partStart = 0;

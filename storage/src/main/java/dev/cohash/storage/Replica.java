@@ -45,6 +45,18 @@ record Replica(PartitionSnapshot current, List<RetainedVersion> retainedVersions
     return keepVersions(retained -> nowNanos - retained.supersededAtNanos < RETENTION.toNanos());
   }
 
+  Replica removeVersionsSupersededBy(long loadVersion) {
+    long visibleVersion =
+        Stream.concat(
+                Stream.of(current.getVersion()),
+                retainedVersions.stream().map(retained -> retained.version))
+            .mapToLong(version -> version.state().loadVersion())
+            .filter(version -> version <= loadVersion)
+            .max()
+            .orElse(0);
+    return removeVersions(version -> version.state().loadVersion() < visibleVersion);
+  }
+
   Replica removeVersions(Predicate<PartitionVersion> condition) {
     return keepVersions(retained -> !condition.test(retained.version));
   }

@@ -247,6 +247,17 @@ final class ReplicaSet {
     }
   }
 
+  /**
+   * Forgets the versions superseded by {@code loadVersion}, and frees the space of deleted files.
+   */
+  void purgeOldVersions(long loadVersion) {
+    replicas.replaceAll((_, replica) -> replica.removeVersionsSupersededBy(loadVersion));
+    saveManifest();
+    quarantine.deleteAllFiles();
+    disk.syncPath(directory.getPath());
+    System.gc();
+  }
+
   /** Forgets expired versions, and frees the disk space of deleted files if it has grown large. */
   void releaseOldVersions() {
     replicas.replaceAll((_, replica) -> replica.removeExpiredVersions());

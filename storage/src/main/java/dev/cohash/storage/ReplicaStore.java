@@ -200,11 +200,16 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** Returns the current version of a partition, for another store's {@link #beginImport}. */
   public Optional<PartitionExport> exportPartition(int partitionIndex) {
-    PartitionSnapshot snapshot = replicas.getCurrent(partitionIndex);
-    return snapshot.getContentId() == 0
-        ? Optional.empty()
-        : Optional.of(
-            new PartitionExport(snapshot, Set.copyOf(replicas.getContext().droppedTableIds())));
+    return exportPartition(partitionIndex, replicas.getCurrent(partitionIndex).getContentId());
+  }
+
+  /** Returns a version that {@link #findSnapshot} has, unless it is the empty one. */
+  public Optional<PartitionExport> exportPartition(int partitionIndex, long contentId) {
+    return findSnapshot(partitionIndex, contentId)
+        .filter(_ -> contentId != 0)
+        .map(
+            snapshot ->
+                new PartitionExport(snapshot, Set.copyOf(replicas.getContext().droppedTableIds())));
   }
 
   public PartitionImport beginImport(int partitionIndex) {
@@ -273,6 +278,20 @@ public final class ReplicaStore implements AutoCloseable {
     while (compactor.compactReplicas() && !Thread.currentThread().isInterrupted()) {
       replicas.saveManifest();
     }
+  }
+
+  /**
+   * Deletes every data file that holds a deleted row or one of a dropped table, after rewriting its
+   * live rows, and forgets the versions that were superseded by {@code loadVersion}. Call it only
+   * when every replica is intact, because it also deletes the files of damaged ones.
+   */
+  public void purgeReplicas(long loadVersion) {
+    translateReadFaults(
+        () -> {
+          compactor.purgeReplicas();
+          return true;
+        });
+    replicas.purgeOldVersions(loadVersion);
   }
 
   /** Verifies every replica at once, and drops those that are corrupt. */

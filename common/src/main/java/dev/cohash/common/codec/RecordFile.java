@@ -24,11 +24,16 @@ public record RecordFile<T>(int magic, int formatVersion, Class<T> type) {
 
   /** Replaces {@code file}, and returns once the change is on stable storage. */
   public void writeRecord(Path file, T value) throws IOException {
+    writeRecord(file, file.resolveSibling(type.getSimpleName() + ".tmp"), value);
+  }
+
+  /** Lets concurrent writers in one directory each have a temporary file of their own. */
+  public void writeRecord(Path file, Path temporaryFile, T value) throws IOException {
     byte[] payload = Cbor.encodeValue(value);
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + payload.length + Integer.BYTES);
     buffer.putInt(magic).putInt(formatVersion).put(payload);
     buffer.putInt(computeChecksum(buffer.array(), buffer.position()));
-    Path temporaryFile = file.resolveSibling(type.getSimpleName() + ".tmp");
+
     try (FileOutputStream output = new FileOutputStream(temporaryFile.toFile())) {
       output.write(buffer.array());
       output.getFD().sync();

@@ -19,6 +19,10 @@ import dev.cohash.load.SourceQuery;
 import dev.cohash.load.copy.CopyFormatter;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.StateRead;
+import dev.cohash.metadata.backup.BackupRunner;
+import dev.cohash.metadata.backup.MaintenanceContext;
+import dev.cohash.metadata.backup.PurgeRunner;
+import dev.cohash.metadata.backup.RestoreRunner;
 import dev.cohash.pgwire.ClientSession.TransactionStatus;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
@@ -28,6 +32,7 @@ import dev.cohash.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -175,6 +180,14 @@ final class StatementExecutor {
         loader.discardPartitions(partitionIndexes, queryRunner::isCancelled);
         yield new Command("DISCARD LOST PARTITIONS");
       }
+      case Statement.Backup(String directory) ->
+          runMaintenance(
+              "BACKUP", execution, context -> new BackupRunner(context, directory).writeBackup());
+      case Statement.Restore(String source) ->
+          runMaintenance(
+              "RESTORE", execution, context -> new RestoreRunner(context).restoreBackup(source));
+      case Statement.Purge _ ->
+          runMaintenance("PURGE", execution, context -> new PurgeRunner(context).purgeRows());
       case Statement.AcceptPartitions(List<Integer> partitionIndexes) -> {
         checkWritable(AccessLevel.ADMIN, "ACCEPT PARTITIONS", execution);
         transaction.checkNoBlock("ACCEPT PARTITIONS");
@@ -300,6 +313,15 @@ final class StatementExecutor {
             keys.rows(),
             new SourceQuery(execution.text().get(), delete.keys(), readVersion));
     return new Command("DELETE " + keys.rows().rowCount());
+  }
+
+  private StatementResult runMaintenance(
+      String tag, Execution execution, Function<MaintenanceContext, String> task) {
+    checkWritable(AccessLevel.ADMIN, tag, execution);
+    transaction.checkNoBlock(tag);
+    noticeListener.accept(
+        Notice.createNotice(task.apply(metadata.openMaintenance(queryRunner::isCancelled))));
+    return new Command(tag);
   }
 
   private void checkWritable(AccessLevel requiredLevel, String commandName, Execution execution) {

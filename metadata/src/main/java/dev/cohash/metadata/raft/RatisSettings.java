@@ -13,7 +13,12 @@ import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis settings that differ from its defaults. */
-final class RatisSettings {
+public final class RatisSettings {
+  public static final int SEGMENT_MEBIBYTES = 8;
+
+  /** A snapshot leaves this many entries in the log, for a follower that lags a little. */
+  public static final int PRESERVED_ENTRY_COUNT = 16;
+
   static final int MAX_ENTRY_BYTES = 3 << 20;
 
   /** A snapshot follows this many bytes or entries of log, whichever comes first. */
@@ -43,8 +48,8 @@ final class RatisSettings {
     // A coordinator that is down must not keep the log from being purged.
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, 1);
-    Log.setPurgePreservationLogNum(properties, 16);
-    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+    Log.setPurgePreservationLogNum(properties, PRESERVED_ENTRY_COUNT);
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(SEGMENT_MEBIBYTES + "MB"));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));

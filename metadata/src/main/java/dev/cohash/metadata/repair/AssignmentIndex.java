@@ -106,7 +106,8 @@ final class AssignmentIndex {
         DistributionKeys.fromCatalog(state.catalog()),
         state.lastTableId(),
         state.staging().lastStagingId(),
-        retainedIds);
+        retainedIds,
+        state.restoreSource());
   }
 
   private List<Integer> findPeers(int nodeId, int partitionIndex, List<Integer> cell) {

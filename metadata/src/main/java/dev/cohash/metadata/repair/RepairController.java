@@ -126,6 +126,10 @@ public final class RepairController {
       commands.add(new Command.ReleaseDeltas(releasableVersions));
     }
     planPlacementChange(census).ifPresent(commands::add);
+    if (state.restoreSource() != null
+        && census.computeHealth(true).healthyPartitionCount() == state.catalog().partitionCount()) {
+      commands.add(new Command.EndRestore());
+    }
     for (int nodeId : state.membership().decommissionedNodeIds()) {
       if (state.canRemoveNode(nodeId)) {
         commands.add(new Command.RemoveNode(nodeId));

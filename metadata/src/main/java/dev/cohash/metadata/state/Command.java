@@ -92,6 +92,16 @@ public sealed interface Command {
    */
   record AcceptLosses(List<Integer> partitionIndexes, long loadVersion) implements Command {}
 
+  /**
+   * Gives an empty cluster the catalog, the manifest and the batch ids of the snapshot whose
+   * encoding ends with {@code lastChunk}. The nodes then fill their replicas from {@code
+   * indexFile}.
+   */
+  record RestoreBackup(UploadChunk lastChunk, String indexFile) implements Command {}
+
+  /** Records that no node needs the backup any more. */
+  record EndRestore() implements Command {}
+
   /** Records that a node has acted on a version which this log never reached. */
   record RecordRollback(int nodeId, MetadataVersion version) implements Command {}
 }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a commit into log entries. Only the last one changes what queries see. */
@@ -59,28 +60,35 @@ public final class CommitCodec {
               .formatted(bytes.length, MAX_PAYLOAD_BYTES),
           "Load fewer tables in one batch.");
     }
+    return splitPayload(commit.stagingId(), bytes, chunk -> new Command.CommitBatch(chunk, isWithheld));
+  }
+
+  /** Returns the chunks of {@code bytes}, the last of them inside the command that uses them. */
+  public static List<Command> splitPayload(
+      long stagingId, byte[] bytes, Function<UploadChunk, Command> lastCommand) {
     long payloadHash = computeHash(bytes);
     List<Command> commands = new ArrayList<>();
     for (int offset = 0; offset < bytes.length; offset += CHUNK_BYTES) {
       int end = Math.min(bytes.length, offset + CHUNK_BYTES);
       UploadChunk chunk =
           new UploadChunk(
-              commit.stagingId(),
-              payloadHash,
-              commands.size(),
-              Arrays.copyOfRange(bytes, offset, end));
-      commands.add(end == bytes.length ? new Command.CommitBatch(chunk, isWithheld) : chunk);
+              stagingId, payloadHash, commands.size(), Arrays.copyOfRange(bytes, offset, end));
+      commands.add(end == bytes.length ? lastCommand.apply(chunk) : chunk);
     }
     return commands;
   }
 
-  static BatchCommit decodeCommit(UploadChunk lastChunk, byte[] bytes) {
+  static void checkPayload(UploadChunk lastChunk, byte[] bytes) {
     if (computeHash(bytes) != lastChunk.payloadHash()) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "the commit of staging id %d is incomplete".formatted(lastChunk.stagingId()),
           "Send the batch again.");
     }
+  }
+
+  static BatchCommit decodeCommit(UploadChunk lastChunk, byte[] bytes) {
+    checkPayload(lastChunk, bytes);
     Payload payload = Cbor.decodeValue(bytes, Payload.class);
     List<PartitionDelta> deltas = new ArrayList<>();
     for (FlatDelta delta : payload.deltas()) {

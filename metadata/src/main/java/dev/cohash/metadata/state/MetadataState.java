@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param losses by partition index, the latest; null in a snapshot from before they existed
  * @param visibleVersion the load version that queries read while later ones are withheld, or null
  * @param rollback the evidence that this log lacks acknowledged commands, or null
+ * @param restoreSource the index file of the backup that is being restored, or null
  */
 public record MetadataState(
     long revision,
@@ -36,7 +37,8 @@ public record MetadataState(
     Staging staging,
     Map<Integer, PartitionLoss> losses,
     @Nullable Long visibleVersion,
-    Command.@Nullable RecordRollback rollback) {
+    Command.@Nullable RecordRollback rollback,
+    @Nullable String restoreSource) {
 
   public MetadataState {
     losses = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(losses, Map.of()));
@@ -66,6 +68,25 @@ public record MetadataState(
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
           "the cluster is starting: %d nodes have registered".formatted(membership.nodes().size()));
+    }
+  }
+
+  /**
+   * Fails with 55000 unless this cluster can take a backup of {@code partitionCount} partitions.
+   */
+  public void checkRestorable(int partitionCount) {
+    if (lastTableId > 0 || !catalog.views().isEmpty() || getLoadVersion() > 0) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a backup can be restored only into a cluster that has never had a table",
+          "Start a new cluster.");
+    }
+    if (partitionCount != catalog.partitionCount()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the backup has %d partitions, but this cluster has %d"
+              .formatted(partitionCount, catalog.partitionCount()),
+          "Start a new cluster with --partitions %d.".formatted(partitionCount));
     }
   }
 
@@ -111,6 +132,7 @@ public record MetadataState(
         staging,
         losses,
         visibleVersion,
-        rollback);
+        rollback,
+        restoreSource);
   }
 }

@@ -2,6 +2,7 @@ package dev.cohash.metadata.state;
 
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
@@ -96,6 +97,14 @@ public final class MetadataStore {
     MetadataSnapshot.createSnapshot(state, history.getContents()).writeFile(file);
   }
 
+  /** A state, and its encoding with the batch ids, for {@link Command.RestoreBackup}. */
+  public record EncodedSnapshot(MetadataState state, byte[] bytes) {}
+
+  public synchronized EncodedSnapshot encodeSnapshot() {
+    return new EncodedSnapshot(
+        state, Cbor.encodeValue(MetadataSnapshot.createSnapshot(state, history.getContents())));
+  }
+
   public synchronized void loadSnapshot(Path file) throws IOException {
     MetadataSnapshot snapshot = MetadataSnapshot.readFile(file);
     history = new CommitHistory(snapshot.history(), snapshot.state().catalog());
@@ -132,6 +141,13 @@ public final class MetadataStore {
       case Command.BeginBatch(int randomBits) -> {
         state.checkNoRollback();
         return new CommandResult.BatchOpened(editor.openBatch(randomBits));
+      }
+      case Command.EndRestore() -> editor.endRestore();
+      case Command.RestoreBackup(UploadChunk lastChunk, String indexFile) -> {
+        return new CommandResult.CommitDecided(
+            isOpen(lastChunk.stagingId())
+                ? restoreBackup(lastChunk, indexFile, editor)
+                : getOutcome(lastChunk.stagingId()));
       }
       case Command.DiscardPartitions discard -> {
         return new CommandResult.CommitDecided(
@@ -178,6 +194,27 @@ public final class MetadataStore {
     }
     closeBatch(commit.stagingId(), editor);
     history.recordOutcome(commit, result, state.catalog());
+    return result;
+  }
+
+  private CommitResult restoreBackup(UploadChunk lastChunk, String indexFile, StateEditor editor) {
+    state.checkNoRollback();
+    byte[] bytes = history.joinChunks(lastChunk);
+    CommitCodec.checkPayload(lastChunk, bytes);
+    MetadataSnapshot backup = Cbor.decodeValue(bytes, MetadataSnapshot.class);
+    editor.restoreBackup(backup.restoreState(), indexFile);
+    editor.closeBatch(lastChunk.stagingId());
+    CommitResult result = new CommitResult.Committed(backup.state().getLoadVersion());
+    history =
+        new CommitHistory(
+            new CommitHistory.Contents(
+                backup.history().batches(),
+                Map.of(lastChunk.stagingId(), result),
+                Map.of(),
+                history.getContents().catalogNotices(),
+                List.of(),
+                backup.history().writtenKeys()),
+            backup.state().catalog());
     return result;
   }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the next {@link MetadataState}. An editor that has thrown is discarded. */
@@ -60,6 +62,7 @@ final class StateEditor {
   private Map<Integer, PartitionLoss> losses;
   private @Nullable Long visibleVersion;
   private Command.@Nullable RecordRollback rollback;
+  private @Nullable String restoreSource;
 
   StateEditor(MetadataState state) {
     original = state;
@@ -75,6 +78,7 @@ final class StateEditor {
     losses = state.losses();
     visibleVersion = state.visibleVersion();
     rollback = state.rollback();
+    restoreSource = state.restoreSource();
   }
 
   /** Returns the edited state at the next revision, or the original if nothing changed. */
@@ -98,7 +102,8 @@ final class StateEditor {
         staging,
         losses,
         visibleVersion,
-        rollback);
+        rollback,
+        restoreSource);
   }
 
   void createCluster(Command.CreateCluster command) {
@@ -323,6 +328,30 @@ final class StateEditor {
     // An excess that was measured on the discarded rows must not be subtracted.
     familyRefresh =
         new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(refreshedSizes));
+  }
+
+  /** Roles that were created in this cluster prevail, since one of them may be restoring it. */
+  void restoreBackup(MetadataState backup, String indexFile) {
+    original.checkRestorable(backup.catalog().partitionCount());
+    Stream<Role> restoredRoles =
+        backup.catalog().roles().stream()
+            .filter(role -> original.catalog().findRole(role.name()).isEmpty());
+    catalog =
+        new Catalog(
+            catalog.partitionCount(),
+            backup.catalog().tables(),
+            backup.catalog().views(),
+            Stream.concat(catalog.roles().stream(), restoredRoles).toList());
+    catalogVersion++;
+    lastTableId = backup.lastTableId();
+    manifest = backup.manifest();
+    familyRefresh = backup.familyRefresh();
+    losses = backup.losses();
+    restoreSource = indexFile;
+  }
+
+  void endRestore() {
+    restoreSource = null;
   }
 
   void acceptLosses(Command.AcceptLosses command) {

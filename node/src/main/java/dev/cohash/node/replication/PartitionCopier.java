@@ -21,7 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies whole replicas from peers, a few at a time and rate-limited. Confined to the event loop.
+ * Copies whole replicas from peers, rate-limited, or from the backup that is being restored, a few
+ * at a time. Confined to the event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed copy is retried after the next pass.
 final class PartitionCopier {
@@ -32,6 +33,7 @@ final class PartitionCopier {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final ReplicationContext context;
+  private final BackupSource backupSource;
   private final Supplier<NodeAssignment> latestAssignment;
   private final Runnable completionListener;
   private final Set<Integer> activeIndexes = new TreeSet<>();
@@ -41,9 +43,11 @@ final class PartitionCopier {
 
   PartitionCopier(
       ReplicationContext context,
+      BackupSource backupSource,
       Supplier<NodeAssignment> latestAssignment,
       Runnable completionListener) {
     this.context = context;
+    this.backupSource = backupSource;
     this.latestAssignment = latestAssignment;
     this.completionListener = completionListener;
     nextChunkNanos = context.getEventLoop().getTimeNanos();
@@ -72,9 +76,13 @@ final class PartitionCopier {
               .flatMap(Optional::stream)
               .filter(source -> !unreachableUntilNanos.containsKey(source))
               .toList();
-      if (!sources.isEmpty()) {
+      String restoreSource = latestAssignment.get().restoreSource();
+      if (!sources.isEmpty() || restoreSource != null) {
         activeIndexes.add(partitionIndex);
-        copyFromAny(partitionIndex, sources)
+        (restoreSource == null
+                ? copyFromAny(partitionIndex, sources)
+                : copyFromBackup(partitionIndex, restoreSource)
+                    .exceptionallyCompose(_ -> copyFromAny(partitionIndex, sources)))
             .thenAccept(isCopied -> endCopy(partitionIndex, isCopied));
       }
     }
@@ -87,6 +95,21 @@ final class PartitionCopier {
       context.getEventLoop().scheduleTask(RETRY_DELAY, () -> delayedIndexes.remove(partitionIndex));
     }
     completionListener.run();
+  }
+
+  private CompletableFuture<Boolean> copyFromBackup(int partitionIndex, String indexFile) {
+    return context
+        .disk()
+        .runRead(() -> backupSource.getPartition(indexFile, partitionIndex))
+        .thenCompose(
+            partition -> {
+              checkContent(partitionIndex, partition.contentId());
+              return context
+                  .disk()
+                  .runWrite(
+                      () -> backupSource.restorePartition(indexFile, partition, context.storage()));
+            })
+        .thenApply(_ -> true);
   }
 
   private CompletableFuture<Boolean> copyFromAny(int partitionIndex, List<NodeInfo> sources) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +54,11 @@ final class Reconciler {
    * {@code refreshRequester} fetches the assignment again, which causes a pass. {@code
    * versionListener} receives each load version that all replicas can serve, before it is durable.
    */
-  Reconciler(ReplicationContext context, Runnable refreshRequester, LongConsumer versionListener) {
+  Reconciler(
+      ReplicationContext context,
+      BackupSource backupSource,
+      Runnable refreshRequester,
+      LongConsumer versionListener) {
     this.versionListener = versionListener;
     this.context = context;
     this.refreshRequester = refreshRequester;
@@ -61,7 +66,7 @@ final class Reconciler {
     storedVersion = context.storage().readVersion();
     assignment = NodeAssignment.createEmpty(storedVersion);
     pass = new CoalescedTask<>(() -> runPass().exceptionally(Reconciler::logFailure));
-    copier = new PartitionCopier(context, this::getAssignment, pass::requestRun);
+    copier = new PartitionCopier(context, backupSource, this::getAssignment, pass::requestRun);
   }
 
   NodeAssignment getAssignment() {
@@ -101,6 +106,17 @@ final class Reconciler {
   long getAppliedVersion() {
     return Math.max(
         0, compareReplicas().stream().mapToLong(ReplicaProgress::loadVersion).min().orElse(0));
+  }
+
+  boolean isSettled(long loadVersion) {
+    ReplicaStorage storage = context.storage();
+    return compareReplicas().stream().allMatch(replica -> replica.loadVersion() >= loadVersion)
+        && assignment.replicas().stream()
+            .map(ReplicaAssignment::partitionIndex)
+            .collect(Collectors.toSet())
+            .containsAll(storage.getContentIds().keySet())
+        && storage.listStagingIds().stream().noneMatch(assignment::isBatchReleased)
+        && storage.getTableIds().stream().noneMatch(assignment::isTableDropped);
   }
 
   private List<ReplicaProgress> compareReplicas() {

@@ -7,6 +7,7 @@ import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.backup.CheckBackup;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
 import dev.cohash.rpc.replication.AuditReplica;
@@ -77,7 +78,9 @@ public final class ReplicationService implements AutoCloseable {
     this.diskCloser = diskCloser;
     processId = context.random().nextLong(1, Long.MAX_VALUE);
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
-    reconciler = new Reconciler(context, this::refreshAndApply, this::recordServableVersion);
+    BackupSource backupSource = new BackupSource();
+    reconciler =
+        new Reconciler(context, backupSource, this::refreshAndApply, this::recordServableVersion);
     source = new ReplicaSource(context.storage());
     Transport transport = context.transport();
     transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);
@@ -98,6 +101,9 @@ public final class ReplicationService implements AutoCloseable {
     transport.registerRequestHandler(
         AuditReplica.class, request -> context.disk().runRead(() -> source.auditReplica(request)));
     new ReplicaComparer(context, source, reconciler::getAssignment).scheduleRound(Duration.ZERO);
+    transport.registerRequestHandler(
+        CheckBackup.class,
+        request -> context.disk().runRead(() -> backupSource.checkBackup(request)));
     readiness.thenRunAsync(this::refreshAndApply, context.getEventLoop());
     context.getEventLoop().scheduleRepeatedly(IDLE_INTERVAL, this::checkIdle);
   }
@@ -141,6 +147,23 @@ public final class ReplicationService implements AutoCloseable {
       return CompletableFuture.completedFuture(null);
     }
     return Futures.composeOn(context.getEventLoop(), () -> awaitServableVersion(loadVersion));
+  }
+
+  /**
+   * Completes with whether the node has acted on {@code revision} in full: its replicas have {@code
+   * loadVersion}, and it stores no released batch, dropped table or replica that has moved away.
+   */
+  public CompletableFuture<Boolean> checkSettled(long revision, long loadVersion) {
+    return Futures.composeOn(
+        context.getEventLoop(),
+        () -> {
+          minRevision = Math.max(minRevision, revision);
+          return refreshAndApply()
+              .thenApply(
+                  _ ->
+                      reconciler.getAssignment().revision() >= revision
+                          && reconciler.isSettled(loadVersion));
+        });
   }
 
   /** Waits for the disk writes in progress. The caller closes the transport first. */

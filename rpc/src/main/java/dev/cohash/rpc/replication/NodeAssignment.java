@@ -5,6 +5,7 @@ import dev.cohash.rpc.cluster.NodeInfo;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that one node must know, as of one revision of the metadata. It describes a state, not
@@ -16,6 +17,7 @@ import java.util.Set;
  * @param lastTableId the highest table id ever assigned
  * @param lastStagingId the highest staging id ever assigned
  * @param retainedStagingIds batches that are open, or committed and possibly still needed
+ * @param restoreSource the index file of the backup that is being restored, or null
  */
 public record NodeAssignment(
     MetadataVersion version,
@@ -26,12 +28,13 @@ public record NodeAssignment(
     DistributionKeys distributionKeys,
     int lastTableId,
     long lastStagingId,
-    Set<Long> retainedStagingIds) {
+    Set<Long> retainedStagingIds,
+    @Nullable String restoreSource) {
 
   /** Returns the assignment, at revision 0, of a node that has yet to hear from a coordinator. */
   public static NodeAssignment createEmpty(MetadataVersion version) {
     return new NodeAssignment(
-        version, 0, List.of(), List.of(), Set.of(), DistributionKeys.NONE, 0, 0, Set.of());
+        version, 0, List.of(), List.of(), Set.of(), DistributionKeys.NONE, 0, 0, Set.of(), null);
   }
 
   public Optional<NodeInfo> findNode(int nodeId) {

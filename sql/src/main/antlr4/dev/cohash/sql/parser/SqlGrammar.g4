@@ -43,6 +43,9 @@ statement
     | DISCARD ALL                                                                  # discard
     | DISCARD LOST PARTITIONS NUMBER (',' NUMBER)*                                 # discardPartitions
     | ACCEPT PARTITIONS NUMBER (',' NUMBER)*                                       # acceptPartitions
+    | BACKUP TO string                                                             # backup
+    | RESTORE FROM string                                                          # restore
+    | PURGE DELETED ROWS                                                           # purge
     ;
 
 onConflict
@@ -241,7 +244,7 @@ unreservedKeyword
     | SECOND | SERIALIZABLE | SESSION | SET | SETS | SHOW | START | STDIN | STDOUT | SUBSTRING
     | TEMP | TEMPORARY | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNCOMMITTED
     | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR
-    | ZONE | ACCEPT | LOST | PARTITIONS
+    | ZONE | ACCEPT | LOST | PARTITIONS | BACKUP | RESTORE | PURGE | DELETED
     | ACTION | NO | RENAME | TRUNCATE
     ;
 

@@ -67,6 +67,7 @@ UNCOMMITTED: 'uncommitted'; UNKNOWN: 'unknown'; UPDATE: 'update'; VALUES: 'value
 VARYING: 'varying'; VIEW: 'view'; WITHIN: 'within'; WITHOUT: 'without'; WORK: 'work';
 WRITE: 'write'; YEAR: 'year'; ZONE: 'zone';
 ACCEPT: 'accept'; LOST: 'lost'; PARTITIONS: 'partitions';
+BACKUP: 'backup'; RESTORE: 'restore'; PURGE: 'purge'; DELETED: 'deleted';
 ACTION: 'action'; NO: 'no'; RENAME: 'rename'; TRUNCATE: 'truncate';
 
 SEMICOLON: ';'; COMMA: ','; DOT: '.'; DOUBLE_COLON: '::'; ARROW: '=>'; COLON_EQUAL: ':=';

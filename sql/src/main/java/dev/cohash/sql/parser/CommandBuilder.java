@@ -138,6 +138,11 @@ final class CommandBuilder {
           new Statement.DecommissionNode(readInteger(decommission.NUMBER()));
       case SqlGrammar.DiscardPartitionsContext discard ->
           new Statement.DiscardPartitions(readDistinctIntegers(discard.NUMBER()));
+      case SqlGrammar.BackupContext backup ->
+          new Statement.Backup(Tokens.readString(backup.string()));
+      case SqlGrammar.RestoreContext restore ->
+          new Statement.Restore(Tokens.readString(restore.string()));
+      case SqlGrammar.PurgeContext _ -> new Statement.Purge();
       case SqlGrammar.AcceptPartitionsContext accept ->
           new Statement.AcceptPartitions(readDistinctIntegers(accept.NUMBER()));
       case SqlGrammar.DiscardContext _ -> new Statement.Discard();

@@ -1,0 +1,227 @@
+package dev.cohash.metadata.backup;
+
+import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.metadata.state.MetadataStore;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.backup.BackupIndex;
+import dev.cohash.rpc.backup.PartitionBackup;
+import dev.cohash.rpc.backup.WriteBackup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Has the nodes write one load version to a shared directory. If a version is no longer to be had,
+ * it starts over at the latest, and reuses what has been written.
+ */
+public final class BackupRunner {
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** Longer than a node takes to restart. */
+  private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(60);
+
+  private final MaintenanceContext context;
+  private final BackupDirectory directory;
+  private final Map<Integer, PartitionBackup> storedPartitions = new HashMap<>();
+  private final Set<String> earlierFileNames = new HashSet<>();
+  private SqlException lastFailure =
+      new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the tables or replicas changed during each attempt at the backup");
+
+  public BackupRunner(MaintenanceContext context, String directory) {
+    this.context = context;
+    this.directory = new BackupDirectory(BackupDirectory.parsePath(directory));
+  }
+
+  /** Returns a summary for the user. */
+  public String writeBackup() {
+    try {
+      directory.createDirectories();
+      readLatestBackup();
+      for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
+        ReplicaCensus census = awaitAvailability();
+        MetadataStore.EncodedSnapshot snapshot = context.store().encodeSnapshot();
+        Map<Integer, Long> contentIds = listContentIds(snapshot.state());
+        if (writePartitions(snapshot.state(), contentIds, census)
+            && hasAllTables(snapshot.state())) {
+          return publishBackup(
+              snapshot, Maps.filterKeys(storedPartitions, contentIds::containsKey));
+        }
+      }
+      throw lastFailure;
+    } catch (IOException exception) {
+      throw BackupDirectory.translateException(directory.path(), exception);
+    }
+  }
+
+  /** Another cluster's pieces may lack a table that it has dropped, under the same content id. */
+  private void readLatestBackup() throws IOException {
+    Optional<Path> indexFile = directory.findLatestIndexFile();
+    if (indexFile.isPresent()) {
+      BackupIndex index = BackupIndex.FORMAT.readRecord(indexFile.get());
+      if (index.clusterId() == context.store().getState().getClusterId()) {
+        storedPartitions.putAll(index.partitions());
+        directory
+            .findIncompletePartitions(index.partitions().values())
+            .forEach(partition -> storedPartitions.remove(partition.partitionIndex()));
+        streamPieces(storedPartitions.values())
+            .forEach(piece -> earlierFileNames.add(piece.fileName()));
+      }
+    }
+  }
+
+  private ReplicaCensus awaitAvailability() {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      ReplicaCensus census = context.censusTaker().get();
+      int unavailableCount = census.computeHealth(true).getUnavailablePartitionCount();
+      if (unavailableCount == 0) {
+        return census;
+      }
+      if (stopwatch.elapsed().compareTo(AVAILABILITY_TIMEOUT) > 0) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "%d partitions have had no current replica for %d s"
+                .formatted(unavailableCount, AVAILABILITY_TIMEOUT.toSeconds()),
+            "No backup was made. See cohash.lost_partitions.");
+      }
+      context.pauseFor(Duration.ofMillis(200));
+    }
+  }
+
+  private static Map<Integer, Long> listContentIds(MetadataState state) {
+    return IntStream.range(REPLICATED_PARTITION_INDEX, state.catalog().partitionCount())
+        .boxed()
+        .filter(index -> state.manifest().getEntry(index).contentId() != 0)
+        .collect(
+            Collectors.toMap(
+                index -> index, index -> state.manifest().getEntry(index).contentId()));
+  }
+
+  /** Asks each replica at most once; returns whether every partition is stored. */
+  private boolean writePartitions(
+      MetadataState state, Map<Integer, Long> contentIds, ReplicaCensus census) {
+    SetMultimap<Integer, Integer> askedNodeIds = HashMultimap.create();
+    Map<Integer, SqlException> failures = new HashMap<>();
+    while (true) {
+      Map<Integer, Map<Integer, Long>> contentIdsByNode = new TreeMap<>();
+      for (Map.Entry<Integer, Long> entry : contentIds.entrySet()) {
+        int partitionIndex = entry.getKey();
+        PartitionBackup stored = storedPartitions.get(partitionIndex);
+        if (stored != null && stored.contentId() == entry.getValue()) {
+          continue;
+        }
+        Optional<Integer> nodeId =
+            state.placement().getReplicaNodeIds(partitionIndex).stream()
+                .filter(
+                    id ->
+                        census.reports().containsKey(id)
+                            && !failures.containsKey(id)
+                            && !askedNodeIds.containsEntry(partitionIndex, id))
+                .min(
+                    Comparator.comparing((Integer id) -> stored == null || stored.nodeId() != id)
+                        .thenComparing(id -> contentIdsByNode.getOrDefault(id, Map.of()).size()));
+        if (nodeId.isEmpty()) {
+          return false;
+        }
+        askedNodeIds.put(partitionIndex, nodeId.get());
+        contentIdsByNode
+            .computeIfAbsent(nodeId.get(), _ -> new TreeMap<>())
+            .put(partitionIndex, entry.getValue());
+      }
+      if (contentIdsByNode.isEmpty()) {
+        return true;
+      }
+      context
+          .runJobs(
+              Maps.transformValues(contentIdsByNode, ids -> createRequest(state, ids)), failures)
+          .values()
+          .forEach(
+              status ->
+                  status
+                      .partitions()
+                      .forEach(
+                          partition ->
+                              storedPartitions.put(partition.partitionIndex(), partition)));
+      failures.values().forEach(failure -> lastFailure = failure);
+    }
+  }
+
+  private WriteBackup createRequest(MetadataState state, Map<Integer, Long> contentIds) {
+    return new WriteBackup(
+        ThreadLocalRandom.current().nextLong(),
+        directory.path().toString(),
+        state.getLoadVersion(),
+        contentIds,
+        streamPieces(
+                contentIds.keySet().stream()
+                    .map(storedPartitions::get)
+                    .filter(Objects::nonNull)
+                    .toList())
+            .toList());
+  }
+
+  /** Nodes remove the rows of a dropped table from every version, without changing content ids. */
+  private boolean hasAllTables(MetadataState state) {
+    MetadataState latest =
+        Futures.awaitResult(
+            context.consensus().readLatestState(MaintenanceContext.REQUEST_TIMEOUT));
+    Set<Integer> tableIds =
+        latest.catalog().tables().stream().map(Table::id).collect(Collectors.toSet());
+    return state.catalog().tables().stream().map(Table::id).allMatch(tableIds::contains);
+  }
+
+  private String publishBackup(
+      MetadataStore.EncodedSnapshot snapshot, Map<Integer, PartitionBackup> partitions)
+      throws IOException {
+    List<PartitionBackup> incomplete = directory.findIncompletePartitions(partitions.values());
+    if (!incomplete.isEmpty()) {
+      throw new IOException(
+          "the file that node %d wrote is not there".formatted(incomplete.getFirst().nodeId()));
+    }
+    MetadataState state = snapshot.state();
+    Path indexFile =
+        directory.writeBackup(
+            new BackupIndex(state.getClusterId(), state.getLoadVersion(), partitions),
+            new BackupDirectory.Metadata(state.catalog().partitionCount(), snapshot.bytes()));
+    return "backed up load version %d as %s: %d bytes, of which %d are new"
+        .formatted(
+            state.getLoadVersion(),
+            indexFile,
+            streamPieces(partitions.values()).mapToLong(PartitionBackup.Piece::length).sum(),
+            streamPieces(partitions.values())
+                .filter(piece -> !earlierFileNames.contains(piece.fileName()))
+                .mapToLong(PartitionBackup.Piece::length)
+                .sum());
+  }
+
+  private static Stream<PartitionBackup.Piece> streamPieces(
+      Collection<PartitionBackup> partitions) {
+    return partitions.stream().flatMap(partition -> partition.pieces().stream());
+  }
+}

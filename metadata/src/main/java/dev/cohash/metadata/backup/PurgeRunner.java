@@ -1,0 +1,113 @@
+package dev.cohash.metadata.backup;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.raft.RatisSettings;
+import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.Acknowledgement;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.Request;
+import dev.cohash.rpc.TransportException;
+import dev.cohash.rpc.backup.PurgeReplicas;
+import dev.cohash.rpc.cluster.PartitionPlacement;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Removes the rows that are deleted, replaced or dropped from the disks of all processes. */
+public record PurgeRunner(MaintenanceContext context) {
+  /**
+   * Asks a coordinator for a snapshot of the latest state, which deletes the log segments that it
+   * covers.
+   */
+  public record TakeSnapshot() implements Request<Acknowledgement> {}
+
+  /** Returns a summary for the user. Fails with 55000 if a process is down. */
+  public String purgeRows() {
+    long loadVersion = context.censusTaker().get().state().getLoadVersion();
+    MetadataState state;
+    do {
+      state = awaitReleasedDeltas(loadVersion);
+      PurgeReplicas request =
+          new PurgeReplicas(ThreadLocalRandom.current().nextLong(), loadVersion, state.revision());
+      Map<Integer, SqlException> failures = new TreeMap<>();
+      context.runJobs(Maps.toMap(state.membership().nodes().keySet(), _ -> request), failures);
+      if (!failures.isEmpty()) {
+        throw failures.values().iterator().next();
+      }
+    } while (mayHaveCopiedReplicas(state));
+    purgeLogs();
+    return "purged the rows that were deleted up to load version %d from %d nodes"
+        .formatted(loadVersion, state.membership().nodes().size());
+  }
+
+  /** A staged delta holds the rows that its batch added. */
+  private MetadataState awaitReleasedDeltas(long loadVersion) {
+    while (true) {
+      ReplicaCensus census = context.censusTaker().get();
+      MetadataState state = census.state();
+      Set<Integer> downNodeIds =
+          Sets.difference(state.membership().nodes().keySet(), census.reports().keySet());
+      if (!downNodeIds.isEmpty()) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "nodes %s are unreachable, so their disks cannot be purged".formatted(downNodeIds),
+            "Start or decommission them, and repeat the statement.");
+      }
+      if (state.staging().pendingDeltas().values().stream()
+              .allMatch(deltas -> deltas.getFirst().loadVersion() > loadVersion)
+          && state.placement().partitions().stream().noneMatch(PartitionPlacement::isMoving)) {
+        return state;
+      }
+      context.pauseFor(Duration.ofMillis(200 + census.reports().size()));
+    }
+  }
+
+  /** A node that was already purged may have copied a replica from one that was not. */
+  private boolean mayHaveCopiedReplicas(MetadataState before) {
+    MetadataState after = context.censusTaker().get().state();
+    return after.placement().version() != before.placement().version()
+        || !after.membership().equals(before.membership());
+  }
+
+  /**
+   * The log holds the root rows of split keys. Ratis deletes only closed segments, and keeps the
+   * last entries and two snapshots. Chunks of no batch, which have no effect, push all of those
+   * out.
+   */
+  private void purgeLogs() {
+    for (int index = 0; index < RatisSettings.SEGMENT_MEBIBYTES + 1; index++) {
+      context.submitCommand(new Command.UploadChunk(0, 0, 0, new byte[1 << 20]));
+    }
+    // Ratis deletes files after it has confirmed a snapshot, so the third one waits for the
+    // second's.
+    for (int snapshotIndex = 0; snapshotIndex < 3; snapshotIndex++) {
+      for (int index = 0; index <= RatisSettings.PRESERVED_ENTRY_COUNT; index++) {
+        context.submitCommand(new Command.UploadChunk(0, 0, 0, new byte[0]));
+      }
+      takeSnapshots();
+    }
+  }
+
+  private void takeSnapshots() {
+    for (Address address : context.coordinatorAddresses()) {
+      try {
+        Futures.awaitResult(
+            context.transport().sendRequest(address, new TakeSnapshot(), Duration.ofMinutes(2)));
+      } catch (TransportException failure) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the nodes are purged, but not the log of the coordinator at %s: %s"
+                .formatted(address, failure.getMessage()),
+            "Start it, and repeat the statement.");
+      }
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.cohash.metadata.backup;
+
+import com.google.common.collect.Maps;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.metadata.ClusterHealth;
+import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.CommitCodec;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.TransportException;
+import dev.cohash.rpc.backup.BackupIndex;
+import dev.cohash.rpc.backup.CheckBackup;
+import dev.cohash.rpc.backup.PartitionBackup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Commits the metadata of a backup, and waits while the nodes fill their replicas from it. They
+ * continue by themselves, so repeating an interrupted restore only waits again.
+ */
+public record RestoreRunner(MaintenanceContext context) {
+  /** {@code source} is an index file, or a directory for its latest backup. Returns a summary. */
+  public String restoreBackup(String source) {
+    Path path = BackupDirectory.parsePath(source);
+    try {
+      Path indexFile =
+          Files.isDirectory(path)
+              ? new BackupDirectory(path)
+                  .findLatestIndexFile()
+                  .orElseThrow(() -> new IOException("it has no index file"))
+              : path;
+      BackupIndex index = BackupIndex.FORMAT.readRecord(indexFile);
+      ReplicaCensus census = context.censusTaker().get();
+      if (!indexFile.toString().equals(census.state().restoreSource())) {
+        BackupDirectory.Metadata metadata = BackupDirectory.readMetadata(indexFile);
+        census.state().checkRestorable(metadata.partitionCount());
+        List<PartitionBackup> incomplete =
+            new BackupDirectory(indexFile.resolveSibling(""))
+                .findIncompletePartitions(index.partitions().values());
+        if (!incomplete.isEmpty()) {
+          throw new IOException(
+              "the data files of %d partitions are absent or truncated"
+                  .formatted(incomplete.size()));
+        }
+        checkNodes(
+            census,
+            indexFile,
+            "Nothing was restored. Every node must see the backup at that path.");
+        commitMetadata(metadata.snapshot(), indexFile);
+      }
+      awaitReplicas(indexFile);
+      return "restored load version %d from %s".formatted(index.loadVersion(), indexFile);
+    } catch (IOException exception) {
+      throw BackupDirectory.translateException(path, exception);
+    }
+  }
+
+  private void commitMetadata(byte[] snapshot, Path indexFile) {
+    long stagingId =
+        Futures.awaitResult(
+            context
+                .openBatches()
+                .beginBatch(
+                    ThreadLocalRandom.current().nextInt(), MaintenanceContext.REQUEST_TIMEOUT));
+    try {
+      CommitCodec.splitPayload(
+              stagingId, snapshot, chunk -> new Command.RestoreBackup(chunk, indexFile.toString()))
+          .forEach(context::submitCommand);
+    } finally {
+      context.openBatches().abortBatch(stagingId);
+    }
+  }
+
+  /** Does not wait for a node that is down, if the others have its partitions. */
+  private void awaitReplicas(Path indexFile) {
+    while (true) {
+      ReplicaCensus census = context.censusTaker().get();
+      ClusterHealth health = census.computeHealth(true);
+      if (health.getUnavailablePartitionCount() == 0
+          && health.nodes().stream()
+              .allMatch(
+                  node -> !node.reachable() || node.currentReplicaCount() == node.replicaCount())) {
+        return;
+      }
+      checkNodes(
+          census,
+          indexFile,
+          "The nodes keep trying. Remove the cause, and repeat the restore to wait for them.");
+      context.pauseFor(Duration.ofMillis(200 + census.reports().size()));
+    }
+  }
+
+  private void checkNodes(ReplicaCensus census, Path indexFile, String hint) {
+    Maps.toMap(
+            census.reports().keySet(),
+            nodeId -> context.sendRequest(nodeId, new CheckBackup(indexFile.toString())))
+        .forEach(
+            (nodeId, response) -> {
+              try {
+                Futures.awaitResult(response);
+              } catch (TransportException _) {
+                // The next census shows whether the node is down.
+              } catch (SqlException failure) {
+                throw new SqlException(
+                    failure.getSqlState(),
+                    "node %d: %s".formatted(nodeId, failure.getMessage()),
+                    hint);
+              }
+            });
+  }
+}

@@ -1,0 +1,90 @@
+package dev.cohash.node.backup;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.node.replication.ReplicationService;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.backup.JobStatus;
+import dev.cohash.rpc.backup.PartitionBackup;
+import dev.cohash.rpc.backup.PurgeReplicas;
+import dev.cohash.rpc.backup.WriteBackup;
+import dev.cohash.storage.ReplicaStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/** Runs backups and purges, which outlast a request, each on a thread of its own. */
+public final class MaintenanceService implements AutoCloseable {
+  private static final Duration POLL_WAIT = Duration.ofSeconds(2);
+
+  /** Longer than a replica that has moved away is kept. */
+  private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(2);
+
+  private final int nodeId;
+  private final ReplicaStore store;
+  private final ReplicationService replication;
+  private final ExecutorService executor =
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofPlatform().daemon().name("maintenance-", 0).factory());
+  private final Cache<Long, CompletableFuture<JobStatus>> jobs =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .expireAfterAccess(Duration.ofMinutes(2))
+          .build();
+
+  public MaintenanceService(
+      Transport transport, int nodeId, ReplicaStore store, ReplicationService replication) {
+    this.nodeId = nodeId;
+    this.store = store;
+    this.replication = replication;
+    transport.registerRequestHandler(
+        WriteBackup.class, request -> pollJob(request.jobId(), () -> writeBackup(request)));
+    transport.registerRequestHandler(
+        PurgeReplicas.class, request -> pollJob(request.jobId(), () -> purgeReplicas(request)));
+  }
+
+  /** Interrupts the jobs, and returns when they have stopped writing. */
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
+  private CompletableFuture<JobStatus> pollJob(long jobId, Supplier<List<PartitionBackup>> job) {
+    return jobs.asMap()
+        .computeIfAbsent(
+            jobId,
+            _ -> CompletableFuture.supplyAsync(() -> new JobStatus(true, job.get()), executor))
+        .copy()
+        .completeOnTimeout(JobStatus.RUNNING, POLL_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private List<PartitionBackup> writeBackup(WriteBackup request) {
+    Futures.awaitResult(replication.awaitVersion(request.loadVersion()));
+    return new BackupWriter(store, nodeId, request).writePartitions();
+  }
+
+  private List<PartitionBackup> purgeReplicas(PurgeReplicas request) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (!Futures.awaitResult(
+        replication.checkSettled(request.revision(), request.loadVersion()))) {
+      if (stopwatch.elapsed().compareTo(SETTLE_TIMEOUT) > 0) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the node is still catching up after %d s".formatted(SETTLE_TIMEOUT.toSeconds()));
+      }
+      LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+    }
+    store.purgeReplicas(request.loadVersion());
+    return List.of();
+  }
+}

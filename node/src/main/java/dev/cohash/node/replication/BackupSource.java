@@ -1,0 +1,90 @@
+package dev.cohash.node.replication;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.Acknowledgement;
+import dev.cohash.rpc.backup.BackupIndex;
+import dev.cohash.rpc.backup.CheckBackup;
+import dev.cohash.rpc.backup.PartitionBackup;
+import dev.cohash.storage.file.Disk;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Reads the partitions of a backup that is being restored. Thread-safe; methods block. */
+final class BackupSource {
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** One index at most. */
+  private final Cache<String, BackupIndex> indexes =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(1).softValues().build();
+
+  /** By partition index, until a later attempt succeeds. */
+  private final Map<Integer, String> failures = new ConcurrentHashMap<>();
+
+  Acknowledgement checkBackup(CheckBackup request) {
+    var _ = readIndex(request.indexFile());
+    failures.entrySet().stream()
+        .findFirst()
+        .ifPresent(
+            failure -> {
+              throw new SqlException(
+                  SqlState.IO_ERROR,
+                  "cannot restore partition %d: %s"
+                      .formatted(failure.getKey(), failure.getValue()));
+            });
+    return new Acknowledgement();
+  }
+
+  PartitionBackup getPartition(String indexFile, int partitionIndex) {
+    return Optional.ofNullable(readIndex(indexFile).partitions().get(partitionIndex)).orElseThrow();
+  }
+
+  /** Replaces the replica in {@code storage}, which verifies every checksum. */
+  void restorePartition(String indexFile, PartitionBackup partition, ReplicaStorage storage) {
+    Path directory = Path.of(indexFile).resolveSibling(BackupIndex.DATA_DIRECTORY_NAME);
+    try (ReplicaStorage.Writer<byte[]> writer = storage.beginImport(partition.partitionIndex())) {
+      partition
+          .pieces()
+          .forEach(piece -> copyPiece(directory.resolve(piece.fileName()), piece, writer));
+      writer.finishWrite();
+      failures.remove(partition.partitionIndex());
+    } catch (RuntimeException exception) {
+      failures.put(partition.partitionIndex(), String.valueOf(exception.getMessage()));
+      throw exception;
+    }
+  }
+
+  private static void copyPiece(
+      Path path, PartitionBackup.Piece piece, ReplicaStorage.Writer<byte[]> writer) {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      file.seek(piece.offset());
+      for (long offset = 0; offset < piece.length(); offset += CHUNK_BYTES) {
+        byte[] bytes = new byte[(int) Math.min(CHUNK_BYTES, piece.length() - offset)];
+        file.readFully(bytes);
+        writer.appendPart(bytes);
+      }
+    } catch (IOException exception) {
+      throw Disk.translateException(path, exception);
+    }
+  }
+
+  private BackupIndex readIndex(String indexFile) {
+    return indexes
+        .asMap()
+        .computeIfAbsent(
+            indexFile,
+            _ -> {
+              try {
+                return BackupIndex.FORMAT.readRecord(Path.of(indexFile));
+              } catch (IOException exception) {
+                throw Disk.translateException(indexFile, exception);
+              }
+            });
+  }
+}
