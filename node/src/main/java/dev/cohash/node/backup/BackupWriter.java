@@ -1,5 +1,7 @@
 package dev.cohash.node.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.hash.Hasher;
@@ -76,7 +78,7 @@ final class BackupWriter {
     } catch (IOException exception) {
       throw Disk.translateException(path, exception);
     } catch (UncheckedIOException exception) {
-      throw Disk.translateException(path, exception.getCause());
+      throw Disk.translateException(path, requireNonNull(exception.getCause()));
     } finally {
       if (!isKept) {
         disk.deleteFile(path);
