@@ -60,7 +60,8 @@ public final class CommitCodec {
               .formatted(bytes.length, MAX_PAYLOAD_BYTES),
           "Load fewer tables in one batch.");
     }
-    return splitPayload(commit.stagingId(), bytes, chunk -> new Command.CommitBatch(chunk, isWithheld));
+    return splitPayload(
+        commit.stagingId(), bytes, chunk -> new Command.CommitBatch(chunk, isWithheld));
   }
 
   /** Returns the chunks of {@code bytes}, the last of them inside the command that uses them. */

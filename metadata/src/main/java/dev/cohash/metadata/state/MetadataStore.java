@@ -46,6 +46,7 @@ public final class MetadataStore {
           Staging.EMPTY,
           Map.of(),
           null,
+          null,
           null);
 
   private final RecentManifests recentManifests = new RecentManifests();
