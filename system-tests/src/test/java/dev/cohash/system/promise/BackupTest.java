@@ -55,7 +55,7 @@ class BackupTest {
         Connection loader = cluster.openConnection();
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       createTables(connection);
-      loadOrders(connection, "first", 1, 60_000);
+      loadFirstBatch(connection);
       cluster.awaitReplication();
       Backup full = writeBackup(cluster);
       assertThat(full.newByteCount()).isEqualTo(full.byteCount());
@@ -110,7 +110,7 @@ class BackupTest {
           .isEqualTo(expected)
           .containsEntry("_answer", "exact");
       assertThat(queryColumn(connection, "SELECT key FROM cohash.split_keys")).containsExactly("7");
-      loadOrders(connection, "first", 1, 60_000);
+      loadFirstBatch(connection);
       assertSqlState("23505", () -> loadOrders(connection, "other", 6, 1));
       loadOrders(connection, "new", 900_000, BATCH_ROW_COUNT);
       cluster.startNode(2);
@@ -129,7 +129,7 @@ class BackupTest {
     try (TestCluster cluster = TestCluster.start(directory, 2, PARTITION_COUNT);
         Connection connection = cluster.openConnection()) {
       createTables(connection);
-      loadOrders(connection, "first", 1, 60_000);
+      loadFirstBatch(connection);
       // The row of the split key is also in every partition, and in the coordinator's log.
       execute(connection, "DELETE FROM orders WHERE customer_id IN (7, 8)");
       execute(connection, "DELETE FROM customers WHERE customer_id IN (7, 8)");
@@ -161,23 +161,35 @@ class BackupTest {
         CREATE VIEW totals AS
           SELECT amount, factor FROM orders JOIN customers USING (customer_id) JOIN segments USING (segment_id);
         CREATE ROLE analyst PASSWORD 'secret';
-        INSERT INTO segments SELECT i, i + 1 FROM generate_series(0, 4) i;
-        INSERT INTO customers SELECT i, 'person ' || i || ';', i % 5 FROM generate_series(1, 1000) i
+        INSERT INTO segments SELECT i, i + 1 FROM generate_series(0, 4) i
         """);
   }
 
-  /** A tenth of the orders are customer 7's. */
+  /** One batch makes one run, which no compaction rewrites between two backups. */
+  private static void loadFirstBatch(Connection connection) throws SQLException {
+    loadBatch(
+        connection,
+        "first",
+        "INSERT INTO customers SELECT i, 'person ' || i || ';', i % 5 FROM generate_series(1, 1000) i; "
+            + formatOrderInsert(1, 60_000));
+  }
+
   private static void loadOrders(Connection connection, String batchId, int firstId, int count)
+      throws SQLException {
+    loadBatch(connection, batchId, formatOrderInsert(firstId, count));
+  }
+
+  private static void loadBatch(Connection connection, String batchId, String statements)
       throws SQLException {
     execute(
         connection,
-        """
-        BEGIN;
-        SET LOCAL cohash.batch_id = '%s';
-        INSERT INTO orders SELECT i, CASE WHEN i %% 10 = 0 THEN 7 ELSE 1 + i %% 1000 END, i FROM generate_series(%d, %d) i;
-        COMMIT
-        """
-            .formatted(batchId, firstId, firstId + count - 1));
+        "BEGIN; SET LOCAL cohash.batch_id = '%s'; %s; COMMIT".formatted(batchId, statements));
+  }
+
+  /** A tenth of the orders are customer 7's. */
+  private static String formatOrderInsert(int firstId, int count) {
+    return "INSERT INTO orders SELECT i, CASE WHEN i %% 10 = 0 THEN 7 ELSE 1 + i %% 1000 END, i FROM generate_series(%d, %d) i"
+        .formatted(firstId, firstId + count - 1);
   }
 
   private Backup writeBackup(TestCluster cluster) {
