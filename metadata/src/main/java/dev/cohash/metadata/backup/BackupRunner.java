@@ -145,7 +145,8 @@ public final class BackupRunner {
                             && !askedNodeIds.containsEntry(partitionIndex, id))
                 .min(
                     Comparator.comparing((Integer id) -> stored == null || stored.nodeId() != id)
-                        .thenComparing(id -> contentIdsByNode.getOrDefault(id, Map.of()).size()));
+                        .thenComparingInt(
+                            id -> contentIdsByNode.getOrDefault(id, Map.of()).size()));
         if (nodeId.isEmpty()) {
           return false;
         }
