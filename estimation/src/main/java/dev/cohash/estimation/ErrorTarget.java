@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.QueryBudget;
 
 /**
  * Implements {@code cohash.max_error}: answers from as few partitions as a precision needs. A pilot
@@ -36,18 +37,17 @@ public record ErrorTarget(double maxError, double maxPercent, int partitionCount
   public Answer runQuery(QueryPlan plan, AnswerMode mode, long deadlineNanos, SampleRunner runner) {
     double percent = Math.max(PILOT_PERCENT, 100.0 * MIN_PILOT_PARTITION_COUNT / partitionCount);
     Answer best = null;
-    boolean maySample =
-        plan.readsUserTable() && AnswerShape.deriveShape(plan, mode).allowsApproximation();
+    boolean maySample = QueryExecutor.allowsApproximation(plan, mode);
     // The pilot has a third of the time, and the second sample half of the rest.
     for (int remainingRunCount = maySample ? 3 : 1; ; remainingRunCount--) {
       boolean isLast = remainingRunCount == 1 || percent > MAX_USEFUL_SHARE * maxPercent;
-      long nowNanos = System.nanoTime();
       try {
         Answer answer =
             isLast
                 ? runner.runSample(maxPercent, deadlineNanos)
                 : runner.runSample(
-                    percent, nowNanos + (deadlineNanos - nowNanos) / remainingRunCount);
+                    percent,
+                    QueryBudget.fromDeadline(deadlineNanos).getRunEndNanos(remainingRunCount));
         best = best == null || answer.relativeError() <= best.relativeError() ? answer : best;
         if (isLast || answer.relativeError() <= maxError) {
           return best;

@@ -48,6 +48,11 @@ public final class QueryExecutor {
     return AnswerShape.deriveShape(plan, mode).getDescriptions();
   }
 
+  /** Returns whether the answer to {@code plan} may come from a part of the data. */
+  public static boolean allowsApproximation(QueryPlan plan, AnswerMode mode) {
+    return plan.readsUserTable() && AnswerShape.deriveShape(plan, mode).allowsApproximation();
+  }
+
   /**
    * Runs a planned query, blocking until its answer is ready. A plan without a Gather runs locally.
    *

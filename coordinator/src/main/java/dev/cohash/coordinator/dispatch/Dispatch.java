@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The execution of one fragment, as seen by the coordinator. Confined to the event loop. */
 sealed interface Dispatch permits TreeDispatch, ReplicatedDispatch {
-  /** A fragment's result before its rows are decoded. */
+  /**
+   * A fragment's result before its rows are decoded.
+   *
+   * @param missing the partitions of which no bucket is counted
+   */
   record Outcome(
       List<PartialResult> results,
       PartitionSet included,

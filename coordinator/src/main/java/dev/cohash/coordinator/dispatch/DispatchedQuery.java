@@ -6,6 +6,7 @@ import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
@@ -13,13 +14,17 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.PartitionSet;
+import dev.cohash.rpc.query.SchedulingPolicy;
+import dev.cohash.rpc.query.SchedulingPolicy.Goal;
 import dev.cohash.rpc.query.Task;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,36 +35,32 @@ import java.util.concurrent.TimeUnit;
 /** The {@link FragmentRunner} of one query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4;
-  private final ExecutionContext mergeContext =
-      new ExecutionContext(
-          () -> false,
-          MemoryPool.getProcessPool().openReservation(),
-          ForkJoinPool.commonPool(),
-          ForkJoinPool.getCommonPoolParallelism());
-
-  /**
-   * Merging may outlast a round by this share of its timeout: a quarter of the final plan's time.
-   */
-  private static final double MERGE_TIMEOUT_SHARE = 1.0 / 12;
 
   private final EventLoop eventLoop;
   private final Executor decoder;
   private final Manifest manifest;
-  private final boolean requiresExact;
-
+  private final Demand demand;
   private final QueryRounds rounds;
+  private volatile boolean isCanceled;
+  private final ExecutionContext context =
+      new ExecutionContext(
+          () -> isCanceled,
+          MemoryPool.getProcessPool().openReservation(),
+          ForkJoinPool.commonPool(),
+          ForkJoinPool.getCommonPoolParallelism());
 
   DispatchedQuery(
-      Manifest manifest,
-      boolean requiresExact,
-      EventLoop eventLoop,
-      Executor decoder,
-      QueryRounds rounds) {
+      Manifest manifest, Demand demand, EventLoop eventLoop, Executor decoder, QueryRounds rounds) {
     this.manifest = manifest;
-    this.requiresExact = requiresExact;
+    this.demand = demand;
     this.eventLoop = eventLoop;
     this.decoder = decoder;
     this.rounds = rounds;
+  }
+
+  /** Returns the resources of this query's merges and final plan, which end with the query. */
+  public ExecutionContext getExecutionContext() {
+    return context;
   }
 
   /**
@@ -81,31 +82,59 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     boolean isReplicatedOnly = !readsPartitions(fragment.plan());
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     EarlyMerger merger =
-        new EarlyMerger(rows -> Engine.mergeResults(fragment, rows, mergeContext), decoder);
+        new EarlyMerger(rows -> Engine.mergeResults(fragment, rows, context), decoder);
+    Goal goal = chooseGoal(fragment);
     eventLoop.execute(
-        () -> {
-          Task task =
-              new Task(
-                  rounds.createTaskId(),
-                  encoded,
-                  manifest.loadVersion(),
-                  manifest.replicated().contentId(),
-                  isReplicatedOnly);
-          rounds.addRound(
-              task,
-              deadlineNanos,
-              fragment.mergePlan() == null ? _ -> {} : merger::observeResults,
-              outcome);
-        });
-    long mergeDeadlineNanos =
-        deadlineNanos + (long) ((deadlineNanos - System.nanoTime()) * MERGE_TIMEOUT_SHARE);
+        () ->
+            rounds.addRound(
+                (taskId, queryId, sampleShare) ->
+                    new Task(
+                        taskId,
+                        encoded,
+                        manifest.loadVersion(),
+                        manifest.replicated().contentId(),
+                        isReplicatedOnly,
+                        new SchedulingPolicy(
+                            queryId,
+                            demand.user(),
+                            goal,
+                            sampleShare,
+                            fragment.minUnitsPerPartition())),
+                isReplicatedOnly,
+                deadlineNanos,
+                fragment.mergePlan() == null ? _ -> {} : merger::observeResults,
+                outcome));
     return outcome.thenApplyAsync(
-        finished ->
-            merger.hasMerges() && !requiresExact
-                ? mergeUntil(mergeDeadlineNanos, finished, merger)
-                : createResult(
-                    finished, finished.included(), merger.collectRows(finished.results())),
-        decoder);
+        finished -> decodeOutcome(finished, merger, isReplicatedOnly, deadlineNanos), decoder);
+  }
+
+  /** Only the aggregates of a fragment can be extrapolated from a sample. */
+  private Goal chooseGoal(Fragment fragment) {
+    if (demand.requiresExact()) {
+      return Goal.REQUIRE_EXACT;
+    }
+    return fragment.mergePlan() != null
+            && Plans.containsMatch(fragment.mergePlan(), PlanNode.Aggregate.class::isInstance)
+        ? Goal.ESTIMATE
+        : Goal.PREFER_EXACT;
+  }
+
+  private FragmentResult decodeOutcome(
+      Outcome outcome, EarlyMerger merger, boolean isReplicatedOnly, long deadlineNanos) {
+    // The decoded rows stay charged until the query is closed.
+    new ExecutionLimits(context.cancellation(), context.memory())
+        .reserveBytes(outcome.results().stream().mapToLong(PartialResult::getByteCount).sum());
+    if (isReplicatedOnly) {
+      return new FragmentResult(
+          merger.collectRows(outcome.results()),
+          outcome.included().toBits(),
+          collectMissing(outcome, outcome.results()),
+          outcome.usage().executionCount(),
+          outcome.usage().hedgeCount());
+    }
+    return merger.hasMerges() && !demand.requiresExact()
+        ? mergeUntil(demand.budget().getGraceEndNanos(deadlineNanos), outcome, merger)
+        : createResult(outcome, outcome.results(), merger.collectRows(outcome.results()));
   }
 
   @Override
@@ -118,14 +147,18 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     eventLoop.execute(rounds::allowExtraPartitions);
   }
 
-  /** Stops the work on the nodes; running and later fragments fail with SQLSTATE 57014. */
+  /**
+   * Stops the work on the nodes; running and later fragments and plans fail with SQLSTATE 57014.
+   */
   public void cancelQuery() {
+    isCanceled = true;
     eventLoop.execute(() -> rounds.failQuery(createCancellation()));
   }
 
   @Override
   public void close() {
     cancelQuery();
+    context.memory().close();
   }
 
   private static SqlException createCancellation() {
@@ -151,26 +184,36 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
       PartitionSet included = PartitionSet.collectUnion(part.results(), PartialResult::partitions);
       if (included.getCount()
           >= TreeDispatch.MIN_INCLUDED_FRACTION * manifest.partitions().size()) {
-        return createResult(outcome, included, List.of(part.rows().join()));
+        return createResult(outcome, part.results(), List.of(part.rows().join()));
       }
     }
-    return createResult(outcome, outcome.included(), List.of(allRows.join()));
+    return createResult(outcome, outcome.results(), List.of(allRows.join()));
   }
 
-  /** The partitions of {@code outcome} that are not in {@code included} count as late. */
   private static FragmentResult createResult(
-      Outcome outcome, PartitionSet included, List<Batch> rows) {
-    Map<MissingReason, BitSet> missing = new EnumMap<>(MissingReason.class);
-    outcome.missing().forEach((reason, partitions) -> missing.put(reason, partitions.toBits()));
-    missing
-        .computeIfAbsent(MissingReason.LATE, _ -> new BitSet())
-        .or(outcome.included().minus(included).toBits());
-    missing.values().removeIf(BitSet::isEmpty);
+      Outcome outcome, List<PartialResult> counted, List<Batch> rows) {
     return new FragmentResult(
         rows,
-        included.toBits(),
-        missing,
+        counted.stream().flatMap(result -> result.listAllUnits().stream()).toList(),
+        collectMissing(outcome, counted),
         outcome.usage().executionCount(),
         outcome.usage().hedgeCount());
+  }
+
+  /** What the results of {@code outcome} lack, or have outside {@code counted}, is late. */
+  private static Map<MissingReason, BitSet> collectMissing(
+      Outcome outcome, List<PartialResult> counted) {
+    PartitionSet cutOff = PartitionSet.collectUnion(counted, PartialResult::cutOff);
+    PartitionSet late =
+        PartitionSet.collectUnion(outcome.results(), PartialResult::partitions)
+            .minus(PartitionSet.collectUnion(counted, PartialResult::findCompletePartitions))
+            .minus(cutOff);
+    Map<MissingReason, PartitionSet> missing = new HashMap<>(outcome.missing());
+    missing.merge(MissingReason.LATE, late, PartitionSet::plus);
+    missing.merge(MissingReason.CUT_OFF, cutOff, PartitionSet::plus);
+    missing.values().removeIf(PartitionSet::isEmpty);
+    Map<MissingReason, BitSet> missingBits = new EnumMap<>(MissingReason.class);
+    missing.forEach((reason, partitions) -> missingBits.put(reason, partitions.toBits()));
+    return missingBits;
   }
 }

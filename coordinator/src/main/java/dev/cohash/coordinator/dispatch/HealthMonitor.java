@@ -1,6 +1,6 @@
 package dev.cohash.coordinator.dispatch;
 
-import static java.util.Objects.requireNonNull;
+import static dev.cohash.rpc.membership.FailureDetector.NO_TIMEOUT;
 
 import dev.cohash.coordinator.dispatch.Topology.Cell;
 import dev.cohash.metadata.ClusterState;
@@ -41,7 +41,6 @@ public final class HealthMonitor implements NodeHealth {
   private final FailureDetector detector;
   private final Map<Address, CellStatus> statuses = new HashMap<>();
   private @Nullable Topology topology;
-  private @Nullable ServingNodes servingNodes;
   private long heartbeatTimeNanos;
   private volatile Set<Integer> downNodeIds = Set.of();
 
@@ -71,27 +70,16 @@ public final class HealthMonitor implements NodeHealth {
   Topology getTopology(ClusterState state) {
     if (topology == null || !topology.isBuiltFrom(state)) {
       topology = new Topology(state);
-      servingNodes = null;
     }
     return topology;
   }
 
-  /** Returns the serving nodes of the last topology, as of the last heartbeat. */
-  ServingNodes getServingNodes() {
-    if (servingNodes == null) {
-      servingNodes =
-          new ServingNodes(
-              requireNonNull(topology, "topology is null").getPlacement(), downNodeIds);
-    }
-    return servingNodes;
-  }
-
   /** Returns the members that may aggregate {@code cell} now; none if all are silent. */
-  List<Address> findAggregators(Cell cell) {
+  List<Address> findAggregators(Cell cell, Duration timeout) {
     List<Address> preferred = new ArrayList<>();
     List<Address> others = new ArrayList<>();
     for (Address member : cell.aggregatorOrder()) {
-      if (detector.getStatus(member) == PeerStatus.RESPONSIVE) {
+      if (detector.getStatus(member, timeout) == PeerStatus.RESPONSIVE) {
         (isPreferred(member, cell) && !detector.hasRecoveredWithin(member, RECOVERY_PERIOD)
                 ? preferred
                 : others)
@@ -115,10 +103,10 @@ public final class HealthMonitor implements NodeHealth {
     Map<Address, CellStatus> retainedStatuses = new HashMap<>();
     for (Cell cell : getTopology(state).getCells()) {
       down.addAll(findDownMembers(cell));
-      List<Address> aggregators = findAggregators(cell);
+      List<Address> aggregators = findAggregators(cell, NO_TIMEOUT);
       boolean hasLostAggregator = false;
       for (Address member : cell.addresses()) {
-        boolean isResponsive = detector.getStatus(member) == PeerStatus.RESPONSIVE;
+        boolean isResponsive = detector.getStatus(member, NO_TIMEOUT) == PeerStatus.RESPONSIVE;
         CellStatus status = statuses.get(member);
         hasLostAggregator |= !isResponsive && status != null;
         boolean isMonitored =
@@ -141,16 +129,16 @@ public final class HealthMonitor implements NodeHealth {
     }
     statuses.clear();
     statuses.putAll(retainedStatuses);
-    if (!down.equals(downNodeIds)) {
-      downNodeIds = Set.copyOf(down);
-      servingNodes = null;
-    }
+    downNodeIds = Set.copyOf(down);
   }
 
   /** Returns the members that are silent to this process, or to every responsive aggregator. */
   private List<Integer> findDownMembers(Cell cell) {
     List<CellStatus> reports =
-        findAggregators(cell).stream().map(statuses::get).filter(Objects::nonNull).toList();
+        findAggregators(cell, NO_TIMEOUT).stream()
+            .map(statuses::get)
+            .filter(Objects::nonNull)
+            .toList();
     return cell.members().stream()
         .filter(
             member ->

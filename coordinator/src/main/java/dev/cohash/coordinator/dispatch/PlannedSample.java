@@ -18,11 +18,10 @@ import java.util.stream.IntStream;
  * execution, so unlike the partitions that finish first the sample is independent of the data.
  */
 final class PlannedSample {
-  /** Longer blocks would load the nodes unevenly, and have little fixed cost left to save. */
-  private static final double BLOCK_NANOS = 60e6;
-
-  /** The smallest sample of 4,000 partitions. */
-  private static final int MAX_BLOCK_SIZE = 50;
+  /**
+   * A sample is drawn from at least this many nodes, so that one slow node does not hold it all.
+   */
+  private static final int MIN_BLOCK_COUNT = 4;
 
   private final int[] permutation;
   private final BitSet selected = new BitSet();
@@ -56,16 +55,11 @@ final class PlannedSample {
    * fixed cost of a fragment on few nodes. Placement is independent of the data, so the sample is
    * too.
    */
-  static PlannedSample drawByNode(
-      Placement placement, int targetCount, double nanosPerPartition, RandomGenerator random) {
+  static PlannedSample drawByNode(Placement placement, int targetCount, RandomGenerator random) {
     int[] permutation = IntStream.range(0, placement.partitions().size()).toArray();
-    orderByNode(Ints.asList(permutation), placement, computeBlockSize(nanosPerPartition), random);
+    int blockSize = Math.ceilDiv(targetCount, MIN_BLOCK_COUNT);
+    orderByNode(Ints.asList(permutation), placement, blockSize, random);
     return new PlannedSample(permutation, targetCount);
-  }
-
-  /** Returns how many partitions of one node to draw together. */
-  static int computeBlockSize(double nanosPerPartition) {
-    return Math.clamp((long) (BLOCK_NANOS / nanosPerPartition), 1, MAX_BLOCK_SIZE);
   }
 
   private static void orderByNode(

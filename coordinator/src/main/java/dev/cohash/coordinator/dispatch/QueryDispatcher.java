@@ -4,20 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.coordinator.dispatch.AdmissionController.Demand;
+import dev.cohash.common.query.QueryBudget;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.Requester;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 
 /** Runs the fragments of a coordinator's queries on the data nodes. Thread-safe. */
 public final class QueryDispatcher {
-  /** Above the 1% that an answer needs, so that one late partition does not cause a refusal. */
-  private static final double MIN_OVERLOAD_PERCENT = 1.25;
-
   private final Requester requester;
   private final HealthMonitor health;
   private final AdmissionController admission;
@@ -29,7 +27,7 @@ public final class QueryDispatcher {
         transport,
         health,
         new SplittableRandom(new SecureRandom().nextLong()),
-        Thread::startVirtualThread);
+        Executors.newCachedThreadPool(Thread.ofPlatform().name("decoder-", 0).daemon().factory()));
   }
 
   /** Creates a dispatcher that decodes results and completes futures on {@code decoder}. */
@@ -38,7 +36,7 @@ public final class QueryDispatcher {
     this.health = health;
     this.decoder = decoder;
     requester = new Requester(transport, health.getDetector(), random);
-    admission = new AdmissionController(transport.getEventLoop(), health::getServingNodes);
+    admission = new AdmissionController(transport.getEventLoop());
   }
 
   /**
@@ -51,8 +49,12 @@ public final class QueryDispatcher {
   public DispatchedQuery openQuery(
       ClusterState state, String user, double samplePercent, long deadlineNanos) {
     checkArgument(samplePercent > 0 && samplePercent <= 100, "samplePercent is %s", samplePercent);
-    double minPercent = Math.min(MIN_OVERLOAD_PERCENT, samplePercent);
-    return openQuery(state, new Demand(user, minPercent / 100, samplePercent / 100, deadlineNanos));
+    return openQuery(
+        state, new Demand(user, samplePercent / 100, false, createBudget(deadlineNanos)));
+  }
+
+  private QueryBudget createBudget(long deadlineNanos) {
+    return new QueryBudget(requester.getTransport().getEventLoop().getTimeNanos(), deadlineNanos);
   }
 
   private DispatchedQuery openQuery(ClusterState state, Demand demand) {
@@ -62,7 +64,7 @@ public final class QueryDispatcher {
     }
     return new DispatchedQuery(
         state.manifest(),
-        demand.requiresExact(),
+        demand,
         requester.getTransport().getEventLoop(),
         decoder,
         new QueryRounds(requester, health, admission, state, demand));
@@ -70,6 +72,6 @@ public final class QueryDispatcher {
 
   /** Opens a query that overload may delay, even past its deadline, but never samples. */
   public DispatchedQuery openExactQuery(ClusterState state, String user, long deadlineNanos) {
-    return openQuery(state, new Demand(user, 1, 1, deadlineNanos));
+    return openQuery(state, new Demand(user, 1, true, createBudget(deadlineNanos)));
   }
 }

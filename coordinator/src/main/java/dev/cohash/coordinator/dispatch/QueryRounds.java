@@ -1,10 +1,7 @@
 package dev.cohash.coordinator.dispatch;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.query.MissingReason;
-import dev.cohash.coordinator.dispatch.AdmissionController.Demand;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.rpc.EventLoop;
@@ -12,6 +9,7 @@ import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.Requester;
+import dev.cohash.rpc.query.SchedulingPolicy;
 import dev.cohash.rpc.query.Task;
 import dev.cohash.rpc.query.Usage;
 import java.time.Duration;
@@ -25,18 +23,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rounds of one query. The first that reads partitions applies for admission, which sizes the
- * sample for all of them. If that sample returns early while no query waits, it grows. Confined to
- * the event loop.
+ * sample for all of them. Confined to the event loop.
  */
-final class QueryRounds implements AdmissionController.Applicant {
-  /** Bounds the load that many samples add by growing at the same time. */
-  private static final double MAX_GROWTH_FACTOR = 8;
+final class QueryRounds implements AdmissionController.Query {
+  /** Above the 1% that an answer needs, so that one late partition does not cause a refusal. */
+  private static final double MIN_OVERLOAD_FRACTION = 0.0125;
+
+  /** So few partitions have little fixed cost to save, and nodes sample them by bucket. */
+  private static final int MIN_OVERLOAD_PARTITION_COUNT = 8;
 
   /** Preferred partitions enlarge a sample by at most its size divided by this. */
   private static final int PREFERRED_DIVISOR = 4;
 
-  /** From this share of its timeout, a round has clearly overrun its plan. */
-  private static final double YIELD_TIMEOUT_SHARE = 0.75;
+  /** Creates the task of a round once its sample is known. */
+  interface TaskFactory {
+    Task createTask(long taskId, long queryId, double sampleShare);
+  }
 
   private final Requester requester;
   private final EventLoop eventLoop;
@@ -46,23 +48,13 @@ final class QueryRounds implements AdmissionController.Applicant {
   private final Demand demand;
   private final int partitionCount;
 
-  /** A round with too few partitions at its own deadline continues until this time. */
-  private final long finalDeadlineNanos;
-
+  private final long queryId;
   private final List<Round> rounds = new ArrayList<>();
   private @Nullable PlannedSample sample;
   private @Nullable SqlException failure;
   private BitSet preferredPartitions = new BitSet();
   private boolean allowsExtraPartitions;
   private boolean hasApplied;
-  private boolean hasReturnedSample;
-  private int maxSampleSize;
-  private long finishedPartitionCount;
-
-  /** The partitions that were last added to the sample, and when. */
-  private int incrementCount;
-
-  private long incrementTimeNanos;
 
   QueryRounds(
       Requester requester,
@@ -76,14 +68,8 @@ final class QueryRounds implements AdmissionController.Applicant {
     this.state = state;
     this.demand = demand;
     eventLoop = requester.getTransport().getEventLoop();
-    // The rest is for the final plan, which is small if the sample is.
-    finalDeadlineNanos =
-        demand.deadlineNanos() - (demand.deadlineNanos() - eventLoop.getTimeNanos()) / 10;
+    queryId = requester.getRandom().nextLong();
     partitionCount = state.manifest().partitions().size();
-  }
-
-  long createTaskId() {
-    return requester.getRandom().nextLong();
   }
 
   void setPreferredPartitions(BitSet partitions) {
@@ -95,7 +81,8 @@ final class QueryRounds implements AdmissionController.Applicant {
   }
 
   void addRound(
-      Task task,
+      TaskFactory taskFactory,
+      boolean isReplicatedOnly,
       long deadlineNanos,
       Consumer<List<PartialResult>> largeResultListener,
       CompletableFuture<Outcome> future) {
@@ -103,17 +90,14 @@ final class QueryRounds implements AdmissionController.Applicant {
       future.completeExceptionally(failure);
       return;
     }
-    long endNanos = deadlineNanos + Math.min(0, demand.deadlineNanos() - deadlineNanos);
-    Round round = new Round(task, endNanos, largeResultListener, future);
+    long endNanos = deadlineNanos + Math.min(0, demand.budget().deadlineNanos() - deadlineNanos);
+    Round round = new Round(taskFactory, isReplicatedOnly, endNanos, largeResultListener, future);
     rounds.add(round);
-    round.deadlineTimer =
-        eventLoop.scheduleTask(
-            Duration.ofNanos(endNanos - round.startNanos), round::handleDeadline);
+    round.scheduleCheck(endNanos);
     round.startIfAdmitted();
-    if (!task.isReplicatedOnly() && !hasApplied) {
+    if (!isReplicatedOnly && !hasApplied) {
       hasApplied = true;
-      admission.addQuery(
-          this, new Demand(demand.user(), demand.minFraction(), demand.maxFraction(), endNanos));
+      admission.addQuery(this, demand);
     }
   }
 
@@ -129,17 +113,14 @@ final class QueryRounds implements AdmissionController.Applicant {
   @Override
   public void admitQuery(double fraction) {
     QueryContext context = createContext();
-    int sampleSize = context.countPartitions(fraction);
-    maxSampleSize = context.countPartitions(demand.maxFraction());
-    incrementCount = sampleSize;
-    incrementTimeNanos = eventLoop.getTimeNanos();
+    int maxSampleSize = context.countPartitions(demand.maxFraction());
+    int minSampleSize =
+        Math.max(MIN_OVERLOAD_PARTITION_COUNT, context.countPartitions(MIN_OVERLOAD_FRACTION));
+    int sampleSize =
+        Math.min(maxSampleSize, Math.max(minSampleSize, context.countPartitions(fraction)));
     sample =
-        fraction < demand.maxFraction()
-            ? PlannedSample.drawByNode(
-                state.placement(),
-                sampleSize,
-                admission.getNanosPerPartition(demand.user()),
-                requester.getRandom())
+        sampleSize < maxSampleSize
+            ? PlannedSample.drawByNode(state.placement(), sampleSize, requester.getRandom())
             : PlannedSample.drawUniformly(partitionCount, sampleSize, requester.getRandom());
     if (!preferredPartitions.isEmpty()) {
       int spareCount = (allowsExtraPartitions ? partitionCount : maxSampleSize) - sampleSize;
@@ -150,90 +131,15 @@ final class QueryRounds implements AdmissionController.Applicant {
   }
 
   @Override
-  public PartitionSet getOutstandingPartitions() {
-    return PartitionSet.collectUnion(rounds, Round::getOutstanding);
-  }
-
-  @Override
-  public double getOutstandingFraction() {
-    long outstandingCount = 0;
-    for (Round round : rounds) {
-      outstandingCount += round.getOutstanding().getCount();
-    }
-    return (double) outstandingCount / partitionCount;
-  }
-
-  @Override
   public boolean isInFlight() {
     return rounds.stream()
-        .anyMatch(
-            round ->
-                round.dispatch instanceof TreeDispatch tree
-                    && 4 * tree.getInFlight().getCount() > requireNonNull(sample).getSize());
+        .anyMatch(round -> round.dispatch instanceof TreeDispatch tree && tree.isInFlight());
   }
 
   @Override
-  public double getCompletedFraction() {
-    long executedCount = finishedPartitionCount;
-    for (Round round : rounds) {
-      executedCount += round.dispatch instanceof TreeDispatch tree ? tree.getExecutedCount() : 0;
-    }
-    return (double) executedCount / partitionCount;
-  }
-
-  @Override
-  public boolean hasReturnedSample() {
-    return hasReturnedSample;
-  }
-
-  private void checkRounds() {
-    List<Round> partitioned =
-        rounds.stream().filter(round -> round.dispatch instanceof TreeDispatch).toList();
-    boolean isGrowing = canGrowSample(partitioned);
-    if (isGrowing
-        && !admission.hasWaitingQueries()
-        && partitioned.stream().allMatch(Round::isFinished)) {
-      isGrowing = growSample(partitioned);
-    }
-    for (Round round : List.copyOf(rounds)) {
-      // Concurrent rounds share the sample, so a finished one awaits the decision to grow it.
-      if (round.hasError() || (round.isFinished() && !(isGrowing && partitioned.contains(round)))) {
-        round.finishRound();
-      }
-    }
-  }
-
-  /**
-   * Returns whether there is time to repeat the last increment. A sample that returned far earlier
-   * than planned is also kept open briefly while other queries wait, since the queue may be
-   * draining.
-   */
-  private boolean canGrowSample(List<Round> partitioned) {
-    return sample != null
-        && sample.getSize() < maxSampleSize
-        && finishedPartitionCount == 0
-        && !partitioned.isEmpty()
-        && computeGrowthFactor(partitioned)
-            >= (admission.hasWaitingQueries() ? MAX_GROWTH_FACTOR : 1);
-  }
-
-  /** Returns how many times the last increment fits into the time that remains for the sample. */
-  private double computeGrowthFactor(List<Round> partitioned) {
-    long nowNanos = eventLoop.getTimeNanos();
-    long remainingNanos =
-        partitioned.stream().mapToLong(round -> round.getTargetNanos() - nowNanos).min().orElse(0);
-    return (double) remainingNanos / Math.max(1, nowNanos - incrementTimeNanos);
-  }
-
-  /** Extrapolates from the query's own speed, so it needs no estimate; returns whether it grew. */
-  private boolean growSample(List<Round> partitioned) {
-    List<TreeDispatch> dispatches =
-        partitioned.stream().map(round -> (TreeDispatch) requireNonNull(round.dispatch)).toList();
-    double factor = Math.min(MAX_GROWTH_FACTOR, computeGrowthFactor(partitioned));
-    incrementCount = dispatches.getFirst().growSample((int) (factor * incrementCount));
-    incrementTimeNanos = eventLoop.getTimeNanos();
-    dispatches.forEach(TreeDispatch::startDispatch);
-    return incrementCount > 0;
+  public boolean isAnswerable() {
+    return rounds.stream()
+        .allMatch(round -> !(round.dispatch instanceof TreeDispatch tree) || tree.isAnswerable());
   }
 
   private QueryContext createContext() {
@@ -242,23 +148,24 @@ final class QueryRounds implements AdmissionController.Applicant {
 
   /** Ends a dispatch when it finishes or fails, or at its deadline. */
   private final class Round {
-    private final Task task;
-    private final long startNanos = eventLoop.getTimeNanos();
-    private long deadlineNanos;
+    private final TaskFactory taskFactory;
+    private final boolean isReplicatedOnly;
+    private final long endNanos;
     private final Consumer<List<PartialResult>> largeResultListener;
     private final CompletableFuture<Outcome> future;
     private @Nullable Dispatch dispatch;
-    private boolean isExtended;
-    private EventLoop.Timer deadlineTimer = () -> {};
+    private EventLoop.Timer timer = () -> {};
 
     Round(
-        Task task,
-        long deadlineNanos,
+        TaskFactory taskFactory,
+        boolean isReplicatedOnly,
+        long endNanos,
         Consumer<List<PartialResult>> largeResultListener,
         CompletableFuture<Outcome> future) {
+      this.taskFactory = taskFactory;
+      this.isReplicatedOnly = isReplicatedOnly;
+      this.endNanos = endNanos;
       this.largeResultListener = largeResultListener;
-      this.task = task;
-      this.deadlineNanos = deadlineNanos;
       this.future = future;
     }
 
@@ -267,89 +174,85 @@ final class QueryRounds implements AdmissionController.Applicant {
         return;
       }
       QueryContext context = createContext();
-      Runnable listener = QueryRounds.this::checkRounds;
-      if (task.isReplicatedOnly()) {
-        dispatch = new ReplicatedDispatch(context, task, deadlineNanos, listener);
+      if (isReplicatedOnly) {
+        dispatch = new ReplicatedDispatch(context, createTask(1), endNanos, this::checkRound);
       } else if (sample != null) {
+        Task task =
+            createTask(SchedulingPolicy.SAMPLE_FRACTION * partitionCount / sample.getSize());
+        // The nodes judge by its deadline whether an exact task can still finish.
+        long deadlineNanos = demand.requiresExact() ? getLatestEndNanos() : endNanos;
         dispatch =
             new TreeDispatch(
-                context, sample, task, deadlineNanos, demand, largeResultListener, listener);
+                context,
+                sample,
+                task,
+                deadlineNanos,
+                demand,
+                largeResultListener,
+                this::checkRound);
       } else {
         return;
       }
       dispatch.startDispatch();
     }
 
-    /** Returns the time by which the sample should have returned. */
-    long getTargetNanos() {
-      return startNanos
-          + (long) (AdmissionController.TARGET_TIMEOUT_SHARE * (deadlineNanos - startNanos));
+    private Task createTask(double sampleShare) {
+      return taskFactory.createTask(
+          requester.getRandom().nextLong(), queryId, Math.min(1, sampleShare));
     }
 
-    PartitionSet getOutstanding() {
-      return dispatch instanceof TreeDispatch tree ? tree.getOutstanding() : PartitionSet.EMPTY;
+    void scheduleCheck(long timeNanos) {
+      timer =
+          eventLoop.scheduleTask(
+              Duration.ofNanos(timeNanos - eventLoop.getTimeNanos()),
+              () -> {
+                checkRound();
+                if (!future.isDone()) {
+                  scheduleCheck(getCurrentEndNanos());
+                }
+              });
     }
 
-    boolean isFinished() {
-      return dispatch != null
-          && (dispatch.isFinished() || (!hasTooFewPartitions() && (isExtended || mustYield())));
-    }
-
-    /**
-     * A sample that overruns its plan gives way to queries that would otherwise get no partition.
-     */
-    private boolean mustYield() {
-      return dispatch instanceof TreeDispatch
-          && eventLoop.getTimeNanos() - startNanos
-              > YIELD_TIMEOUT_SHARE * (deadlineNanos - startNanos)
-          && admission.isCongested();
-    }
-
-    private boolean hasTooFewPartitions() {
-      return dispatch == null
-          || (dispatch instanceof TreeDispatch tree && tree.hasTooFewPartitions());
-    }
-
-    void handleDeadline() {
-      long extensionNanos = finalDeadlineNanos - eventLoop.getTimeNanos();
-      if (extensionNanos > 0 && hasTooFewPartitions()) {
-        isExtended = true;
-        deadlineNanos = finalDeadlineNanos;
-        deadlineTimer = eventLoop.scheduleTask(Duration.ofNanos(extensionNanos), this::finishRound);
-      } else {
+    private void checkRound() {
+      long nowNanos = eventLoop.getTimeNanos();
+      if ((dispatch != null && (dispatch.getError() != null || dispatch.isFinished()))
+          || (nowNanos - endNanos >= 0 && nowNanos - getCurrentEndNanos() >= 0)) {
         finishRound();
       }
     }
 
-    boolean hasError() {
-      return dispatch != null && dispatch.getError() != null;
+    /** Returns the round's end, or later while ending would fail the query or lose due results. */
+    private long getCurrentEndNanos() {
+      if (dispatch == null
+          || (dispatch instanceof TreeDispatch tree && tree.hasTooFewPartitions())) {
+        return getLatestEndNanos();
+      }
+      return dispatch instanceof TreeDispatch tree && tree.awaitsDueResults()
+          ? demand.budget().getGraceEndNanos(endNanos)
+          : endNanos;
+    }
+
+    private long getLatestEndNanos() {
+      return endNanos + Math.max(0, demand.budget().getExtendedEndNanos() - endNanos);
     }
 
     void finishRound() {
       if (!rounds.remove(this)) {
         return;
       }
-      deadlineTimer.cancelTimer();
+      timer.cancelTimer();
+      Outcome outcome =
+          dispatch != null
+              ? dispatch.closeDispatch()
+              : new Outcome(
+                  List.of(),
+                  PartitionSet.EMPTY,
+                  Map.of(MissingReason.LATE, PartitionSet.createRange(partitionCount)),
+                  Usage.NONE);
+      RemoteError error = dispatch == null ? null : dispatch.getError();
       if (failure != null) {
         future.completeExceptionally(failure);
-      }
-      if (dispatch == null) {
-        Map<MissingReason, PartitionSet> missing =
-            Map.of(MissingReason.LATE, PartitionSet.createRange(partitionCount));
-        future.complete(new Outcome(List.of(), PartitionSet.EMPTY, missing, Usage.NONE));
-        return;
-      }
-      hasReturnedSample = dispatch.isFinished();
-      if (dispatch instanceof TreeDispatch tree) {
-        finishedPartitionCount += tree.getExecutedCount();
-      }
-      Outcome outcome = dispatch.closeDispatch();
-      int includedCount = outcome.included().getCount();
-      if (!task.isReplicatedOnly() && includedCount > 0) {
-        admission.recordCost(demand.user(), (double) outcome.usage().cpuNanos() / includedCount);
-      }
-      RemoteError error = dispatch.getError();
-      if (error != null) {
+      } else if (error != null) {
         future.completeExceptionally(error.toException());
       } else {
         future.complete(outcome);

@@ -86,10 +86,6 @@ final class Topology {
     return placement == state.placement() && nodes == state.nodes();
   }
 
-  Placement getPlacement() {
-    return placement;
-  }
-
   List<Cell> getCells() {
     return cells;
   }

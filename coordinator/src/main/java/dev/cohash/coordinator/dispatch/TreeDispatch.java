@@ -1,7 +1,7 @@
 package dev.cohash.coordinator.dispatch;
 
 import dev.cohash.common.query.MissingReason;
-import dev.cohash.coordinator.dispatch.AdmissionController.Demand;
+import dev.cohash.common.query.RoundBudget;
 import dev.cohash.coordinator.dispatch.Topology.Cell;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.RemoteError;
@@ -33,10 +33,6 @@ final class TreeDispatch implements Dispatch {
   /** The share of all partitions without which a query is refused. */
   static final double MIN_INCLUDED_FRACTION = 0.01;
 
-  /** The speed at which the coordinator decodes, merges and estimates: 100 MB/s per core. */
-  private static final double FINAL_PLAN_BYTES_PER_NANO =
-      0.1 * Runtime.getRuntime().availableProcessors();
-
   private final QueryContext query;
   private final PlannedSample sample;
   private final FailureDetector detector;
@@ -45,19 +41,8 @@ final class TreeDispatch implements Dispatch {
   private final Set<Integer> downNodeIds = new HashSet<>();
   private final Set<Address> probedCells = new HashSet<>();
 
-  /** From this time on, the sample replaces stalled partitions as well as unavailable ones. */
-  private final long stallDeadlineNanos;
-
-  /**
-   * From this time on, the round does not wait for a few partitions that are only stalled, and
-   * leaves a large result more time for the final plan.
-   */
-  private final long earlyEndNanos;
-
-  /** At this time, a sample that has not returned enough partitions for an answer gets others. */
-  private final long shortfallCheckNanos;
-
-  private final long deadlineNanos;
+  private final RoundBudget budget;
+  private final boolean requiresExact;
   private final int minIncludedCount;
   private final int maxSampleSize;
   private PartitionSet requested = PartitionSet.EMPTY;
@@ -67,6 +52,7 @@ final class TreeDispatch implements Dispatch {
   private PartitionSet interrupted = PartitionSet.EMPTY;
 
   private boolean hasCheckedShortfall;
+  private boolean isAnswerable;
 
   TreeDispatch(
       QueryContext query,
@@ -78,14 +64,11 @@ final class TreeDispatch implements Dispatch {
       Runnable listener) {
     this.query = query;
     this.sample = sample;
-    this.deadlineNanos = deadlineNanos;
+    budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
+    requiresExact = demand.requiresExact();
     detector = query.requester().getDetector();
-    long timeoutNanos = deadlineNanos - query.getTimeNanos();
-    stallDeadlineNanos = query.getTimeNanos() + timeoutNanos / 4;
-    shortfallCheckNanos = query.getTimeNanos() + timeoutNanos / 2;
     minIncludedCount = query.countPartitions(demand.requiresExact() ? 1 : MIN_INCLUDED_FRACTION);
     maxSampleSize = query.countPartitions(demand.maxFraction());
-    earlyEndNanos = demand.requiresExact() ? deadlineNanos : deadlineNanos - timeoutNanos / 3;
     group =
         new AttemptGroup(
             query.requester(),
@@ -117,14 +100,14 @@ final class TreeDispatch implements Dispatch {
       return true;
     }
     long nowNanos = query.getTimeNanos();
-    if (nowNanos - earlyEndNanos <= 0 || hasTooFewPartitions()) {
+    if (nowNanos - budget.getEarlyEndNanos() <= 0 || requiresExact || hasTooFewPartitions()) {
       return false;
     }
     boolean awaitsOnlyFewStalled =
         100 * awaited.getCount() < getIncludedCount()
             && getStalled().minus(group.getRunning()).containsAll(awaited);
     return awaitsOnlyFewStalled
-        || group.getResultBytes() / FINAL_PLAN_BYTES_PER_NANO > deadlineNanos - nowNanos;
+        || (nowNanos - budget.getEndNanos(group.getResultBytes()) > 0 && !awaitsDueResults());
   }
 
   private PartitionSet getStalled() {
@@ -170,32 +153,30 @@ final class TreeDispatch implements Dispatch {
     return getIncludedCount() < minIncludedCount;
   }
 
-  /** Returns how many partitions have been executed, including those that are being merged. */
-  int getExecutedCount() {
-    return group.getFinished().getCount();
+  /** Returns whether responsive nodes still execute or merge a quarter of the sample. */
+  boolean isInFlight() {
+    return 4 * inFlight.getCount() > sample.getSize();
   }
 
-  /** Returns the partitions that responsive nodes are executing, merging or have queued. */
-  PartitionSet getInFlight() {
-    return inFlight;
+  /** Returns whether enough partitions for an answer have a result, or will have one. */
+  boolean isAnswerable() {
+    return isAnswerable;
   }
 
-  /** Returns those of {@link #getInFlight} that have yet to be executed. */
-  PartitionSet getOutstanding() {
-    return inFlight.minus(group.getFinished());
+  /** Returns whether responsive nodes have finished buckets whose results have yet to arrive. */
+  boolean awaitsDueResults() {
+    return inFlight.intersects(group.getContributing().minus(group.getIncluded()));
   }
 
-  /** Adds up to {@code partitionCount} reachable partitions to the sample; returns their count. */
-  int growSample(int partitionCount) {
-    return sample.addPartitions(
-        Math.min(partitionCount, maxSampleSize - sample.getSize()), this::isReachable);
+  private int countContributing() {
+    return group.getContributing().getCount();
   }
 
   private void startAttempts() {
     updateSample();
     List<Attempt> responsiveAttempts = new ArrayList<>(group.getActiveAttempts());
     responsiveAttempts.removeIf(
-        attempt -> detector.getStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE);
+        attempt -> group.getPeerStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE);
     PartitionSet unassigned =
         group
             .getPending()
@@ -210,13 +191,15 @@ final class TreeDispatch implements Dispatch {
     }
     unavailable.recordUnreachable(unreachable, query.getTimeNanos());
     inFlight = PartitionSet.collectUnion(group.getActiveAttempts(), this::findInFlight);
+    isAnswerable =
+        (requiresExact ? group.getFinished().getCount() : countContributing()) >= minIncludedCount;
     if (requestSample()) {
       startAttempts();
     }
   }
 
   private PartitionSet findInFlight(Attempt attempt) {
-    return detector.getStatus(attempt.getPeer()) == PeerStatus.SUSPECTED
+    return group.getPeerStatus(attempt.getPeer()) == PeerStatus.SUSPECTED
         ? PartitionSet.EMPTY
         : attempt.getPartitions().minus(attempt.getProgress().stalled());
   }
@@ -227,7 +210,8 @@ final class TreeDispatch implements Dispatch {
       downNodeIds.addAll(attempt.getProgress().downNodeIds());
     }
     if (!hasCheckedShortfall
-        && query.getTimeNanos() - shortfallCheckNanos > 0
+        && query.getTimeNanos() - budget.getHalfTimeNanos() > 0
+        && !requiresExact
         && !query.admission().isCongested()) {
       hasCheckedShortfall = true;
       coverShortfall();
@@ -241,18 +225,12 @@ final class TreeDispatch implements Dispatch {
    * ones show that the remaining time suffices.
    */
   private void coverShortfall() {
-    int shortfallCount = minIncludedCount - getIncludedCount();
+    int shortfallCount = minIncludedCount - countContributing();
     if (shortfallCount <= 0) {
       return;
     }
-    // The query's own cost so far corrects an outdated estimate.
-    double nanosPerPartition =
-        (double) group.getUsage().cpuNanos() / Math.max(1, getIncludedCount());
     sample.reorderRemainder(
-        query.state().placement(),
-        Math.min(
-            PlannedSample.computeBlockSize(nanosPerPartition), Math.ceilDiv(shortfallCount, 2)),
-        query.requester().getRandom());
+        query.state().placement(), Math.ceilDiv(shortfallCount, 2), query.requester().getRandom());
     Set<Integer> lateNodeIds = new HashSet<>();
     for (int partitionIndex : group.getPending().toIndexes()) {
       lateNodeIds.add(getFirstReplicaId(partitionIndex));
@@ -263,7 +241,7 @@ final class TreeDispatch implements Dispatch {
     if (spareCount >= shortfallCount) {
       sample.addPartitions(Math.min(spareCount, 2 * shortfallCount), isEligible);
     } else if (getIncludedCount() > 0) {
-      sample.replacePartitions(group.getPending(), isEligible);
+      sample.replacePartitions(group.getPending().minus(group.getContributing()), isEligible);
       interrupted = group.getRunning().minus(sample.getPartitions());
     }
   }
@@ -275,7 +253,7 @@ final class TreeDispatch implements Dispatch {
   /** Replaces missing partitions in the sample; returns whether it has new ones to request. */
   private boolean requestSample() {
     PartitionSet missing = unavailable.getPartitions();
-    if (query.getTimeNanos() - stallDeadlineNanos > 0) {
+    if (query.getTimeNanos() - budget.getStallDeadlineNanos() > 0) {
       missing = missing.plus(getStalled());
     }
     sample.replacePartitions(missing.minus(group.getIncluded()), this::isReachable);
@@ -293,7 +271,7 @@ final class TreeDispatch implements Dispatch {
         .anyMatch(
             nodeId ->
                 !downNodeIds.contains(nodeId)
-                    && detector.getStatus(query.state().getNode(nodeId).getAddress())
+                    && group.getPeerStatus(query.state().getNode(nodeId).getAddress())
                         != PeerStatus.SUSPECTED);
   }
 
@@ -310,9 +288,9 @@ final class TreeDispatch implements Dispatch {
     // The nodes keep their results, so a second aggregator is cheap, but a third needs evidence.
     long lateCount =
         silentAttempts.stream()
-            .filter(attempt -> detector.getStatus(attempt.getPeer()) == PeerStatus.LATE)
+            .filter(attempt -> group.getPeerStatus(attempt.getPeer()) == PeerStatus.LATE)
             .count();
-    List<Address> aggregators = query.health().findAggregators(cell);
+    List<Address> aggregators = query.health().findAggregators(cell, group.getDownTimeout());
     if (aggregators.isEmpty()) {
       cell.addresses().forEach(detector::probePeer);
       return !cell.addresses().stream()
@@ -334,7 +312,7 @@ final class TreeDispatch implements Dispatch {
             .toArray(int[][]::new),
         IntStream.range(0, cell.members().size())
             .filter(
-                index -> detector.getStatus(cell.addresses().get(index)) != PeerStatus.RESPONSIVE)
+                index -> group.getPeerStatus(cell.addresses().get(index)) != PeerStatus.RESPONSIVE)
             .toArray());
   }
 }

@@ -1,12 +1,15 @@
 package dev.cohash.coordinator.session;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.QueryBudget;
 import dev.cohash.coordinator.dispatch.DispatchedQuery;
-import dev.cohash.engine.ExecutionContext;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.ErrorTarget;
@@ -23,7 +26,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +39,12 @@ import org.jspecify.annotations.Nullable;
 /** Plans and runs the queries of one session, under its settings. */
 final class QueryRunner {
 
-  /** A query that waits longer for a quorum proceeds at the last known version. */
-  private static final int QUORUM_WAIT_DIVISOR = 3;
-
+  /** A write waits this long for a quorum. */
   private static final Duration MAX_QUORUM_WAIT = Duration.ofSeconds(10);
+
+  /** Runs the plans, so that a session can return at the deadline whatever its plan is doing. */
+  private static final ExecutorService PLAN_THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("plan-", 0).daemon().factory());
 
   private final SessionServices services;
   private final SessionSettings settings;
@@ -61,12 +71,8 @@ final class QueryRunner {
 
   /** Reads the latest state, within the part of the deadline that a query can spare. */
   StateRead readState(long receiptNanos) {
-    long budgetNanos =
-        Math.min(settings.getDeadline().toNanos() / QUORUM_WAIT_DIVISOR, MAX_QUORUM_WAIT.toNanos());
-    return services
-        .metadata()
-        .readVisibleState(
-            Duration.ofNanos(Math.max(0, receiptNanos + budgetNanos - System.nanoTime())));
+    long waitNanos = createBudget(receiptNanos).getQuorumEndNanos() - System.nanoTime();
+    return services.metadata().readVisibleState(Duration.ofNanos(Math.max(0, waitNanos)));
   }
 
   /** Reads the latest state for a statement that the deadline does not limit. */
@@ -154,7 +160,11 @@ final class QueryRunner {
   }
 
   private long getDeadlineNanos(long receiptNanos) {
-    return receiptNanos + settings.getDeadline().toNanos();
+    return createBudget(receiptNanos).getAbortNanos();
+  }
+
+  private QueryBudget createBudget(long receiptNanos) {
+    return new QueryBudget(receiptNanos, receiptNanos + settings.getDeadline().toNanos());
   }
 
   private QueryPlan planQuery(QueryPlan query, ClusterState state, long deadlineNanos) {
@@ -208,15 +218,8 @@ final class QueryRunner {
   private Answer dispatchPlan(
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
     ClusterState state = read.state();
-    FinalPlanDeadline deadline = new FinalPlanDeadline(System::nanoTime, deadlineNanos);
-    ExecutionContext context =
-        new ExecutionContext(
-            () -> cancelled || deadline.checkExpiry(),
-            MemoryPool.getProcessPool().openReservation(),
-            ForkJoinPool.commonPool(),
-            ForkJoinPool.getCommonPoolParallelism());
     try (DispatchedQuery query =
-        mode == AnswerMode.EXACT && samplePercent == 100
+        !QueryExecutor.allowsApproximation(plan, mode) && samplePercent == 100
             ? services.dispatcher().openExactQuery(state, user, deadlineNanos)
             : services.dispatcher().openQuery(state, user, samplePercent, deadlineNanos)) {
       runningQuery = query;
@@ -226,8 +229,7 @@ final class QueryRunner {
       if (samplePercent < settings.getSamplePercent()) {
         query.allowExtraPartitions(); // cohash.max_error chose this size, not the user.
       }
-      return QueryExecutor.executeQuery(
-          plan,
+      QueryEnvironment environment =
           new QueryEnvironment(
               state.catalog(),
               state.manifest(),
@@ -236,16 +238,10 @@ final class QueryRunner {
               mode,
               settings.getMaxMissingGroups(),
               new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
-              context));
+              query.getExecutionContext());
+      return awaitAnswer(
+          PLAN_THREADS.submit(() -> QueryExecutor.executeQuery(plan, environment)), deadlineNanos);
     } catch (SqlException e) {
-      if (e.getSqlState() == SqlState.QUERY_CANCELED && !cancelled) {
-        throw new SqlException(
-            SqlState.INSUFFICIENT_RESOURCES,
-            "the result could not be completed within the deadline of "
-                + settings.getValue(Setting.DEADLINE),
-            "Increase cohash.deadline.",
-            e);
-      }
       if (e.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
           && mode == AnswerMode.EXACT
           && samplePercent < 100) {
@@ -258,6 +254,24 @@ final class QueryRunner {
       throw e;
     } finally {
       runningQuery = null;
+    }
+  }
+
+  /** On a failure, closing the query stops its plan at the next chunk of rows. */
+  private Answer awaitAnswer(Future<Answer> answer, long deadlineNanos) {
+    try {
+      return Uninterruptibles.getUninterruptibly(
+          answer, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the result could not be completed within the deadline of "
+              + settings.getValue(Setting.DEADLINE),
+          "Increase cohash.deadline.",
+          e);
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw new IllegalStateException(e);
     }
   }
 

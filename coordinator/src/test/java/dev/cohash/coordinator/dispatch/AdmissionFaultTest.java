@@ -101,7 +101,7 @@ class AdmissionFaultTest {
   @CsvSource({"400, 100", "40, 1"})
   void slowNodeInASmallSampleCausesNoRefusal(int queryCount, double samplePercent) {
     SimulatedCluster cluster = createCluster(36);
-    cluster.backends[5].partitionNanos = _ -> ofSeconds(5).toNanos();
+    cluster.backends[5].stepNanos = _ -> ofSeconds(5).toNanos();
     List<SimulatedQuery> queries =
         IntStream.range(0, queryCount)
             .mapToObj(_ -> cluster.submitQuery("analyst", samplePercent, PARTITIONED_FRAGMENT))
@@ -115,7 +115,7 @@ class AdmissionFaultTest {
   @Test
   void roundWithTooFewPartitionsContinuesPastItsOwnDeadline() {
     SimulatedCluster cluster = createCluster(36);
-    cluster.configureBackends(backend -> backend.partitionNanos = _ -> ofMillis(700).toNanos());
+    cluster.configureBackends(backend -> backend.stepNanos = _ -> ofMillis(700).toNanos());
     long startNanos = cluster.simulation.getTimeNanos();
     CompletableFuture<FragmentResult> round =
         cluster
@@ -125,6 +125,30 @@ class AdmissionFaultTest {
     assertThat(cluster.simulation.runUntil(round::isDone, ofSeconds(2))).isTrue();
     assertThat(round.resultNow().includedPartitions().cardinality())
         .isGreaterThanOrEqualTo(MIN_INCLUDED_COUNT);
+  }
+
+  /** Resumed nodes answer their queued pings late, which lengthens the silence timeouts. */
+  @Test
+  void repeatedMassPausesCauseNoRefusal() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 300, 600).warmUp();
+    List<SimulatedTransport> nodes = new ArrayList<>(List.of(cluster.nodes));
+    int[] survivorCounts = {297, 100, 8, 4};
+    for (int tryIndex = 0;
+        tryIndex < Integer.getInteger("cohash.simulation.tryCount", 60);
+        tryIndex++) {
+      while (cluster.runQuery().getIncludedCount() < cluster.partitionCount) {
+        cluster.simulation.runFor(ofMillis(10));
+      }
+      Collections.shuffle(nodes, cluster.simulation.getRandom());
+      List<SimulatedTransport> paused = nodes.subList(survivorCounts[tryIndex % 4], nodes.size());
+      paused.forEach(SimulatedTransport::pauseProcess);
+      SimulatedQuery query =
+          cluster.submitBudgetedQuery("analyst", 100, PARTITIONED_FRAGMENT, ofSeconds(3));
+      assertThat(cluster.awaitQuery(query).getIncludedCount())
+          .as("partitions in try %d", tryIndex)
+          .isGreaterThanOrEqualTo(cluster.partitionCount / 100);
+      paused.forEach(SimulatedTransport::resumeProcess);
+    }
   }
 
   /** The shorter timeout is that of the first of two rounds. */

@@ -42,7 +42,7 @@ class DispatchScenarioTest {
     SimulatedQuery query = cluster.runQuery();
     assertExact(query, ofMillis(15));
     assertThat(query.getResult().executionCount()).isEqualTo(PARTITION_COUNT);
-    assertThat(cluster.backends).allMatch(backend -> backend.executionCount == 250);
+    assertThat(cluster.backends).allMatch(backend -> backend.executedStepCount == 250);
   }
 
   @ParameterizedTest
@@ -72,7 +72,8 @@ class DispatchScenarioTest {
       cluster.simulation.runFor(ofMillis(3));
       cluster.nodes[nodeId].pauseProcess();
       assertExact(cluster.awaitQuery(query), ofMillis(300));
-      assertThat(cluster.getExecutionCount()).isEqualTo(PARTITION_COUNT + 250);
+      assertThat(cluster.getExecutionCount() - cluster.backends[nodeId].executedStepCount)
+          .isEqualTo(PARTITION_COUNT);
     }
   }
 
@@ -126,7 +127,7 @@ class DispatchScenarioTest {
   @Test
   void hedgesOnlyTheStalledPartition() {
     SimulatedCluster cluster = createCluster(16);
-    cluster.configureBackends(backend -> backend.partitionNanos = _ -> 80_000);
+    cluster.configureBackends(backend -> backend.stepNanos = _ -> 80_000);
     cluster.injectDelays(5, Map.of(5, 10_000));
     cluster.simulation.runFor(ofMillis(1));
     SimulatedQuery query = cluster.runQuery();
@@ -158,7 +159,7 @@ class DispatchScenarioTest {
   @Test
   void doesNotHedgeALargePartitionAndReportsItCutOff() {
     SimulatedCluster cluster = new SimulatedCluster(1, 16, 16).warmUp();
-    cluster.backends[5].partitionNanos = _ -> ofSeconds(10).toNanos();
+    cluster.backends[5].stepNanos = _ -> ofSeconds(10).toNanos();
     SimulatedQuery query = cluster.runQuery();
     assertThat(query.getMissing(MissingReason.CUT_OFF).stream()).containsExactly(5);
     assertThat(query.getResult().hedgeCount()).isZero();
@@ -210,7 +211,7 @@ class DispatchScenarioTest {
   @Test
   void stopsWorkOnCancellationAndAfterACoordinatorCrash() {
     SimulatedCluster cluster = createCluster(16);
-    cluster.configureBackends(backend -> backend.partitionNanos = _ -> ofSeconds(1).toNanos());
+    cluster.configureBackends(backend -> backend.stepNanos = _ -> ofSeconds(1).toNanos());
     DispatchedQuery runner = cluster.openQuery("analyst", 100);
     SimulatedQuery query = cluster.submitRound(runner, PARTITIONED_FRAGMENT, Duration.ofHours(1));
     cluster.simulation.runFor(ofMillis(500));
@@ -258,9 +259,9 @@ class DispatchScenarioTest {
     cluster.startNode(9);
     cluster.simulation.runFor(ofSeconds(2));
     cluster.runQuery();
-    assertThat(cluster.backends[9].executionCount).isOne();
+    assertThat(cluster.backends[9].executedStepCount).isOne();
     cluster.warmUp().runQuery();
-    assertThat(cluster.backends[9].executionCount).isEqualTo(250);
+    assertThat(cluster.backends[9].executedStepCount).isEqualTo(250);
   }
 
   @Test

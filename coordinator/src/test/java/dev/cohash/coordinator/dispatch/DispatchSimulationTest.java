@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Random clusters under random faults. {@link SimulatedCluster} checks P1 and P3 after every event.
- * The property {@code cohash.simulation.seedCount} sets the number of seeds.
+ * The property {@code cohash.simulation.seedCount} sets the number of seeds with small partitions;
+ * half as many have bucketed ones, and queries that often cannot read them all.
  */
 class DispatchSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("cohash.simulation.seedCount", 300);
@@ -27,7 +28,7 @@ class DispatchSimulationTest {
 
   @Test
   void promisesHoldUnderRandomFaults() {
-    LongStream.range(0, SEED_COUNT)
+    LongStream.range(0, SEED_COUNT + SEED_COUNT / 2)
         .parallel()
         .forEach(
             seed -> {
@@ -46,23 +47,32 @@ class DispatchSimulationTest {
     private final List<SimulatedQuery> fullQueries = new ArrayList<>();
     private final List<SimulatedQuery> sampledQueries = new ArrayList<>();
 
+    private final List<Long> faultTimesNanos = new ArrayList<>();
     private final int resultByteCount;
+    private final boolean isBucketed;
 
     Run(long seed) {
       resultByteCount = seed % 4 == 0 ? 100_000 : 0;
       int[] nodeCounts = {2, 3, 5, 16, 50};
-      cluster = new SimulatedCluster(seed, nodeCounts[(int) (seed % 5)], 100 + (int) (seed % 101));
+      int nodeCount = nodeCounts[(int) (seed % 5)];
+      isBucketed = seed >= SEED_COUNT;
+      int partitionCount = isBucketed ? 2 * Math.min(nodeCount, 16) : 100 + (int) (seed % 101);
+      cluster =
+          new SimulatedCluster(seed, isBucketed ? partitionCount / 2 : nodeCount, partitionCount);
       random = cluster.simulation.getRandom();
     }
 
     void runScenario() {
       long rowCount = random.nextBoolean() ? 1_000 : 300_000;
-      long partitionNanos = random.nextLong(10_000, 20_000 * cluster.nodes.length + 500_000);
+      long partitionNanos =
+          random.nextLong(
+              10_000, isBucketed ? 40_000_000 : 20_000 * cluster.nodes.length + 500_000);
       cluster.configureBackends(
           backend -> {
             backend.partitionRowCount = rowCount;
+            backend.isBucketed = isBucketed;
             backend.resultByteCount = resultByteCount;
-            backend.partitionNanos = _ -> random.nextLong(2 * partitionNanos);
+            backend.stepNanos = _ -> random.nextLong(2 * partitionNanos);
           });
       boolean losesMessages = random.nextBoolean();
       cluster.simulation.setNetworkFaults(
@@ -91,14 +101,21 @@ class DispatchSimulationTest {
     }
 
     private void submitQueries() {
-      fullQueries.add(cluster.submitQuery());
-      sampledQueries.add(cluster.submitQuery("other", 10, PARTITIONED_FRAGMENT));
+      fullQueries.add(submitQuery("analyst", 100));
+      sampledQueries.add(submitQuery("other", 10));
+    }
+
+    private SimulatedQuery submitQuery(String user, double samplePercent) {
+      return isBucketed
+          ? cluster.submitBudgetedQuery(user, samplePercent, PARTITIONED_FRAGMENT, ofSeconds(3))
+          : cluster.submitQuery(user, samplePercent, PARTITIONED_FRAGMENT);
     }
 
     private void injectFault() {
       int nodeId = random.nextInt(cluster.nodes.length);
       int partitionIndex = nodeId + cluster.nodes.length * random.nextInt(2);
       faultyNodes.set(nodeId);
+      faultTimesNanos.add(cluster.simulation.getTimeNanos());
       Duration duration = ofMillis(random.nextInt(random.nextBoolean() ? 300 : 3_000));
       switch (random.nextInt(7)) {
         case 0, 1 -> {
@@ -111,7 +128,11 @@ class DispatchSimulationTest {
         }
         case 3 -> cluster.injectDelays(nodeId, Map.of(partitionIndex, (int) duration.toMillis()));
         case 4 -> cluster.backends[nodeId].absentPartitions.add(partitionIndex);
-        case 5 -> cluster.backends[nodeId].corruptPartitions.add(partitionIndex);
+        case 5 -> {
+          cluster.backends[nodeId].corruptPartitions.add(partitionIndex);
+          // A query that waits for a core may notice the damage much later.
+          faultTimesNanos.add(cluster.simulation.getTimeNanos() + ofSeconds(1).toNanos());
+        }
         default ->
             cluster.backends[nodeId].applyTimeNanos =
                 cluster.simulation.getTimeNanos() + duration.toNanos();
@@ -130,12 +151,23 @@ class DispatchSimulationTest {
         BitSet lost = (BitSet) healthy.clone();
         lost.andNot(query.getResult().includedPartitions());
         lost.andNot(query.getMissing(MissingReason.SAMPLED));
-        assertThat(lost.stream()).as("lost: %s", query.getResult().missingPartitions()).isEmpty();
+        if (isBucketed && hasLateFault(query)) {
+          assertThat(query.getIncludedCount()).isGreaterThanOrEqualTo(healthy.isEmpty() ? 0 : 1);
+        } else {
+          assertThat(lost.stream()).as("lost: %s", query.getResult().missingPartitions()).isEmpty();
+        }
       }
       int minimumCount = Math.min(healthy.cardinality(), Math.ceilDiv(cluster.partitionCount, 100));
       for (SimulatedQuery query : sampledQueries) {
         assertThat(query.getIncludedCount()).isGreaterThanOrEqualTo(minimumCount);
       }
+    }
+
+    /** A query that runs until its deadline has no time to fail over from a late fault. */
+    private boolean hasLateFault(SimulatedQuery query) {
+      long earliestNanos = query.startNanos + ofSeconds(1).toNanos();
+      return faultTimesNanos.stream()
+          .anyMatch(timeNanos -> timeNanos > earliestNanos && timeNanos < query.endNanos);
     }
 
     /** Once the faults end, all work stops and the next query is exact. */
@@ -150,7 +182,10 @@ class DispatchSimulationTest {
       }
       cluster.simulation.runFor(ofMillis(10));
       assertThat(cluster.getRunningCount()).isZero();
-      assertThat(cluster.runQuery().getIncludedCount()).isEqualTo(cluster.partitionCount);
+      if (isBucketed) {
+        cluster.configureBackends(backend -> backend.stepNanos = _ -> 1_000_000);
+      }
+      assertThat(cluster.runQuery().getIncludedShare(cluster.partitionCount)).isOne();
     }
   }
 }

@@ -18,7 +18,7 @@ class LargeResultTest {
   LargeResultTest() {
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
       long partitionNanos = ofMillis(5L * nodeId).toNanos();
-      cluster.backends[nodeId].partitionNanos = _ -> partitionNanos;
+      cluster.backends[nodeId].stepNanos = _ -> partitionNanos;
       cluster.backends[nodeId].resultByteCount = 1 << 20;
     }
   }
@@ -40,7 +40,7 @@ class LargeResultTest {
   @Test
   void partitionsThatOutlastTheDeadlineDoNotHoldBackTheOthers() {
     for (int nodeId : cluster.getReplicas(7)) {
-      cluster.backends[nodeId].partitionNanos = _ -> ofSeconds(10).toNanos();
+      cluster.backends[nodeId].stepNanos = _ -> ofSeconds(10).toNanos();
     }
     assertThat(cluster.runQuery().getIncludedCount()).isBetween(60, PARTITION_COUNT - 1);
   }

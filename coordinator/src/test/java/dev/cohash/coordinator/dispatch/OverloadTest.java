@@ -31,13 +31,11 @@ class OverloadTest {
         / PARTITION_COUNT;
   }
 
-  private static long countUnplannedAnswers(List<SimulatedQuery> queries) {
-    return queries.stream()
-        .filter(
-            query ->
-                query.getIncludedCount() + query.getMissing(MissingReason.SAMPLED).cardinality()
-                    < PARTITION_COUNT)
-        .count();
+  /** Every query has 1% of the partitions, and lacks none because of that partition's data. */
+  private static void assertUnbiasedAnswers(List<SimulatedQuery> queries) {
+    assertThat(queries)
+        .allMatch(query -> query.getIncludedCount() >= PARTITION_COUNT / 100)
+        .allMatch(query -> query.getMissing(MissingReason.CUT_OFF).isEmpty());
   }
 
   @ParameterizedTest(name = "capacity {0}/s, {1}/s for {2} s from {3} users")
@@ -48,14 +46,14 @@ class OverloadTest {
     "10, 100, 8, 300",
     "2, 20, 30, 20"
   })
-  void overloadShrinksPlannedSamples(int capacity, int rate, int seconds, int userCount) {
+  void overloadShrinksSamples(int capacity, int rate, int seconds, int userCount) {
     setCapacity(capacity);
     List<SimulatedQuery> queries =
         cluster.scheduleQueries(
             rate, ofSeconds(seconds), index -> "user" + index % userCount, PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(seconds + 3));
     double share = getIncludedShare(queries);
-    assertThat(countUnplannedAnswers(queries)).isZero();
+    assertUnbiasedAnswers(queries);
     assertThat(share).isGreaterThan(0.8 * capacity / rate);
     assertThat(cluster.getExecutionCount())
         .isLessThanOrEqualTo((int) (1.05 * share * PARTITION_COUNT * queries.size()));
@@ -65,13 +63,12 @@ class OverloadTest {
   @Test
   void smallSampleOfCheapPartitionsUsesFewNodesAndCoversAllEvenly() {
     int[] selectionCounts = new int[PARTITION_COUNT];
-    for (int sampleIndex = 0; sampleIndex < 8_000; sampleIndex++) {
+    for (int sampleIndex = 0; sampleIndex < 4_000; sampleIndex++) {
       int[] indexes =
-          PlannedSample.drawByNode(
-                  cluster.state.placement(), 20, 6e6, cluster.simulation.getRandom())
+          PlannedSample.drawByNode(cluster.state.placement(), 40, cluster.simulation.getRandom())
               .getPartitions()
               .toIndexes();
-      assertThat(Arrays.stream(indexes).map(index -> index % NODE_COUNT).distinct()).hasSize(2);
+      assertThat(Arrays.stream(indexes).map(index -> index % NODE_COUNT).distinct()).hasSize(4);
       Arrays.stream(indexes).forEach(index -> selectionCounts[index]++);
     }
     assertThat(Arrays.stream(selectionCounts)).allMatch(count -> count > 130 && count < 270);
@@ -111,7 +108,7 @@ class OverloadTest {
   void oneSlowNodeDoesNotShrinkSamples() {
     setCapacity(40);
     cluster.backends[5].partitionRowCount = 1_000;
-    cluster.backends[5].partitionNanos = _ -> Duration.ofMillis(25).toNanos();
+    cluster.backends[5].stepNanos = _ -> Duration.ofMillis(25).toNanos();
     List<SimulatedQuery> queries =
         cluster.scheduleQueries(4, ofSeconds(60), _ -> "analyst", PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(63));
@@ -162,7 +159,7 @@ class OverloadTest {
             .average()
             .orElseThrow();
     assertThat(meanLatencyNanos).isLessThan(450e6);
-    assertThat(countUnplannedAnswers(heavy)).isLessThanOrEqualTo(15);
+    assertUnbiasedAnswers(heavy);
   }
 
   @Test

@@ -40,7 +40,7 @@ class PeakSimulationTest {
   void meetsTheTargetsForHedging() {
     cluster.configureBackends(
         backend ->
-            backend.partitionNanos =
+            backend.stepNanos =
                 _ -> (long) (PARTITION_MICROS * 1_000 * Math.exp(0.3 * random.nextGaussian())));
     cluster.warmUp();
     for (int second = 0; second < SECONDS; second += 5) {

@@ -2,9 +2,12 @@ package dev.cohash.coordinator.dispatch;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.node.query.QueryBackend;
+import dev.cohash.node.scheduler.Step;
+import dev.cohash.node.scheduler.Worker;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.query.Task;
 import java.time.Duration;
@@ -12,27 +15,37 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node whose result has one row per partition, holding its content id. Merging concatenates, so a
- * partition that is counted twice, or at another version, is visible in the answer.
+ * A node whose result has one row per step, holding its content id and bucket index. Merging
+ * concatenates, so a step that is counted twice, or at another version, is visible in the answer.
  */
 final class SimulatedBackend implements QueryBackend {
-  static final int WORKER_COUNT = 2;
-  private static final List<DataType> TYPES = List.of(DataType.BIGINT);
-  private static final long SLICE_NANOS = Duration.ofMillis(20).toNanos();
+  static final int DEFAULT_CORE_COUNT = 2;
+  private static final List<DataType> TYPES = List.of(DataType.BIGINT, DataType.BIGINT);
+  private static final long CHECKPOINT_NANOS = Duration.ofMillis(10).toNanos();
 
   final Set<Integer> absentPartitions = new HashSet<>();
   final Set<Integer> corruptPartitions = new HashSet<>();
   final Set<Integer> hangingPartitions = new HashSet<>();
   final Set<Integer> failingPartitions = new HashSet<>();
-  ToLongFunction<Task> partitionNanos = _ -> 20_000;
+
+  /** Steps that never finish, although they pass checkpoints. */
+  final Set<Step> runawaySteps = new HashSet<>();
+
+  /** The cost of a whole partition, or of one bucket if {@link #isBucketed}. */
+  ToLongFunction<Task> stepNanos = _ -> 20_000;
+
   ToLongFunction<Task> mergeNanos = _ -> 1_000_000;
   long partitionRowCount = 1_000;
+  boolean isBucketed;
 
   /** Results are padded to this size, as if every partition had the same large set of groups. */
   int resultByteCount;
@@ -40,19 +53,33 @@ final class SimulatedBackend implements QueryBackend {
   /** The time at which this node applies the version that queries read. */
   long applyTimeNanos;
 
-  int executionCount;
-  int runningCount;
-  private final EventLoop eventLoop;
+  int executedStepCount;
 
-  SimulatedBackend(EventLoop eventLoop) {
+  /** The executions that have started and not ended, whether or not they have a core. */
+  int runningCount;
+
+  private final EventLoop eventLoop;
+  private final int coreCount;
+  private final MemoryPool pool = new MemoryPool(1L << 32);
+
+  private record SimulatedReplica(long contentId, long rowCount, boolean isBucketed)
+      implements Replica {
+    @Override
+    public long getRowCount() {
+      return rowCount;
+    }
+  }
+
+  SimulatedBackend(EventLoop eventLoop, int coreCount) {
     this.eventLoop = eventLoop;
+    this.coreCount = coreCount;
   }
 
   @Override
-  public OptionalLong findRowCount(int partitionIndex, long contentId) {
+  public Optional<Replica> findReplica(int partitionIndex, long contentId) {
     return absentPartitions.contains(partitionIndex) || eventLoop.getTimeNanos() < applyTimeNanos
-        ? OptionalLong.empty()
-        : OptionalLong.of(partitionRowCount);
+        ? Optional.empty()
+        : Optional.of(new SimulatedReplica(contentId, partitionRowCount, isBucketed));
   }
 
   @Override
@@ -64,12 +91,18 @@ final class SimulatedBackend implements QueryBackend {
   }
 
   @Override
-  public Execution openExecution(Task task) {
-    return new SimulatedExecution(task);
+  public PreparedTask prepareTask(Task task, Replica replicated, MemoryPool.Reservation memory) {
+    return (worker, replicas) -> {
+      SimulatedExecution execution = new SimulatedExecution(task, worker, replicas);
+      runningCount++;
+      eventLoop.execute(() -> execution.startStep(worker.startUnit()));
+      return execution.result.whenComplete((_, _) -> runningCount--);
+    };
   }
 
   @Override
-  public CompletableFuture<byte[]> mergeResults(Task task, List<byte[]> results) {
+  public CompletableFuture<byte[]> mergeResults(
+      Task task, List<byte[]> results, BooleanSupplier cancellation) {
     CompletableFuture<byte[]> future = new CompletableFuture<>();
     Batch merged = Batch.concatenateBatches(TYPES, results.stream().map(Batch::fromBytes).toList());
     eventLoop.scheduleTask(
@@ -79,8 +112,13 @@ final class SimulatedBackend implements QueryBackend {
   }
 
   @Override
-  public int getWorkerCount() {
-    return WORKER_COUNT;
+  public int getCoreCount() {
+    return coreCount;
+  }
+
+  @Override
+  public MemoryPool getMemoryPool() {
+    return pool;
   }
 
   private byte[] encodeResult(Batch rows) {
@@ -88,74 +126,75 @@ final class SimulatedBackend implements QueryBackend {
     return Arrays.copyOf(bytes, Math.max(bytes.length, resultByteCount));
   }
 
-  private final class SimulatedExecution implements Execution {
+  /** Calls its worker as the engine does. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private final class SimulatedExecution {
+    final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private final Task task;
-    private boolean isCanceled;
-    private boolean isActive;
+    private final Worker worker;
+    private final Map<Integer, Replica> replicas;
+    private final List<List<Long>> rows = new ArrayList<>();
 
-    SimulatedExecution(Task task) {
+    SimulatedExecution(Task task, Worker worker, Map<Integer, Replica> replicas) {
       this.task = task;
+      this.worker = worker;
+      this.replicas = replicas;
     }
 
-    @Override
-    public CompletableFuture<ChunkResult> executePartitions(
-        int[] allIndexes, long[] allContentIds, Duration timeSlice) {
-      long nanos = partitionNanos.applyAsLong(task);
-      int partitionCount =
-          Math.clamp(
-              Math.ceilDiv(timeSlice.toNanos(), Math.max(1, nanos)), 1, allContentIds.length);
-      int[] partitionIndexes = Arrays.stream(allIndexes).limit(partitionCount).toArray();
-      long[] contentIds = Arrays.copyOf(allContentIds, partitionCount);
-      executionCount += partitionCount;
-      runningCount++;
-      CompletableFuture<Void> work = new CompletableFuture<>();
-      boolean hangs = containsAny(hangingPartitions, partitionIndexes);
-      runSlice(nanos * partitionCount, hangs, work);
-      return work.thenApply(
-          _ -> {
-            runningCount--;
-            if (isCanceled) {
-              throw new SqlException(SqlState.QUERY_CANCELED, "canceled");
-            } else if (containsAny(corruptPartitions, partitionIndexes)) {
-              throw new SqlException(SqlState.DATA_CORRUPTED, "checksum mismatch");
-            } else if (containsAny(failingPartitions, partitionIndexes)) {
-              throw new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
-            }
-            List<List<Long>> rows = new ArrayList<>();
-            Arrays.stream(contentIds).forEach(contentId -> rows.add(List.of(contentId)));
-            return new ChunkResult(
-                encodeResult(Batch.fromRows(TYPES, rows)), partitionCount, nanos * partitionCount);
-          });
-    }
-
-    /** Shares the node's cores equally among its running executions. */
-    private void runSlice(long remainingNanos, boolean hangs, CompletableFuture<Void> work) {
-      if (isCanceled || (remainingNanos == 0 && !hangs)) {
-        work.complete(null);
-        return;
+    void startStep(@Nullable Step step) {
+      if (step == null) {
+        result.complete(encodeResult(Batch.fromRows(TYPES, rows)));
+      } else {
+        executedStepCount++;
+        runStep(step, runawaySteps.contains(step) ? Long.MAX_VALUE : stepNanos.applyAsLong(task));
       }
-      isActive |= !hangs;
-      long sliceNanos = hangs ? 0 : Math.min(SLICE_NANOS, remainingNanos);
-      long elapsedNanos = sliceNanos * Math.max(runningCount, WORKER_COUNT) / WORKER_COUNT;
-      eventLoop.scheduleTask(
-          Duration.ofNanos(hangs ? SLICE_NANOS : elapsedNanos),
-          () -> runSlice(remainingNanos - sliceNanos, hangs, work));
     }
 
-    private static boolean containsAny(Set<Integer> partitions, int[] partitionIndexes) {
-      return Arrays.stream(partitionIndexes).anyMatch(partitions::contains);
+    private void runStep(Step step, long remainingNanos) {
+      if (worker.isCanceled()) {
+        result.completeExceptionally(new SqlException(SqlState.QUERY_CANCELED, "canceled"));
+      } else if (hangingPartitions.contains(step.partitionIndex())) {
+        runAfter(CHECKPOINT_NANOS, () -> runStep(step, remainingNanos));
+      } else if (remainingNanos > CHECKPOINT_NANOS) {
+        runAfter(
+            CHECKPOINT_NANOS,
+            () ->
+                runWhenDone(
+                    worker.passCheckpoint(),
+                    () -> runStep(step, remainingNanos - CHECKPOINT_NANOS)));
+      } else {
+        runAfter(remainingNanos, () -> finishStep(step));
+      }
     }
 
-    @Override
-    public boolean pollActivity() {
-      boolean wasActive = isActive;
-      isActive = false;
-      return wasActive;
+    private void finishStep(Step step) {
+      if (corruptPartitions.contains(step.partitionIndex())) {
+        result.completeExceptionally(new SqlException(SqlState.DATA_CORRUPTED, "bad checksum"));
+      } else if (failingPartitions.contains(step.partitionIndex())) {
+        result.completeExceptionally(
+            new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero"));
+      } else {
+        SimulatedReplica replica = (SimulatedReplica) replicas.get(step.partitionIndex());
+        rows.add(List.of(replica.contentId(), (long) step.bucketIndex()));
+        runWhenDone(
+            worker.finishStep(),
+            () -> {
+              Step next = worker.continueUnit();
+              startStep(next != null ? next : worker.startUnit());
+            });
+      }
     }
 
-    @Override
-    public void cancelExecution() {
-      isCanceled = true;
+    private void runAfter(long delayNanos, Runnable action) {
+      eventLoop.scheduleTask(Duration.ofNanos(delayNanos), action);
+    }
+
+    private void runWhenDone(CompletableFuture<Void> future, Runnable action) {
+      if (future.isDone()) {
+        action.run();
+      } else {
+        future.thenRun(() -> eventLoop.execute(action));
+      }
     }
   }
 }

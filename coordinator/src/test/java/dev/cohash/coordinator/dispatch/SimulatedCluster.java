@@ -8,6 +8,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.ClusterState;
@@ -57,12 +58,18 @@ final class SimulatedCluster {
   final SimulatedBackend[] backends;
   final int partitionCount;
   Duration timeout = TIMEOUT;
+  private final int coreCount;
   private final SimulatedTransport injector;
   private final List<SimulatedQuery> activeQueries = new ArrayList<>();
   private final List<Runnable> pendingChecks = new ArrayList<>();
   private Consumer<SimulatedBackend> backendSettings = _ -> {};
 
   SimulatedCluster(long seed, int nodeCount, int partitionCount) {
+    this(seed, nodeCount, partitionCount, SimulatedBackend.DEFAULT_CORE_COUNT);
+  }
+
+  SimulatedCluster(long seed, int nodeCount, int partitionCount, int coreCount) {
+    this.coreCount = coreCount;
     this.partitionCount = partitionCount;
     simulation = new Simulation(seed);
     state = createState(nodeCount, partitionCount);
@@ -106,29 +113,23 @@ final class SimulatedCluster {
   /** Starts or restarts a node. */
   void startNode(int nodeId) {
     nodes[nodeId] = simulation.startProcess(state.getNode(nodeId).getAddress());
-    backends[nodeId] = new SimulatedBackend(nodes[nodeId]);
+    backends[nodeId] = new SimulatedBackend(nodes[nodeId], coreCount);
     backendSettings.accept(backends[nodeId]);
     new QueryService(nodes[nodeId], backends[nodeId], simulation.getRandom(), true);
   }
 
   void configureBackends(Consumer<SimulatedBackend> settings) {
-    backendSettings = settings;
+    backendSettings = backendSettings.andThen(settings);
     List.of(backends).forEach(settings);
   }
 
   /** Sets the cost of a partition so that all workers together finish {@code queriesPerSecond}. */
   void setCapacity(double queriesPerSecond, long partitionRowCount) {
-    long nanos =
-        (long)
-            (1e9
-                * nodes.length
-                * SimulatedBackend.WORKER_COUNT
-                / partitionCount
-                / queriesPerSecond);
+    long nanos = (long) (1e9 * nodes.length * coreCount / partitionCount / queriesPerSecond);
     configureBackends(
         backend -> {
           backend.partitionRowCount = partitionRowCount;
-          backend.partitionNanos = task -> task.fragment().length > 1_000 ? 20 * nanos : nanos;
+          backend.stepNanos = task -> task.fragment().length > 1_000 ? 20 * nanos : nanos;
         });
   }
 
@@ -136,7 +137,7 @@ final class SimulatedCluster {
   SimulatedCluster warmUp() {
     IntStream.range(0, 12).forEach(_ -> runQuery());
     simulation.runFor(Duration.ofSeconds(4));
-    List.of(backends).forEach(backend -> backend.executionCount = 0);
+    List.of(backends).forEach(backend -> backend.executedStepCount = 0);
     return this;
   }
 
@@ -145,7 +146,7 @@ final class SimulatedCluster {
   }
 
   int getExecutionCount() {
-    return List.of(backends).stream().mapToInt(backend -> backend.executionCount).sum();
+    return List.of(backends).stream().mapToInt(backend -> backend.executedStepCount).sum();
   }
 
   int getRunningCount() {
@@ -164,12 +165,17 @@ final class SimulatedCluster {
   }
 
   /** Starts a round, whose promises are checked after every event from now on. */
-  @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"})
   SimulatedQuery submitRound(DispatchedQuery runner, Fragment fragment, Duration timeout) {
-    long startNanos = simulation.getTimeNanos();
-    long deadlineNanos = startNanos + timeout.toNanos();
+    long deadlineNanos = simulation.getTimeNanos() + timeout.toNanos();
+    return submitRound(runner, fragment, deadlineNanos, deadlineNanos);
+  }
+
+  @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"})
+  private SimulatedQuery submitRound(
+      DispatchedQuery runner, Fragment fragment, long endNanos, long deadlineNanos) {
     SimulatedQuery query =
-        new SimulatedQuery(runner.runFragment(fragment, deadlineNanos), startNanos, deadlineNanos);
+        new SimulatedQuery(
+            runner.runFragment(fragment, endNanos), simulation.getTimeNanos(), deadlineNanos);
     activeQueries.add(query);
     query.future.whenComplete(
         (result, _) -> {
@@ -188,10 +194,29 @@ final class SimulatedCluster {
         dispatcher.openQuery(state, user, samplePercent, deadlineNanos), fragment);
   }
 
+  /** Submits a query whose round has the share of {@code deadline} that production gives it. */
+  SimulatedQuery submitBudgetedQuery(
+      String user, double samplePercent, Fragment fragment, Duration deadline) {
+    long nowNanos = simulation.getTimeNanos();
+    QueryBudget budget = new QueryBudget(nowNanos, nowNanos + deadline.toNanos());
+    return submitOnlyRound(
+        dispatcher.openQuery(state, user, samplePercent, budget.deadlineNanos()),
+        fragment,
+        budget.getRoundEndNanos(nowNanos, 0),
+        budget.getExtendedEndNanos());
+  }
+
   /** Closes {@code runner} when the round ends. */
-  @SuppressWarnings("FutureReturnValueIgnored")
   SimulatedQuery submitOnlyRound(DispatchedQuery runner, Fragment fragment) {
-    SimulatedQuery query = submitRound(runner, fragment, timeout);
+    long deadlineNanos = simulation.getTimeNanos() + timeout.toNanos();
+    return submitOnlyRound(runner, fragment, deadlineNanos, deadlineNanos);
+  }
+
+  /** The round should end at {@code endNanos}, and must end by {@code deadlineNanos}. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private SimulatedQuery submitOnlyRound(
+      DispatchedQuery runner, Fragment fragment, long endNanos, long deadlineNanos) {
+    SimulatedQuery query = submitRound(runner, fragment, endNanos, deadlineNanos);
     query.future.whenComplete((_, _) -> runner.close());
     return query;
   }

@@ -2,10 +2,14 @@ package dev.cohash.coordinator.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.node.scheduler.Step;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -38,24 +42,41 @@ final class SimulatedQuery {
     return getResult().missingPartitions().getOrDefault(reason, new BitSet());
   }
 
-  /** P1: the rows count exactly the included partitions, and all others have one reason. */
+  /** Returns the share of all buckets that were counted. */
+  double getIncludedShare(int partitionCount) {
+    return future.isCompletedExceptionally()
+        ? 0
+        : getResult().units().stream().mapToInt(SamplingUnit::bucketCount).sum()
+            / (double) (partitionCount * Buckets.COUNT);
+  }
+
+  /**
+   * P1: the rows count no bucket twice, and as many of each partition as the units state. Every
+   * incomplete partition has one reason.
+   */
   void checkExactlyOnce(int partitionCount) {
     BitSet seen = new BitSet();
-    int seenCount = 0;
+    int[] seenCounts = new int[partitionCount];
     for (Batch batch : getResult().partialResults()) {
       for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
         long contentId = (Long) batch.getValue(rowIndex, 0);
-        seen.set((int) (contentId - SimulatedCluster.FIRST_CONTENT_ID));
-        seenCount++;
+        int partitionIndex = Math.toIntExact(contentId - SimulatedCluster.FIRST_CONTENT_ID);
+        int bucketIndex = Math.toIntExact((Long) batch.getValue(rowIndex, 1));
+        int start = partitionIndex * Buckets.COUNT + Math.max(0, bucketIndex);
+        int bucketCount = bucketIndex == Step.WHOLE_PARTITION ? Buckets.COUNT : 1;
+        seen.set(start, start + bucketCount);
+        seenCounts[partitionIndex] += bucketCount;
       }
     }
-    assertThat(seen).as("partitions in the rows").isEqualTo(getResult().includedPartitions());
-    assertThat(seenCount).as("row count").isEqualTo(seen.cardinality());
+    assertThat(Arrays.stream(seenCounts).sum()).as("counted buckets").isEqualTo(seen.cardinality());
+    assertThat(getResult().getBucketCounts(partitionCount)).as("units").isEqualTo(seenCounts);
+    BitSet classified = getResult().getCompletePartitions();
+    int classificationCount = classified.cardinality();
     for (BitSet missing : getResult().missingPartitions().values()) {
-      seen.or(missing);
-      seenCount += missing.cardinality();
+      classified.or(missing);
+      classificationCount += missing.cardinality();
     }
-    assertThat(seen.cardinality()).as("classified partitions").isEqualTo(partitionCount);
-    assertThat(seenCount).as("classifications").isEqualTo(partitionCount);
+    assertThat(classified.cardinality()).as("classified partitions").isEqualTo(partitionCount);
+    assertThat(classificationCount).as("classifications").isEqualTo(partitionCount);
   }
 }

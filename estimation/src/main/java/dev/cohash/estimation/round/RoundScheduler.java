@@ -15,6 +15,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
@@ -36,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +47,6 @@ import org.jspecify.annotations.Nullable;
 public final class RoundScheduler {
   private static final int MIN_INCLUDED_PERCENT = 1;
 
-  /** The share of the time that is kept for merging, estimating and replying. */
-  private static final double RESERVED_SHARE = 0.25;
-
-  private static final long MAX_RESERVED_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  /** The share of the reserve for which a list of candidate groups is awaited. */
-  private static final double CANDIDATE_SHARE = 0.25;
-
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   private record SiteResult(Source relation, boolean isExact) {}
@@ -62,8 +54,7 @@ public final class RoundScheduler {
   private final QueryScope scope;
   private final FragmentRunner runner;
   private final ExecutionContext execution;
-  private final long reservedNanos;
-  private final long lastRoundDeadlineNanos;
+  private final QueryBudget budget;
   private final List<RoundResult> rounds = new CopyOnWriteArrayList<>();
 
   /**
@@ -74,10 +65,7 @@ public final class RoundScheduler {
     this.scope = scope;
     this.runner = new DeduplicatingRunner(runner);
     this.execution = execution;
-    reservedNanos =
-        Math.clamp(
-            (long) ((deadlineNanos - System.nanoTime()) * RESERVED_SHARE), 0, MAX_RESERVED_NANOS);
-    lastRoundDeadlineNanos = deadlineNanos - reservedNanos;
+    budget = QueryBudget.fromDeadline(deadlineNanos);
   }
 
   /** Runs every round, and returns the final plan. */
@@ -130,7 +118,7 @@ public final class RoundScheduler {
     }
 
     long startNanos = System.nanoTime();
-    long deadlineNanos = startNanos + (lastRoundDeadlineNanos - startNanos) / (laterRoundCount + 1);
+    long deadlineNanos = budget.getRoundEndNanos(startNanos, laterRoundCount);
     FragmentResult result = awaitResult(runner.runFragment(task.getFragment(), deadlineNanos));
     checkIncludedPartitions(site, result);
     Batch rows = Engine.mergeResults(task.getFragment(), result.partialResults(), execution);
@@ -207,7 +195,7 @@ public final class RoundScheduler {
       if (!Plans.containsMatch(plan, PlanNode.Scan.class::isInstance)) {
         return Optional.of(Engine.executePlan(plan, List.of(), execution));
       }
-      long deadlineNanos = System.nanoTime() + (long) (reservedNanos * CANDIDATE_SHARE);
+      long deadlineNanos = budget.getGraceEndNanos(System.nanoTime());
       return awaitResult(
               runner.runFragment(scope.createFragment(plan, null, List.of()), deadlineNanos))
           .partialResults()

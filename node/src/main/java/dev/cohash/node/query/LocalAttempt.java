@@ -3,7 +3,7 @@ package dev.cohash.node.query;
 import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.node.query.Chunk.State;
+import dev.cohash.node.query.QueryBackend.Replica;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.query.Assignment;
@@ -18,7 +18,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the partitions of one attempt on this node, reusing the chunks of earlier attempts. */
@@ -29,7 +30,7 @@ final class LocalAttempt implements ResultSource {
   /** After a commit all replicas are briefly behind, so hedging sooner than this gains nothing. */
   private static final long VERSION_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
-  private final TaskScheduler scheduler;
+  private final TaskRegistry tasks;
   private final QueryBackend backend;
   private final EventLoop eventLoop;
   private final LocalTask localTask;
@@ -50,24 +51,23 @@ final class LocalAttempt implements ResultSource {
 
   private boolean hasAwaitedVersion;
   private int executionCount;
-  private long droppedCpuNanos;
   private @Nullable RemoteError error;
 
   LocalAttempt(
-      TaskScheduler scheduler,
+      TaskRegistry tasks,
       QueryBackend backend,
       EventLoop eventLoop,
       PartitionSet partitions,
       Assignment assignment,
       Runnable listener) {
-    this.scheduler = scheduler;
+    this.tasks = tasks;
     this.backend = backend;
     this.eventLoop = eventLoop;
     this.listener = listener;
     partitionIndexes = partitions.toIndexes();
     contentIds = assignment.contentIds();
     startNanos = eventLoop.getTimeNanos();
-    localTask = scheduler.openTask(assignment);
+    localTask = tasks.openTask(assignment);
     localTask.addAttempt();
   }
 
@@ -88,16 +88,19 @@ final class LocalAttempt implements ResultSource {
   public void setRequired(PartitionSet partitions) {
     required = partitions;
     updateChunks();
-    // A poll after the deadline resumes the chunks that the deadline held back.
-    scheduler.submitTask(localTask);
+  }
+
+  @Override
+  public void limitDeadline(long timeNanos) {
+    localTask.limitDeadline(timeNanos);
   }
 
   @Override
   public List<PartialResult> getResults() {
     List<PartialResult> results = new ArrayList<>();
     for (Chunk chunk : chunks) {
-      if (chunk.rows != null) {
-        results.add(new PartialResult(chunk.partitions, chunk.rows));
+      if (chunk.result != null) {
+        results.add(chunk.result);
       }
     }
     return results;
@@ -105,7 +108,7 @@ final class LocalAttempt implements ResultSource {
 
   @Override
   public boolean isReportDue() {
-    PartitionSet finished = getPartitions(State.FINISHED);
+    PartitionSet finished = getPartitions(chunk -> chunk.result != null);
     PartitionSet remaining = required.minus(finished).minus(unavailable);
     // Finished results do not wait for a blocked partition, which is being hedged.
     return remaining.isEmpty() || (!finished.isEmpty() && delayed.containsAll(remaining));
@@ -113,21 +116,22 @@ final class LocalAttempt implements ResultSource {
 
   @Override
   public Progress getProgress() {
-    PartitionSet running = getPartitions(State.RUNNING);
+    PartitionSet running = getPartitions(Chunk::isRunning);
     PartitionSet stalled = localTask.isStalled() ? delayed.plus(running) : delayed;
     if (eventLoop.getTimeNanos() - startNanos > VERSION_WAIT_NANOS) {
       stalled = stalled.plus(awaitingVersion);
     }
     // A blocked partition counts as requested, although a cancellation may precede its execution.
-    int requestedCount = executionCount + delayed.plus(awaitingVersion).getCount();
-    long cpuNanos = droppedCpuNanos + chunks.stream().mapToLong(chunk -> chunk.cpuNanos).sum();
+    int requestedCount =
+        executionCount + delayed.plus(awaitingVersion).intersectWith(required).getCount();
     return new Progress(
         running,
-        getPartitions(State.FINISHED),
+        getPartitions(Chunk::isPartlyRead),
+        getPartitions(Chunk::isExecuted),
         stalled.intersectWith(required),
         unavailable,
         List.of(),
-        new Usage(requestedCount, 0, cpuNanos));
+        new Usage(requestedCount, 0));
   }
 
   @Override
@@ -147,43 +151,43 @@ final class LocalAttempt implements ResultSource {
     listener.run();
   }
 
-  private PartitionSet getPartitions(State state) {
+  private PartitionSet getPartitions(Predicate<Chunk> isSelected) {
     return PartitionSet.collectUnion(
-        chunks, chunk -> chunk.state == state ? chunk.partitions : PartitionSet.EMPTY);
+        chunks, chunk -> isSelected.test(chunk) ? chunk.partitions : PartitionSet.EMPTY);
   }
 
   /** Makes {@code chunks} a disjoint cover of the required partitions that are ready to run. */
   private void updateChunks() {
-    boolean hasDroppedChunk = false;
     for (Chunk chunk : List.copyOf(chunks)) {
       if (chunk.error != null) {
         recordFailure(chunk.partitions, chunk.error);
       }
       if (chunk.error != null || !required.containsAll(chunk.partitions)) {
         chunks.remove(chunk);
-        droppedCpuNanos += chunk.cpuNanos;
         chunk.subscribers.remove(chunkSubscriber);
-        hasDroppedChunk = true;
       }
-    }
-    if (hasDroppedChunk) {
-      localTask.stopUnneededWork();
     }
     PartitionSet uncovered =
         required
             .minus(PartitionSet.collectUnion(chunks, chunk -> chunk.partitions))
             .minus(delayed.plus(awaitingVersion).plus(unavailable));
-    if (uncovered.isEmpty() || error != null) {
-      return;
+    if (!uncovered.isEmpty() && error == null) {
+      coverPartitions(uncovered);
     }
+    localTask.scheduleChunks();
+  }
+
+  private void coverPartitions(PartitionSet partitions) {
+    PartitionSet uncovered = partitions;
     for (Chunk chunk : localTask.getChunks()) {
       if (uncovered.containsAll(chunk.partitions)) {
         subscribeToChunk(chunk);
         uncovered = uncovered.minus(chunk.partitions);
       }
     }
-    createChunks(uncovered);
-    scheduler.submitTask(localTask);
+    if (!uncovered.isEmpty()) {
+      createChunks(uncovered);
+    }
   }
 
   private void recordFailure(PartitionSet partitions, RemoteError failure) {
@@ -198,8 +202,11 @@ final class LocalAttempt implements ResultSource {
 
   private void createChunks(PartitionSet partitions) {
     Task task = localTask.getTask();
-    OptionalLong replicatedRowCount =
-        backend.findRowCount(PartitionEntry.REPLICATED_PARTITION_INDEX, task.replicatedContentId());
+    Optional<Replica> replicated =
+        tasks.findReplica(
+            task, PartitionEntry.REPLICATED_PARTITION_INDEX, task.replicatedContentId());
+    replicated.ifPresent(
+        replica -> localTask.retainReplica(PartitionEntry.REPLICATED_PARTITION_INDEX, replica));
     BitSet absent = new BitSet();
     List<Integer> members = new ArrayList<>();
     long chunkRowCount = 0;
@@ -208,15 +215,17 @@ final class LocalAttempt implements ResultSource {
     int offset = Math.floorMod(task.id(), Math.max(1, indexes.length));
     for (int position = 0; position < indexes.length; position++) {
       int partitionIndex = indexes[(position + offset) % indexes.length];
-      OptionalLong rowCount =
-          task.isReplicatedOnly() || replicatedRowCount.isEmpty()
-              ? replicatedRowCount
-              : backend.findRowCount(partitionIndex, getContentId(partitionIndex));
-      if (rowCount.isEmpty()) {
+      Optional<Replica> replica =
+          task.isReplicatedOnly() || replicated.isEmpty()
+              ? replicated
+              : tasks.findReplica(task, partitionIndex, getContentId(partitionIndex));
+      if (replica.isEmpty()) {
         absent.set(partitionIndex);
         continue;
       }
-      long weight = isolated.contains(partitionIndex) ? CHUNK_ROW_COUNT + 1 : rowCount.getAsLong();
+      localTask.retainReplica(partitionIndex, replica.get());
+      boolean isAlone = isolated.contains(partitionIndex) || replica.get().isBucketed();
+      long weight = isAlone ? CHUNK_ROW_COUNT + 1 : replica.get().getRowCount();
       if (chunkRowCount + weight > CHUNK_ROW_COUNT) {
         addChunk(members);
         members.clear();
@@ -231,12 +240,8 @@ final class LocalAttempt implements ResultSource {
 
   private void addChunk(List<Integer> members) {
     if (!members.isEmpty()) {
-      Chunk chunk =
-          new Chunk(
-              Ints.toArray(members), members.stream().mapToLong(this::getContentId).toArray());
       executionCount += members.size();
-      localTask.addChunk(chunk);
-      subscribeToChunk(chunk);
+      subscribeToChunk(localTask.addChunk(Ints.toArray(members)));
     }
   }
 

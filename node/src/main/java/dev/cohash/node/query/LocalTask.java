@@ -1,59 +1,67 @@
 package dev.cohash.node.query;
 
+import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.error.SqlState;
-import dev.cohash.node.query.Chunk.State;
-import dev.cohash.node.query.QueryBackend.ChunkResult;
-import dev.cohash.node.query.QueryBackend.Execution;
+import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.query.RoundBudget;
+import dev.cohash.node.query.QueryBackend.PreparedTask;
+import dev.cohash.node.query.QueryBackend.Replica;
+import dev.cohash.node.scheduler.CoreScheduler;
+import dev.cohash.node.scheduler.Job;
+import dev.cohash.node.scheduler.StepQueue;
+import dev.cohash.node.scheduler.Worker;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.query.Assignment;
+import dev.cohash.rpc.query.PartialResult;
+import dev.cohash.rpc.query.PartitionSet;
+import dev.cohash.rpc.query.ResultMemory;
 import dev.cohash.rpc.query.Task;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The chunks of one task on this node, which all attempts on the task share. */
+/** The chunks of one task on this node, which all attempts share. Confined to the event loop. */
 final class LocalTask {
-  /** The time without processing a row after which a running chunk counts as stalled. */
-  private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
-
   /** Results are kept this long for an aggregator that takes over. */
   private static final long RESULT_RETENTION_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private static final long MAX_RESULT_BYTES = Runtime.getRuntime().maxMemory() / 4;
-
-  /** A chunk yields its worker after this time, with the partitions that it has finished. */
-  private static final long TIME_SLICE_NANOS = Duration.ofMillis(250).toNanos();
-
-  /** The most time that is kept before the deadline for results to reach the coordinator. */
-  private static final long MAX_DELIVERY_NANOS = Duration.ofMillis(300).toNanos();
+  /** The lookups and buffers of the executions, and the memory that they are charged to. */
+  private record Preparation(PreparedTask prepared, MemoryPool.Reservation memory) {}
 
   private final Task task;
   private final QueryBackend backend;
+  private final CoreScheduler scheduler;
   private final EventLoop eventLoop;
-  private final long startNanos;
-  private final long deadlineNanos;
-  private final long executionDeadlineNanos;
+  private final Job job;
+  private final ResultMemory resultMemory;
   private final List<Chunk> chunks = new ArrayList<>();
-  private @Nullable Execution execution;
+  private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+  private @Nullable Preparation preparation;
   private int attemptCount;
-  private int runningCount;
-  private long busyNanos;
-  private long activityTimeNanos;
+  private long idleStartNanos;
 
-  /** The least time per partition of a finished chunk; 0 before the first. */
-  private long minPartitionNanos;
-
-  LocalTask(Task task, long timeoutNanos, QueryBackend backend, EventLoop eventLoop) {
-    this.task = task;
+  LocalTask(
+      Assignment assignment, QueryBackend backend, CoreScheduler scheduler, EventLoop eventLoop) {
     this.backend = backend;
+    this.scheduler = scheduler;
     this.eventLoop = eventLoop;
-    startNanos = eventLoop.getTimeNanos();
-    activityTimeNanos = startNanos;
-    deadlineNanos = startNanos + timeoutNanos;
-    executionDeadlineNanos = deadlineNanos - Math.min(timeoutNanos / 16, MAX_DELIVERY_NANOS);
+    task = assignment.task();
+    long nowNanos = eventLoop.getTimeNanos();
+    job =
+        scheduler.createJob(
+            task.policy(), new RoundBudget(nowNanos, nowNanos + assignment.timeoutNanos()));
+    resultMemory = new ResultMemory(backend.getMemoryPool());
   }
 
   Task getTask() {
@@ -64,13 +72,24 @@ final class LocalTask {
     attemptCount++;
   }
 
-  /**
-   * Releases the lookups with the last attempt: rebuilding them for a hedge is cheaper than the GC.
-   */
+  /** Delivered results are kept only while memory is plentiful. */
   void removeAttempt() {
     if (--attemptCount == 0) {
-      execution = null;
+      idleStartNanos = eventLoop.getTimeNanos();
+      MemoryPool pool = backend.getMemoryPool();
+      if (pool.getAvailableBytes() < pool.getCapacityBytes() / 4 * 3) {
+        dropResults();
+      }
     }
+  }
+
+  /** Keeps {@code replica} readable for as long as this task exists. */
+  void retainReplica(int partitionIndex, Replica replica) {
+    replicas.put(partitionIndex, replica);
+  }
+
+  Optional<Replica> findRetainedReplica(int partitionIndex) {
+    return Optional.ofNullable(replicas.get(partitionIndex));
   }
 
   /** Returns the queued, running and successful chunks. They may overlap. */
@@ -78,158 +97,190 @@ final class LocalTask {
     return chunks;
   }
 
-  void addChunk(Chunk chunk) {
+  /** Queues one bucketed partition or some small ones, whose replicas must be retained. */
+  Chunk addChunk(int[] partitionIndexes) {
+    Chunk chunk = new Chunk(partitionIndexes);
     chunks.add(chunk);
+    enqueueChunk(chunk);
+    return chunk;
   }
 
-  /** Drops queued chunks that no attempt requires, and cancels if no running one is required. */
-  void stopUnneededWork() {
-    dropUnneededChunks();
-    List<Chunk> running = chunks.stream().filter(chunk -> chunk.state == State.RUNNING).toList();
-    if (execution != null
-        && !running.isEmpty()
-        && running.stream().allMatch(chunk -> chunk.subscribers.isEmpty())) {
-      execution.cancelExecution();
-      execution = null;
-      chunks.removeAll(running);
+  /** Cancels the unfinished chunks that no attempt requires, and starts the others. */
+  void scheduleChunks() {
+    for (Chunk chunk : List.copyOf(chunks)) {
+      if (chunk.subscribers.isEmpty() && chunk.result == null) {
+        chunk.isCanceled = true;
+        dequeueChunk(chunk);
+        chunks.remove(chunk);
+      }
     }
+    // Rebuilding the lookups for a hedge is cheaper than keeping them for the garbage collector.
+    if (chunks.stream().allMatch(Chunk::isExecuted)) {
+      releasePreparation();
+    }
+    scheduler.assignCores();
   }
 
-  private void dropUnneededChunks() {
-    chunks.removeIf(chunk -> chunk.state == State.QUEUED && chunk.subscribers.isEmpty());
-  }
-
-  boolean hasQueuedChunk() {
-    return findQueuedChunk().isPresent();
-  }
-
-  /**
-   * Predicts from the other partitions only. A partition that is never started is then missing at
-   * random, whereas one that is cut off is likely to be large. See journal/admission.md.
-   */
-  boolean canFinishPartition() {
-    return getStartSlackNanos() > 0;
-  }
-
-  /**
-   * Returns for how much longer partitions may start. A task that is still required after its
-   * deadline has too few partitions for an answer, and continues.
-   */
-  private long getStartSlackNanos() {
-    long nowNanos = eventLoop.getTimeNanos();
-    return nowNanos - deadlineNanos > 0
-        ? TIME_SLICE_NANOS / 10
-        : executionDeadlineNanos - minPartitionNanos - nowNanos;
-  }
-
-  private Optional<Chunk> findQueuedChunk() {
-    return chunks.stream().filter(chunk -> chunk.state == State.QUEUED).findFirst();
-  }
-
-  boolean isRunning() {
-    return runningCount > 0;
-  }
-
-  /** Orders tasks by arrival, delayed by the time they have used, so that light ones overtake. */
-  long getPriorityNanos() {
-    return startNanos + 2 * busyNanos / backend.getWorkerCount();
+  void limitDeadline(long timeNanos) {
+    scheduler.limitDeadline(job, timeNanos);
   }
 
   boolean isStalled() {
-    if (execution != null && execution.pollActivity()) {
-      activityTimeNanos = eventLoop.getTimeNanos();
-    }
-    return isRunning() && eventLoop.getTimeNanos() - activityTimeNanos > STALL_NANOS;
+    return scheduler.isStalled(job);
   }
 
-  /** Starts the first queued chunk, and passes the size of its result to {@code listener}. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  void startChunk(IntConsumer listener) {
-    Chunk chunk = findQueuedChunk().orElseThrow();
-    if (execution == null) {
-      execution = backend.openExecution(task);
+  /** Releases the results and returns true if no attempt is expected any more. */
+  boolean releaseIfExpired() {
+    boolean isExpired =
+        attemptCount == 0 && eventLoop.getTimeNanos() - idleStartNanos > RESULT_RETENTION_NANOS;
+    if (isExpired) {
+      dropResults();
     }
-    chunk.state = State.RUNNING;
-    runningCount++;
-    long chunkStartNanos = eventLoop.getTimeNanos();
-    activityTimeNanos = chunkStartNanos;
-    int[] partitionIndexes = task.isReplicatedOnly() ? new int[0] : chunk.partitionIndexes;
-    Duration timeSlice = Duration.ofNanos(Math.min(TIME_SLICE_NANOS, getStartSlackNanos()));
-    execution
-        .executePartitions(partitionIndexes, chunk.contentIds, timeSlice)
+    return isExpired;
+  }
+
+  private void dropResults() {
+    chunks.clear();
+    resultMemory.setByteCount(0);
+  }
+
+  @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"})
+  private void enqueueChunk(Chunk chunk) {
+    if (preparation == null) {
+      preparation = prepareTask();
+    }
+    PreparedTask prepared = preparation.prepared();
+    Map<Integer, Replica> chunkReplicas =
+        Arrays.stream(chunk.partitionIndexes)
+            .boxed()
+            .collect(Collectors.toMap(index -> index, this::getReplica));
+    Function<Worker, CompletableFuture<byte[]>> launcher =
+        worker -> prepared.executeSteps(worker, chunkReplicas);
+    int firstIndex = chunk.partitionIndexes[0];
+    StepQueue queue =
+        !task.isReplicatedOnly() && getReplica(firstIndex).isBucketed()
+            ? StepQueue.fromBuckets(firstIndex, task.policy().queryId(), launcher)
+            : StepQueue.fromPartitions(chunk.partitionIndexes, launcher);
+    chunk.queue = queue;
+    queue
+        .getCompletion()
         .whenCompleteAsync(
-            (result, failure) -> {
-              runningCount--;
-              activityTimeNanos = eventLoop.getTimeNanos();
-              long elapsedNanos = activityTimeNanos - chunkStartNanos;
-              busyNanos += elapsedNanos;
-              if (result != null) {
-                recordResult(chunk, result, elapsedNanos);
+            (results, failure) -> {
+              if (chunk.queue == queue) {
+                handleCompletion(chunk, results, failure);
               }
-              finishChunk(chunk, failure);
-              listener.accept(result == null ? 0 : result.rows().length);
+            },
+            eventLoop);
+    scheduler.addQueue(job, queue);
+  }
+
+  private void dequeueChunk(Chunk chunk) {
+    if (chunk.queue != null) {
+      scheduler.cancelQueue(job, chunk.queue);
+      chunk.queue = null;
+    }
+  }
+
+  private Preparation prepareTask() {
+    MemoryPool.Reservation memory = scheduler.openReservation(job);
+    return new Preparation(
+        backend.prepareTask(task, getReplica(REPLICATED_PARTITION_INDEX), memory), memory);
+  }
+
+  private void releasePreparation() {
+    if (preparation != null) {
+      preparation.memory().close();
+      preparation = null;
+    }
+  }
+
+  private Replica getReplica(int partitionIndex) {
+    return requireNonNull(replicas.get(partitionIndex), "the replica is not retained");
+  }
+
+  private void handleCompletion(
+      Chunk chunk, @Nullable List<PartialResult> results, @Nullable Throwable failure) {
+    if (results != null) {
+      chunk.queue = null;
+      requeueUnread(chunk, PartitionSet.collectUnion(results, PartialResult::partitions));
+      mergeResults(chunk, results);
+      return;
+    }
+    RemoteError error = RemoteError.fromThrowable(requireNonNull(failure));
+    if (error.sqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && scheduler.limitToOneWorker(job)) {
+      restartChunks();
+    } else {
+      chunk.queue = null;
+      failChunk(chunk, error);
+    }
+  }
+
+  /** Discards the unfinished work with all its memory, and queues it again. */
+  private void restartChunks() {
+    List<Chunk> unfinished = chunks.stream().filter(chunk -> !chunk.isExecuted()).toList();
+    unfinished.forEach(this::dequeueChunk);
+    releasePreparation();
+    unfinished.forEach(this::enqueueChunk);
+    scheduleChunks();
+  }
+
+  /** Moves the partitions that were not read to a new chunk, which the subscribers then adopt. */
+  private void requeueUnread(Chunk chunk, PartitionSet read) {
+    if (!read.equals(chunk.partitions)) {
+      chunk.partitions = read;
+      addChunk(
+          Arrays.stream(chunk.partitionIndexes).filter(index -> !read.contains(index)).toArray());
+      notifySubscribers(chunk);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void mergeResults(Chunk chunk, List<PartialResult> results) {
+    if (results.size() == 1) {
+      finishChunk(chunk, results.getFirst());
+      return;
+    }
+    scheduleChunks();
+    List<byte[]> rows = results.stream().map(PartialResult::rows).toList();
+    scheduler
+        .chargeCore(task.policy().user(), backend.mergeResults(task, rows, () -> chunk.isCanceled))
+        .whenCompleteAsync(
+            (mergedRows, failure) -> {
+              if (failure == null) {
+                finishChunk(chunk, PartialResult.combineResults(results, mergedRows));
+              } else {
+                failChunk(chunk, RemoteError.fromThrowable(failure));
+              }
             },
             eventLoop);
   }
 
-  private void recordResult(Chunk chunk, ChunkResult result, long elapsedNanos) {
-    chunk.rows = result.rows();
-    chunk.cpuNanos = result.cpuNanos();
-    int finishedCount = task.isReplicatedOnly() ? 1 : result.partitionCount();
-    long partitionNanos = elapsedNanos / finishedCount;
-    if (minPartitionNanos == 0 || partitionNanos < minPartitionNanos) {
-      minPartitionNanos = partitionNanos;
+  private void finishChunk(Chunk chunk, PartialResult result) {
+    if (chunk.isCanceled) {
+      return;
     }
-    int remainingCount = chunk.partitionIndexes.length - finishedCount;
-    if (remainingCount > 1) {
-      // Two halves can use two workers.
-      chunks.add(chunk.splitOffTail(finishedCount + remainingCount / 2));
-    }
-    if (remainingCount > 0) {
-      chunks.add(chunk.splitOffTail(finishedCount));
+    chunk.result = result;
+    scheduleChunks();
+    RemoteError error =
+        resultMemory.setByteCount(
+            chunks.stream()
+                .mapToLong(other -> other.result == null ? 0 : other.result.rows().length)
+                .sum());
+    if (error == null) {
+      notifySubscribers(chunk);
+    } else {
+      chunk.result = null;
+      failChunk(chunk, error);
     }
   }
 
-  private void finishChunk(Chunk chunk, @Nullable Throwable failure) {
-    chunk.state = State.FINISHED;
-    if (failure != null) {
-      chunk.error = RemoteError.fromThrowable(failure);
-    } else if (getResultBytes() > MAX_RESULT_BYTES) {
-      dropUnneededResults();
-      if (getResultBytes() > MAX_RESULT_BYTES) {
-        String message =
-            "partial results of %d bytes exceed a data node's limit of %d bytes"
-                .formatted(getResultBytes(), MAX_RESULT_BYTES);
-        chunk.error = new RemoteError(SqlState.PROGRAM_LIMIT_EXCEEDED, message, null);
-      }
-    }
-    if (chunk.error != null) {
-      chunk.rows = null;
-      chunks.remove(chunk);
-    }
+  private void failChunk(Chunk chunk, RemoteError error) {
+    chunk.error = error;
+    chunks.remove(chunk);
+    notifySubscribers(chunk);
+  }
+
+  private static void notifySubscribers(Chunk chunk) {
     List.copyOf(chunk.subscribers).forEach(Runnable::run);
-    dropUnneededChunks();
-  }
-
-  long getResultBytes() {
-    long byteCount = 0;
-    for (Chunk chunk : chunks) {
-      byteCount += chunk.rows == null ? 0 : chunk.rows.length;
-    }
-    return byteCount;
-  }
-
-  void dropUnneededResults() {
-    chunks.removeIf(chunk -> chunk.state == State.FINISHED && chunk.subscribers.isEmpty());
-  }
-
-  /** Returns whether no attempt can use the results any more. */
-  boolean isExpired() {
-    long nowNanos = eventLoop.getTimeNanos();
-    if (attemptCount > 0 || isRunning()) {
-      return false;
-    }
-    long idleNanos = nowNanos - activityTimeNanos;
-    return idleNanos > RESULT_RETENTION_NANOS || nowNanos - deadlineNanos > 0;
   }
 }

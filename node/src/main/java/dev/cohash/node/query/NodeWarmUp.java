@@ -18,6 +18,7 @@ import dev.cohash.rpc.query.CellAggregation;
 import dev.cohash.rpc.query.CellLayout;
 import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.Requester;
+import dev.cohash.rpc.query.SchedulingPolicy;
 import dev.cohash.rpc.query.Task;
 import dev.cohash.rpc.query.WarmUpRequest;
 import dev.cohash.rpc.query.WarmUpRequest.Workload;
@@ -138,14 +139,21 @@ public final class NodeWarmUp implements AutoCloseable {
       NodeInfo member = new NodeInfo(0, Address.LOOPBACK_HOST, server.getLocalAddress().port());
       CellLayout layout = new CellLayout(List.of(member), new int[][] {{0}, {0}}, new int[] {0});
       for (int index = 0; index < fragments.size(); index++) {
-        Task task = new Task(index, fragments.get(index), 1, CONTENT_ID, false);
+        Task task =
+            new Task(
+                index,
+                fragments.get(index),
+                1,
+                CONTENT_ID,
+                false,
+                SchedulingPolicy.createInternal());
         long[] contentIds = {CONTENT_ID, CONTENT_ID};
         Run run = new Run();
         Assignment assignment =
             new Assignment(task, FRAGMENT_TIMEOUT.toNanos(), contentIds, layout);
         client.getEventLoop().execute(() -> run.startAggregation(requester, assignment));
         byte[] rows = run.rows.get(FRAGMENT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-        backend.mergeResults(task, Collections.nCopies(2, rows)).get();
+        backend.mergeResults(task, Collections.nCopies(2, rows), () -> false).get();
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.cohash.node.query;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.RoundBudget;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,7 @@ final class PollResponder {
 
   private final Transport transport;
   private final Address requester;
-  private final Function<List<byte[]>, CompletableFuture<byte[]>> merger;
+  private final BiFunction<List<byte[]>, BooleanSupplier, CompletableFuture<byte[]>> merger;
   private final Runnable closeListener;
   private final ResultSource source;
 
@@ -53,7 +56,7 @@ final class PollResponder {
   private Poll poll;
   private boolean isAnswered = true;
   private boolean isMerging;
-  private boolean isClosed;
+  private volatile boolean isClosed;
   private @Nullable PartialResult merged;
   private @Nullable RemoteError mergeError;
   private EventLoop.Timer timer = () -> {};
@@ -68,7 +71,7 @@ final class PollResponder {
       Address requester,
       Poll firstPoll,
       Function<Runnable, ResultSource> sourceFactory,
-      Function<List<byte[]>, CompletableFuture<byte[]>> merger,
+      BiFunction<List<byte[]>, BooleanSupplier, CompletableFuture<byte[]>> merger,
       Runnable closeListener) {
     this.transport = transport;
     this.requester = requester;
@@ -76,7 +79,8 @@ final class PollResponder {
     this.closeListener = closeListener;
     poll = firstPoll;
     long timeoutNanos = requireNonNull(firstPoll.assignment()).timeoutNanos();
-    holdDeadlineNanos = transport.getEventLoop().getTimeNanos() + timeoutNanos / 2;
+    long nowNanos = transport.getEventLoop().getTimeNanos();
+    holdDeadlineNanos = new RoundBudget(nowNanos, nowNanos + timeoutNanos).getHalfTimeNanos();
     source = sourceFactory.apply(this::reportIfReady);
   }
 
@@ -90,11 +94,12 @@ final class PollResponder {
       closeResponder();
       return;
     }
-    poll = new Poll(next.attemptId(), next.sequenceNumber(), next.waitMillis(), required, null);
+    poll = new Poll(next.attemptId(), next.sequenceNumber(), next.waitMillis(), 0, required, null);
     isAnswered = false;
     if (merged != null && !required.containsAll(merged.partitions())) {
       merged = null;
     }
+    source.limitDeadline(transport.getEventLoop().getTimeNanos() + next.timeoutNanos());
     source.setRequired(required);
     reportIfReady();
     if (!isAnswered) {
@@ -180,14 +185,14 @@ final class PollResponder {
     isMerging = true;
     PartitionSet partitions = PartitionSet.collectUnion(inputs, PartialResult::partitions);
     merger
-        .apply(inputs.stream().map(PartialResult::rows).toList())
+        .apply(inputs.stream().map(PartialResult::rows).toList(), () -> isClosed)
         .whenCompleteAsync(
             (rows, failure) -> {
               isMerging = false;
               if (failure != null) {
                 mergeError = RemoteError.fromThrowable(failure);
               } else if (poll.partitions().containsAll(partitions)) {
-                merged = new PartialResult(partitions, rows);
+                merged = PartialResult.combineResults(inputs, rows);
               }
               reportIfReady();
             },

@@ -1,46 +1,49 @@
 package dev.cohash.node.query;
 
+import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.node.scheduler.Worker;
 import dev.cohash.rpc.query.Task;
-import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** The storage, engine and threads behind a {@link QueryService}. No method blocks. */
 public interface QueryBackend {
-  /**
-   * The encoded result of the first {@code partitionCount} partitions of an execution.
-   *
-   * @param cpuNanos the CPU time of one worker, which other queries do not lengthen
-   */
-  record ChunkResult(byte[] rows, int partitionCount, long cpuNanos) {}
+  /** One version of a partition, which stays readable while this object is referenced. */
+  interface Replica {
+    long getRowCount();
 
-  /** The executions of one task, which share their lookups and are canceled together. */
-  interface Execution {
-    /**
-     * Executes partitions in order, and starts none but the first after {@code timeSlice}. It fails
-     * with {@code DATA_CORRUPTED} or {@code IO_ERROR} if one of them cannot be read.
-     */
-    CompletableFuture<ChunkResult> executePartitions(
-        int[] partitionIndexes, long[] contentIds, Duration timeSlice);
-
-    /** Returns whether an execution has processed rows since the previous call. */
-    boolean pollActivity();
-
-    void cancelExecution();
+    boolean isBucketed();
   }
 
-  /** Returns the row count of a replica, or nothing if this node lacks that content id. */
-  OptionalLong findRowCount(int partitionIndex, long contentId);
+  /** A task whose executions share their lookups. */
+  interface PreparedTask {
+    /**
+     * Executes the steps that {@code worker} draws, and returns their encoded result. It fails with
+     * {@code DATA_CORRUPTED} or {@code IO_ERROR} if one of them cannot be read.
+     *
+     * @param replicas the partitions of the worker's queue, by index
+     */
+    CompletableFuture<byte[]> executeSteps(Worker worker, Map<Integer, Replica> replicas);
+  }
+
+  /** Returns nothing if this node lacks that content id. */
+  Optional<Replica> findReplica(int partitionIndex, long contentId);
 
   /** Completes once the commit of {@code loadVersion} is applied here, or cannot be soon. */
   CompletableFuture<?> awaitVersion(long loadVersion);
 
-  Execution openExecution(Task task);
+  /** Prepares a task over the {@code replicated} tables; its executions charge {@code memory}. */
+  PreparedTask prepareTask(Task task, Replica replicated, MemoryPool.Reservation memory);
 
-  /** Merges encoded results of disjoint sets of partitions. */
-  CompletableFuture<byte[]> mergeResults(Task task, List<byte[]> results);
+  /** Merges encoded results of disjoint sets of buckets. */
+  CompletableFuture<byte[]> mergeResults(
+      Task task, List<byte[]> results, BooleanSupplier cancellation);
 
   /** Returns how many executions can use a core each. */
-  int getWorkerCount();
+  int getCoreCount();
+
+  MemoryPool getMemoryPool();
 }

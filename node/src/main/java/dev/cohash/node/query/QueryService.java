@@ -2,6 +2,7 @@ package dev.cohash.node.query;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.node.scheduler.CoreScheduler;
 import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Transport;
@@ -32,7 +33,8 @@ public final class QueryService {
 
   private final Transport transport;
   private final QueryBackend backend;
-  private final TaskScheduler scheduler;
+  private final CoreScheduler scheduler;
+  private final TaskRegistry tasks;
   private final Requester requester;
   private final Map<Long, PollResponder> responders = new HashMap<>();
   private Map<Integer, Integer> delayMillisByPartition = Map.of();
@@ -42,11 +44,13 @@ public final class QueryService {
       Transport transport, QueryBackend backend, RandomGenerator random, boolean faultInjection) {
     this.transport = transport;
     this.backend = backend;
-    TaskScheduler taskScheduler = new TaskScheduler(backend, transport.getEventLoop());
-    scheduler = taskScheduler;
+    scheduler =
+        new CoreScheduler(
+            backend.getCoreCount(), backend.getMemoryPool(), transport.getEventLoop());
+    TaskRegistry registry = new TaskRegistry(backend, scheduler, transport.getEventLoop());
+    tasks = registry;
     FailureDetector detector =
-        new FailureDetector(
-            transport, () -> taskScheduler.getOpenedTaskCount() >= WARMUP_TASK_COUNT);
+        new FailureDetector(transport, () -> registry.getOpenedTaskCount() >= WARMUP_TASK_COUNT);
     requester = new Requester(transport, detector, random);
     transport.registerMessageHandler(Poll.class, this::handlePoll);
     transport.registerRequestHandler(
@@ -82,7 +86,10 @@ public final class QueryService {
               sender,
               poll,
               listener -> createSource(poll.partitions(), assignment, listener),
-              results -> backend.mergeResults(assignment.task(), results),
+              (results, cancellation) ->
+                  scheduler.chargeCore(
+                      assignment.task().policy().user(),
+                      backend.mergeResults(assignment.task(), results, cancellation)),
               () -> responders.remove(poll.attemptId()));
       responders.put(poll.attemptId(), responder);
       responder.handlePoll(poll);
@@ -101,7 +108,7 @@ public final class QueryService {
     }
     LocalAttempt attempt =
         new LocalAttempt(
-            scheduler, backend, transport.getEventLoop(), partitions, assignment, listener);
+            tasks, backend, transport.getEventLoop(), partitions, assignment, listener);
     delayMillisByPartition.forEach(
         (partitionIndex, delayMillis) -> {
           if (partitionIndex >= 0

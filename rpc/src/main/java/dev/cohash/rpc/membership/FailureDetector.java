@@ -34,6 +34,9 @@ public final class FailureDetector {
   /** The silence after which heartbeats report a peer as down. */
   public static final Duration DOWN_TIMEOUT = Duration.ofMillis(900);
 
+  /** For a caller without a deadline; it caps no timeout. */
+  public static final Duration NO_TIMEOUT = Duration.ofHours(1);
+
   private static final long MIN_LATE_NANOS = Duration.ofMillis(30).toNanos();
   private static final long MIN_SUSPICION_NANOS = Duration.ofMillis(140).toNanos();
   private static final long MIN_PING_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
@@ -132,7 +135,12 @@ public final class FailureDetector {
     }
   }
 
-  public PeerStatus getStatus(Address address) {
+  /**
+   * Returns the status of a peer for a caller that can wait {@code timeout} for it. The late
+   * answers of resumed peers look like saturation, so without that cap they could outlast a
+   * deadline.
+   */
+  public PeerStatus getStatus(Address address, Duration timeout) {
     Peer peer = getPeer(address);
     if (!peer.isSilent) {
       return PeerStatus.RESPONSIVE;
@@ -140,10 +148,12 @@ public final class FailureDetector {
     long nowNanos = eventLoop.getTimeNanos();
     long silenceNanos = nowNanos - peer.silenceStartNanos;
     long delayNanos = delays.getDelayNanos(nowNanos);
-    if (peer.isDisconnected || silenceNanos >= MIN_SUSPICION_NANOS + 8 * delayNanos) {
+    long maxNanos = timeout.toNanos();
+    if (peer.isDisconnected
+        || silenceNanos >= MIN_SUSPICION_NANOS + Math.min(8 * delayNanos, maxNanos * 2 / 3)) {
       return PeerStatus.SUSPECTED;
     }
-    return silenceNanos >= MIN_LATE_NANOS + 3 * delayNanos
+    return silenceNanos >= MIN_LATE_NANOS + Math.min(3 * delayNanos, maxNanos / 4)
         ? PeerStatus.LATE
         : PeerStatus.RESPONSIVE;
   }
@@ -154,7 +164,7 @@ public final class FailureDetector {
   public boolean isDown(Address address, Duration timeout) {
     Peer peer = getPeer(address);
     return peer.isRefusing
-        || (getStatus(address) == PeerStatus.SUSPECTED
+        || (getStatus(address, NO_TIMEOUT) == PeerStatus.SUSPECTED
             && eventLoop.getTimeNanos() - peer.silenceStartNanos >= timeout.toNanos());
   }
 

@@ -3,6 +3,7 @@ package dev.cohash.rpc.query;
 import dev.cohash.rpc.Address;
 import java.time.Duration;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** A request for some partitions from one peer. It has one outstanding {@link Poll}. */
 public final class Attempt {
@@ -13,7 +14,7 @@ public final class Attempt {
   private final Requester requester;
   private final long id;
   private final Address peer;
-  private final long deadlineNanos;
+  private final LongSupplier remainingNanos;
   private final Function<PartitionSet, Assignment> assignmentFactory;
   private PartitionSet partitions;
   private Progress progress;
@@ -26,15 +27,15 @@ public final class Attempt {
       Requester requester,
       Address peer,
       PartitionSet partitions,
-      long deadlineNanos,
+      LongSupplier remainingNanos,
       Function<PartitionSet, Assignment> assignmentFactory) {
     this.requester = requester;
     this.peer = peer;
     this.partitions = partitions;
-    this.deadlineNanos = deadlineNanos;
+    this.remainingNanos = remainingNanos;
     this.assignmentFactory = assignmentFactory;
     id = requester.getRandom().nextLong();
-    progress = Progress.createIdle(PartitionSet.EMPTY, new Usage(partitions.getCount(), 0, 0));
+    progress = Progress.createIdle(PartitionSet.EMPTY, new Usage(partitions.getCount(), 0));
   }
 
   long getId() {
@@ -74,7 +75,7 @@ public final class Attempt {
 
   void sendNextPoll(long nowNanos) {
     // Shorter polls near the deadline bring the last finished partitions in time.
-    long remainingMillis = Duration.ofNanos(deadlineNanos - nowNanos).toMillis();
+    long remainingMillis = Duration.ofNanos(remainingNanos.getAsLong()).toMillis();
     long waitMillis = Math.clamp(Math.abs(remainingMillis) / 4, MIN_WAIT_MILLIS, MAX_WAIT_MILLIS);
     sequenceNumber++;
     dueNanos = nowNanos + Duration.ofMillis(waitMillis).toNanos();
@@ -95,13 +96,15 @@ public final class Attempt {
   }
 
   void sendCancellation() {
-    Poll poll = new Poll(id, sequenceNumber + 1, 0, PartitionSet.EMPTY, null);
+    Poll poll = new Poll(id, sequenceNumber + 1, 0, 0, PartitionSet.EMPTY, null);
     requester.getTransport().sendMessage(peer, poll);
   }
 
   private void sendPoll(int waitMillis) {
     Assignment assignment = isKnownToPeer ? null : assignmentFactory.apply(partitions);
-    Poll poll = new Poll(id, sequenceNumber, waitMillis, partitions, assignment);
+    Poll poll =
+        new Poll(
+            id, sequenceNumber, waitMillis, remainingNanos.getAsLong(), partitions, assignment);
     requester.getTransport().sendMessage(peer, poll);
   }
 }

@@ -1,9 +1,11 @@
 package dev.cohash.rpc.query;
 
-import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.query.RoundBudget;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,16 +27,16 @@ public final class AttemptGroup {
   }
 
   static final Duration TICK_INTERVAL = Duration.ofMillis(15);
-  private static final long MAX_RESULT_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private final Requester requester;
   private final EventLoop eventLoop;
   private final Task task;
-  private final long deadlineNanos;
+  private long deadlineNanos;
   private final Duration downTimeout;
   private final IntToLongFunction contentIds;
   private final Listener listener;
   private final DisjointResults results = new DisjointResults();
+  private final ResultMemory resultMemory = new ResultMemory(MemoryPool.getProcessPool());
   private final List<Attempt> activeAttempts = new ArrayList<>();
   private final List<Attempt> allAttempts = new ArrayList<>();
   private PartitionSet required = PartitionSet.EMPTY;
@@ -53,14 +55,27 @@ public final class AttemptGroup {
     this.contentIds = contentIds;
     this.listener = listener;
     eventLoop = requester.getTransport().getEventLoop();
-    long timeoutNanos = deadlineNanos - eventLoop.getTimeNanos();
-    downTimeout = Duration.ofNanos(Math.min(timeoutNanos / 3, Duration.ofSeconds(5).toNanos()));
+    downTimeout = new RoundBudget(eventLoop.getTimeNanos(), deadlineNanos).getDownTimeout();
     scheduleTick();
   }
 
   /** Returns the silence after which this task stops waiting for a peer. */
   public Duration getDownTimeout() {
     return downTimeout;
+  }
+
+  /** Returns the status of {@code peer}, by timeouts that fit this task's deadline. */
+  public PeerStatus getPeerStatus(Address peer) {
+    return requester.getDetector().getStatus(peer, downTimeout);
+  }
+
+  /** Moves the deadline to {@code timeNanos} if that is earlier. */
+  void limitDeadline(long timeNanos) {
+    deadlineNanos += Math.min(0, timeNanos - deadlineNanos);
+  }
+
+  private long getRemainingNanos() {
+    return deadlineNanos - eventLoop.getTimeNanos();
   }
 
   /** Sets the partitions to collect, and discards the results and attempts for all others. */
@@ -124,6 +139,19 @@ public final class AttemptGroup {
         .plus(getIncluded());
   }
 
+  /** Returns the required partitions that are finished or partly read. */
+  public PartitionSet getContributing() {
+    return PartitionSet.collectUnion(activeAttempts, attempt -> attempt.getProgress().partlyRead())
+        .intersectWith(required)
+        .plus(getFinished());
+  }
+
+  /** Stops requesting {@code partitions} in {@code attempt}; they stay required. */
+  void withdrawPartitions(Attempt attempt, PartitionSet partitions) {
+    attempt.retainPartitions(attempt.getPartitions().minus(partitions));
+    trimAttempts();
+  }
+
   /** Starts an attempt, which {@code peer} aggregates if {@code layoutFactory} returns a layout. */
   public void startAttempt(
       Address peer,
@@ -134,11 +162,11 @@ public final class AttemptGroup {
             requester,
             peer,
             partitions,
-            deadlineNanos,
+            this::getRemainingNanos,
             requested ->
                 new Assignment(
                     task,
-                    deadlineNanos - eventLoop.getTimeNanos(),
+                    getRemainingNanos(),
                     Arrays.stream(requested.toIndexes()).mapToLong(contentIds).toArray(),
                     layoutFactory.apply(requested)));
     activeAttempts.add(attempt);
@@ -155,6 +183,7 @@ public final class AttemptGroup {
       requester.removeReportHandler(attempt.getId());
     }
     activeAttempts.clear();
+    resultMemory.setByteCount(0);
   }
 
   private void handleReport(Attempt attempt, Report report) {
@@ -164,7 +193,7 @@ public final class AttemptGroup {
     PartialResult result = report.result();
     if (result != null && required.containsAll(result.partitions())) {
       results.addResult(result);
-      checkResultSize();
+      reserveResults();
     }
     if (attempt.recordReport(report)) {
       attempt.retainPartitions(getPending());
@@ -181,16 +210,12 @@ public final class AttemptGroup {
     listener.handleChange();
   }
 
-  private void checkResultSize() {
-    if (results.getByteCount() > MAX_RESULT_BYTES) {
-      String message =
-          "partial results of %d bytes exceed the limit of %d bytes on %s"
-              .formatted(
-                  results.getByteCount(),
-                  MAX_RESULT_BYTES,
-                  requester.getTransport().getLocalAddress());
-      String hint = "Filter or aggregate more, or add LIMIT.";
-      error = new RemoteError(SqlState.PROGRAM_LIMIT_EXCEEDED, message, hint);
+  private void reserveResults() {
+    RemoteError memoryError =
+        resultMemory.setByteCount(
+            results.getResults().stream().mapToLong(result -> result.rows().length).sum());
+    if (memoryError != null) {
+      error = memoryError;
     }
   }
 

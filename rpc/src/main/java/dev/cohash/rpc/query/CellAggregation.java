@@ -41,6 +41,10 @@ public final class CellAggregation implements ResultSource {
   private long typicalDurationNanos;
 
   private PartitionSet stalled = PartitionSet.EMPTY;
+
+  /** The stalled partitions that were hedged, and whose tokens have not been refunded. */
+  private PartitionSet refundable = PartitionSet.EMPTY;
+
   private int hedgeCount;
   private boolean hasProbedMembers;
 
@@ -84,6 +88,11 @@ public final class CellAggregation implements ResultSource {
   }
 
   @Override
+  public void limitDeadline(long timeNanos) {
+    group.limitDeadline(timeNanos);
+  }
+
+  @Override
   public List<PartialResult> getResults() {
     return group.getResults();
   }
@@ -108,11 +117,12 @@ public final class CellAggregation implements ResultSource {
     }
     return new Progress(
         group.getRunning(),
+        group.getContributing().minus(group.getFinished()),
         group.getFinished(),
         stalled.plus(findSilentPartitions()),
         unavailable.getPartitions().intersectWith(group.getPending()),
         downNodeIds,
-        group.getUsage().plus(new Usage(0, hedgeCount, 0)));
+        group.getUsage().plus(new Usage(0, hedgeCount)));
   }
 
   /** Returns the partitions that only suspected nodes were asked for. They are not node load. */
@@ -121,7 +131,7 @@ public final class CellAggregation implements ResultSource {
         PartitionSet.collectUnion(
             group.getActiveAttempts(),
             attempt ->
-                detector.getStatus(attempt.getPeer()) == PeerStatus.SUSPECTED
+                group.getPeerStatus(attempt.getPeer()) == PeerStatus.SUSPECTED
                     ? PartitionSet.EMPTY
                     : attempt.getPartitions());
     return group.getPending().minus(responsive);
@@ -143,14 +153,15 @@ public final class CellAggregation implements ResultSource {
   }
 
   private void startAttempts() {
+    withdrawBlockedPartitions();
     PartitionSet pending = group.getPending().minus(unavailable.getPartitions());
     List<Attempt> liveAttempts = new ArrayList<>();
     List<PartitionSet> progressing = new ArrayList<>();
-    List<PartitionSet> punctual = new ArrayList<>();
+    List<PartitionSet> onSchedule = new ArrayList<>();
     boolean hasStragglers = checkStragglers();
     boolean isWidespread = isSilenceWidespread();
     for (Attempt attempt : group.getActiveAttempts()) {
-      PeerStatus status = detector.getStatus(attempt.getPeer());
+      PeerStatus status = group.getPeerStatus(attempt.getPeer());
       boolean hasFailed =
           isWidespread
               ? detector.isDown(attempt.getPeer(), group.getDownTimeout())
@@ -161,7 +172,7 @@ public final class CellAggregation implements ResultSource {
         progressing.add(partitions);
         if (status == PeerStatus.RESPONSIVE) {
           // A partition that runs and progresses is large, and would be no faster elsewhere.
-          punctual.add(
+          onSchedule.add(
               hasStragglers
                   ? partitions.intersectWith(attempt.getProgress().running())
                   : partitions);
@@ -172,7 +183,7 @@ public final class CellAggregation implements ResultSource {
         pending.minus(PartitionSet.collectUnion(liveAttempts, Attempt::getPartitions));
     stalled = pending.minus(PartitionSet.collectUnion(progressing, set -> set));
     PartitionSet late =
-        pending.minus(stalled).minus(PartitionSet.collectUnion(punctual, set -> set));
+        pending.minus(stalled).minus(PartitionSet.collectUnion(onSchedule, set -> set));
     if (!late.isEmpty()) {
       // One silent node may be one of many, so test them all at once rather than in sequence.
       probeMembersOnce();
@@ -183,6 +194,31 @@ public final class CellAggregation implements ResultSource {
   }
 
   /**
+   * Once one replica executes a hedged partition, a replica that is still blocked need not start
+   * it. Such a hedge is free, so one slow replica of few cannot exhaust the budget.
+   */
+  private void withdrawBlockedPartitions() {
+    if (refundable.isEmpty()) {
+      return;
+    }
+    PartitionSet executing = group.getRunning().plus(group.getFinished());
+    for (Attempt attempt : group.getAllAttempts()) {
+      Progress progress = attempt.getProgress();
+      PartitionSet withdrawn =
+          progress
+              .stalled()
+              .minus(progress.running())
+              .intersectWith(executing)
+              .intersectWith(refundable);
+      if (!withdrawn.isEmpty()) {
+        group.withdrawPartitions(attempt, withdrawn);
+        requester.getHedgeBudget().refundTokens(withdrawn.getCount());
+        refundable = refundable.minus(withdrawn);
+      }
+    }
+  }
+
+  /**
    * Returns whether so many nodes are silent that saturation is likelier than failure. A failover
    * would then add load, so it waits until a node is down, and only budgeted hedges precede that.
    */
@@ -190,7 +226,7 @@ public final class CellAggregation implements ResultSource {
     long silentCount =
         group.getActiveAttempts().stream()
             .map(Attempt::getPeer)
-            .filter(peer -> detector.getStatus(peer) != PeerStatus.RESPONSIVE)
+            .filter(peer -> group.getPeerStatus(peer) != PeerStatus.RESPONSIVE)
             .distinct()
             .count();
     return !isReplicatedOnly && silentCount > Math.max(2, members.size() / 10);
@@ -228,11 +264,12 @@ public final class CellAggregation implements ResultSource {
   private void hedgePartitions(PartitionSet partitions, boolean isSpeculative) {
     Map<Address, PartitionSet> hedges =
         ReplicaAssigner.assignPartitions(findCandidates(partitions));
-    hedges.keySet().removeIf(node -> detector.getStatus(node) != PeerStatus.RESPONSIVE);
+    hedges.keySet().removeIf(node -> group.getPeerStatus(node) != PeerStatus.RESPONSIVE);
     hedges.forEach(
         (node, hedged) -> {
           if (requester.getHedgeBudget().acquireTokens(hedged.getCount(), isSpeculative)) {
             hedgeCount += hedged.getCount();
+            refundable = isSpeculative ? refundable : refundable.plus(hedged);
             startAttempt(node, hedged);
           }
         });
@@ -246,7 +283,7 @@ public final class CellAggregation implements ResultSource {
       skippedMembers.set(
           memberIndex,
           detector.isWarm(member)
-              || detector.getStatus(member) != PeerStatus.RESPONSIVE
+              || group.getPeerStatus(member) != PeerStatus.RESPONSIVE
               || group.getAllAttempts().stream()
                   .anyMatch(attempt -> attempt.getPeer().equals(member)));
     }
@@ -301,7 +338,7 @@ public final class CellAggregation implements ResultSource {
 
   /** Returns a lower number for a better member, and the maximum for one that must not be asked. */
   private int rankMember(Address member) {
-    return switch (detector.getStatus(member)) {
+    return switch (group.getPeerStatus(member)) {
       case RESPONSIVE -> detector.isWarm(member) ? 0 : 1;
       case LATE -> 2;
       case SUSPECTED -> {

@@ -10,15 +10,14 @@ final class DisjointResults {
   private long byteCount;
 
   /**
-   * Adds {@code result} if that loses no partition: it replaces the results that it contains, and
-   * is rejected if it overlaps any other.
+   * Adds {@code result} if that loses nothing: it replaces the results of which it has every
+   * partition and at least as many buckets, and is rejected if it overlaps any other.
    */
   void addResult(PartialResult result) {
     PartitionSet partitions = result.partitions();
     if (included.intersects(partitions)) {
       for (PartialResult existing : results) {
-        if (existing.partitions().intersects(partitions)
-            && !partitions.containsAll(existing.partitions())) {
+        if (existing.partitions().intersects(partitions) && !canReplace(result, existing)) {
           return;
         }
       }
@@ -27,6 +26,13 @@ final class DisjointResults {
     results.add(result);
     included = included.plus(partitions);
     byteCount += result.getByteCount();
+  }
+
+  private static boolean canReplace(PartialResult result, PartialResult existing) {
+    PartitionSet partitions = existing.partitions();
+    return result.partitions().containsAll(partitions)
+        && (result.units().isEmpty()
+            || result.countBuckets(partitions) >= existing.countBuckets(partitions));
   }
 
   /** Removes each result that counts a partition outside {@code partitions}. */

@@ -28,4 +28,9 @@ final class HedgeBudget {
     spentTokens += tokenCount;
     return true;
   }
+
+  /** Returns the tokens of hedges that turned out to duplicate no execution. */
+  void refundTokens(int tokenCount) {
+    spentTokens = Math.max(0, spentTokens - tokenCount);
+  }
 }

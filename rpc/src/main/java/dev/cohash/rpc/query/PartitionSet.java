@@ -21,6 +21,9 @@ public final class PartitionSet {
 
   private final BitSet bits;
 
+  /** The count, once it has been computed. Racing threads write the same value. */
+  private int cachedCount = -1;
+
   private PartitionSet(BitSet bits) {
     this.bits = bits;
   }
@@ -71,7 +74,10 @@ public final class PartitionSet {
   }
 
   public int getCount() {
-    return bits.cardinality();
+    if (cachedCount < 0) {
+      cachedCount = bits.cardinality();
+    }
+    return cachedCount;
   }
 
   public boolean isEmpty() {

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param attemptId random
  * @param sequenceNumber increases with each poll of the attempt, except a retransmission
+ * @param timeoutNanos the time until the deadline, which corrects a delayed {@link Assignment}
  * @param partitions a subset of the partitions of the preceding poll
  */
 public record Poll(
     long attemptId,
     int sequenceNumber,
     int waitMillis,
+    long timeoutNanos,
     PartitionSet partitions,
     @Nullable Assignment assignment)
     implements Message {}

@@ -9,6 +9,9 @@ public interface ResultSource {
   /** Starts the work for {@code partitions} and stops all other work. The set only shrinks. */
   void setRequired(PartitionSet partitions);
 
+  /** Moves the deadline to {@code timeNanos} if that is earlier. */
+  void limitDeadline(long timeNanos);
+
   /** Returns the finished results, which are disjoint subsets of the required partitions. */
   List<PartialResult> getResults();
 

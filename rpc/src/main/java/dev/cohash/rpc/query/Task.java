@@ -13,4 +13,5 @@ public record Task(
     byte[] fragment,
     long loadVersion,
     long replicatedContentId,
-    boolean isReplicatedOnly) {}
+    boolean isReplicatedOnly,
+    SchedulingPolicy policy) {}

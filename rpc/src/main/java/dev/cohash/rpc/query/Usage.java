@@ -5,15 +5,11 @@ package dev.cohash.rpc.query;
  *
  * @param executionCount partition executions requested, except those served from a kept result
  * @param hedgeCount the executions that duplicated a late one
- * @param cpuNanos the CPU time that workers spent on the finished executions
  */
-public record Usage(int executionCount, int hedgeCount, long cpuNanos) {
-  public static final Usage NONE = new Usage(0, 0, 0);
+public record Usage(int executionCount, int hedgeCount) {
+  public static final Usage NONE = new Usage(0, 0);
 
   public Usage plus(Usage other) {
-    return new Usage(
-        executionCount + other.executionCount,
-        hedgeCount + other.hedgeCount,
-        cpuNanos + other.cpuNanos);
+    return new Usage(executionCount + other.executionCount, hedgeCount + other.hedgeCount);
   }
 }

@@ -1,0 +1,53 @@
+package dev.cohash.node.query;
+
+import dev.cohash.engine.operator.UnitSource;
+import dev.cohash.node.scheduler.Step;
+import dev.cohash.node.scheduler.Worker;
+import dev.cohash.storage.PartitionSnapshot;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Hands the engine the steps of a {@link Worker}, and blocks while that has no core. */
+final class ScheduledUnitSource implements UnitSource {
+  private final Worker worker;
+  private final IntFunction<PartitionSnapshot> snapshots;
+  private int firstBucketIndex = NO_BUCKET;
+  private boolean isInStep;
+
+  ScheduledUnitSource(Worker worker, IntFunction<PartitionSnapshot> snapshots) {
+    this.worker = worker;
+    this.snapshots = snapshots;
+  }
+
+  @Override
+  public @Nullable PartitionSnapshot nextUnit() {
+    finishStep();
+    Step step = worker.startUnit();
+    if (step == null) {
+      return null;
+    }
+    isInStep = true;
+    firstBucketIndex = step.bucketIndex();
+    return snapshots.apply(step.partitionIndex());
+  }
+
+  @Override
+  public int nextBucket() {
+    int bucketIndex = firstBucketIndex;
+    firstBucketIndex = NO_BUCKET;
+    if (bucketIndex != NO_BUCKET) {
+      return bucketIndex;
+    }
+    finishStep();
+    Step step = worker.continueUnit();
+    isInStep = step != null;
+    return step == null ? NO_BUCKET : step.bucketIndex();
+  }
+
+  private void finishStep() {
+    if (isInStep) {
+      isInStep = false;
+      worker.finishStep().join();
+    }
+  }
+}

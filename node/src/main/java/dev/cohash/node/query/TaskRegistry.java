@@ -1,0 +1,66 @@
+package dev.cohash.node.query;
+
+import dev.cohash.node.query.QueryBackend.Replica;
+import dev.cohash.node.scheduler.CoreScheduler;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.query.Assignment;
+import dev.cohash.rpc.query.Task;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Holds this node's tasks until no attempt can use their results. Confined to the event loop. */
+final class TaskRegistry {
+  private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(500);
+
+  private final QueryBackend backend;
+  private final CoreScheduler scheduler;
+  private final EventLoop eventLoop;
+  private final Map<Long, LocalTask> tasks = new LinkedHashMap<>();
+  private long openedTaskCount;
+
+  TaskRegistry(QueryBackend backend, CoreScheduler scheduler, EventLoop eventLoop) {
+    this.backend = backend;
+    this.scheduler = scheduler;
+    this.eventLoop = eventLoop;
+  }
+
+  LocalTask openTask(Assignment assignment) {
+    if (tasks.isEmpty()) {
+      eventLoop.scheduleTask(EXPIRY_INTERVAL, this::expireTasks);
+    }
+    return tasks.computeIfAbsent(
+        assignment.task().id(),
+        _ -> {
+          openedTaskCount++;
+          return new LocalTask(assignment, backend, scheduler, eventLoop);
+        });
+  }
+
+  long getOpenedTaskCount() {
+    return openedTaskCount;
+  }
+
+  /**
+   * Returns a replica from the store, or else from an earlier task of the same query. A long query
+   * thus keeps its version after the store has dropped it.
+   */
+  Optional<Replica> findReplica(Task task, int partitionIndex, long contentId) {
+    return backend
+        .findReplica(partitionIndex, contentId)
+        .or(
+            () ->
+                tasks.values().stream()
+                    .filter(other -> other.getTask().policy().queryId() == task.policy().queryId())
+                    .flatMap(other -> other.findRetainedReplica(partitionIndex).stream())
+                    .findFirst());
+  }
+
+  private void expireTasks() {
+    tasks.values().removeIf(LocalTask::releaseIfExpired);
+    if (!tasks.isEmpty()) {
+      eventLoop.scheduleTask(EXPIRY_INTERVAL, this::expireTasks);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.cohash.node.scheduler;
+
+/**
+ * Predicts the costs of one job from its finished steps and executions. A step's own data never
+ * decides whether it starts, so the steps that are never started are missing at random.
+ */
+final class CostModel {
+  private long firstStepNanos;
+  private int firstStepCount;
+  private long laterStepNanos;
+  private int laterStepCount;
+  private long finishNanos;
+  private long resultBytes;
+  private int resultStepCount;
+
+  /** The first step of an execution also compiles it, and may build or await the lookups. */
+  void recordStep(long coreNanos, boolean isFirst) {
+    if (isFirst) {
+      firstStepNanos += coreNanos;
+      firstStepCount++;
+    } else {
+      laterStepNanos += coreNanos;
+      laterStepCount++;
+    }
+  }
+
+  /** Records an execution that took {@code coreNanos} after the last of its steps. */
+  void recordResult(int stepCount, long coreNanos, long byteCount) {
+    resultStepCount += stepCount;
+    finishNanos += coreNanos;
+    resultBytes += byteCount;
+  }
+
+  int getFinishedStepCount() {
+    return firstStepCount + laterStepCount;
+  }
+
+  boolean hasResult() {
+    return resultStepCount > 0;
+  }
+
+  /** Returns 0 until a step has finished. */
+  long predictStepNanos() {
+    return laterStepCount > 0
+        ? laterStepNanos / laterStepCount
+        : firstStepNanos / Math.max(1, firstStepCount);
+  }
+
+  /** Returns the core time that the open executions will need after their last steps. */
+  long predictFinishNanos() {
+    return finishNanos / Math.max(1, resultStepCount) * (getFinishedStepCount() - resultStepCount);
+  }
+
+  /** Returns the decoded size of the results of {@code stepCount} steps. */
+  long predictResultBytes(int stepCount) {
+    return resultBytes / Math.max(1, resultStepCount) * stepCount;
+  }
+}

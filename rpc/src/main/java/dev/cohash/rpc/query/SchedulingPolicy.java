@@ -1,0 +1,30 @@
+package dev.cohash.rpc.query;
+
+/**
+ * What a node needs to schedule a {@link Task} among others.
+ *
+ * @param queryId random, and the same in all rounds of a query; it seeds the order of the buckets
+ * @param user shares each node equally with other users
+ * @param sampleShare the share of its work, up to 1, that precedes the completion of other tasks
+ * @param minUnitsPerPartition the sampling units into which a bucketed partition is cut at least
+ */
+public record SchedulingPolicy(
+    long queryId, String user, Goal goal, double sampleShare, int minUnitsPerPartition) {
+  /** The share of all data that a query reads before any other query is completed. */
+  public static final double SAMPLE_FRACTION = 1.0 / 16;
+
+  /** What a part of the data is worth to the query. */
+  public enum Goal {
+    /** A sample gives estimates. */
+    ESTIMATE,
+    /** A sample gives only some of the rows, as for a listing or the top customers. */
+    PREFER_EXACT,
+    /** A sample is useless, so the task continues until it is canceled. */
+    REQUIRE_EXACT,
+  }
+
+  /** Returns the policy of a task that belongs to no user's query. */
+  public static SchedulingPolicy createInternal() {
+    return new SchedulingPolicy(0, "", Goal.REQUIRE_EXACT, 1, 1);
+  }
+}
