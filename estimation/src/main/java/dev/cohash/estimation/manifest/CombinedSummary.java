@@ -26,7 +26,7 @@ final class CombinedSummary implements PartitionSummary {
   @Override
   public long getRowCount(int tableId, Extent extent) {
     RowCounts counts = rowCounts.computeIfAbsent(tableId, this::combineRowCounts);
-    return extent == Extent.ROOT_KEY ? counts.maxPerRootKey() : counts.total();
+    return extent == Extent.TOTAL ? counts.total() : counts.maxPerRootKey();
   }
 
   @Override

@@ -4,6 +4,8 @@ package dev.cohash.estimation.manifest;
 public enum Extent {
   /** The rows under any one root key. */
   ROOT_KEY,
+  /** The same, but the bound may be an estimate, from which nothing is proven. */
+  ESTIMATED_ROOT_KEY,
   /** All rows of the partitions. */
   TOTAL
 }

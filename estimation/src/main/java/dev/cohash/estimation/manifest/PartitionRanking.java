@@ -36,7 +36,7 @@ public final class PartitionRanking {
       public long getRowCount(int tableId, Extent extent) {
         return (long)
             findRanked(
-                List.of(tableId, extent),
+                List.of(tableId, extent == Extent.TOTAL),
                 tableId,
                 table ->
                     (double)

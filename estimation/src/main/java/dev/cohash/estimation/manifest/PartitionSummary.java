@@ -17,7 +17,7 @@ public interface PartitionSummary {
       @Override
       public long getRowCount(int tableId, Extent extent) {
         TableStatistics table = tables.apply(tableId);
-        return extent == Extent.ROOT_KEY ? table.maxFamilyRowCount() : table.rowCount();
+        return extent == Extent.TOTAL ? table.rowCount() : table.maxFamilyRowCount();
       }
 
       @Override

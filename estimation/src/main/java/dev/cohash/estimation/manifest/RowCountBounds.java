@@ -1,7 +1,9 @@
 package dev.cohash.estimation.manifest;
 
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
@@ -10,6 +12,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -55,13 +58,7 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
         if (node instanceof PlanNode.Join join && !filtersLeft(join)) {
           boolean isLeft = input.equals(join.left());
           boolean hasOneMatch = isLeft ? isRightUnique(join) : isLeftUnique(join);
-          return hasOneMatch
-              ? repetitions
-              : repetitions
-                  * Math.max(
-                      1,
-                      getMaxRowCount(
-                          isLeft ? join.right() : join.left(), summary, Extent.ROOT_KEY));
+          return hasOneMatch ? repetitions : repetitions * getMaxMatches(join, !isLeft, summary);
         }
         return node instanceof PlanNode.Expand expand
             ? repetitions * expand.projections().size()
@@ -154,8 +151,36 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
     if (!isPartitioned(join.left())) {
       return rightCount == 0 ? 0 : leftCount * rightCount;
     }
-    return leftCount * Math.max(1, getMaxRowCount(join.right(), summary, Extent.ROOT_KEY))
-        + unmatchedRightCount;
+    return leftCount * getMaxMatches(join, false, summary) + unmatchedRightCount;
+  }
+
+  /**
+   * Returns how many rows of one input of {@code join} may match a row of the other, at least 1.
+   * They have one root key, and differ in the rest of their primary key, such as a line number.
+   */
+  private double getMaxMatches(PlanNode.Join join, boolean isLeft, PartitionSummary summary) {
+    PlanNode input = isLeft ? join.left() : join.right();
+    double matchCount = getMaxRowCount(input, summary, Extent.ROOT_KEY);
+    List<Variable> keys =
+        join.keys().stream().map(isLeft ? JoinKey::left : JoinKey::right).toList();
+    PlanNode node = input;
+    while (node instanceof PlanNode.Filter || node instanceof PlanNode.Project) {
+      node = node.getInputs().getFirst();
+    }
+    if (node instanceof PlanNode.Scan scan && isPartitioned(scan)) {
+      Table table = catalog.getTable(scan.tableId());
+      List<Integer> freeColumns = new ArrayList<>(table.primaryKey());
+      keys.stream()
+          .filter(scan.outputs()::contains)
+          .map(key -> PlanFacts.getColumnIndex(scan, key))
+          .forEach(freeColumns::remove);
+      if (freeColumns.size() == 1
+          && table.columns().get(freeColumns.getFirst()).type().kind().isInteger()) {
+        ColumnStatistics column = summary.getColumn(table.id(), freeColumns.getFirst());
+        matchCount = Math.min(matchCount, column.max() - column.min() + 1);
+      }
+    }
+    return Math.max(1, matchCount);
   }
 
   private boolean followsRightInput(PlanNode.Join join) {

@@ -3,6 +3,7 @@ package dev.cohash.estimation.manifest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 
+import com.google.common.primitives.Doubles;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.AggregateFunction;
@@ -220,11 +221,22 @@ public final class RowSource {
 
   private Range getSumRange(
       PlanNode node, Expression argument, PartitionSummary summary, Extent extent) {
-    double magnitude = getAbsoluteSum(node, facts.inlineProjections(argument), summary, extent);
-    return getRange(argument, summary)
-        .spanRange(Range.ZERO)
-        .scaleRange(rowCounts.getMaxRowCount(node, summary, extent))
-        .intersectRange(new Range(-magnitude, magnitude));
+    Expression inlined = facts.inlineProjections(argument);
+    Range range =
+        getRange(argument, summary)
+            .spanRange(Range.ZERO)
+            .scaleRange(rowCounts.getMaxRowCount(node, summary, extent));
+    if (inlined instanceof Call call
+        && call.type().kind().isNumber()
+        && (call.function() == ScalarFunction.ADD || call.function() == ScalarFunction.SUBTRACT)
+        && call.arguments().getFirst().type().kind().isNumber()) {
+      Range second = getSumRange(node, call.arguments().getLast(), summary, extent);
+      return getSumRange(node, call.arguments().getFirst(), summary, extent)
+          .addRange(second.scaleRange(call.function() == ScalarFunction.ADD ? 1 : -1))
+          .intersectRange(range);
+    }
+    double magnitude = getAbsoluteSum(node, inlined, summary, extent);
+    return range.intersectRange(new Range(-magnitude, magnitude));
   }
 
   private Range getVariableRange(Variable variable, PartitionSummary summary) {
@@ -242,8 +254,21 @@ public final class RowSource {
           getRange(project.assignments().get(index).expression(), summary);
       case PlanNode.Aggregate aggregate -> {
         AggregateCall call = aggregate.calls().get(index - aggregate.keys().size());
-        yield getAggregateRange(
-            aggregate.input(), aggregate.keys(), call.function().name(), call.arguments(), summary);
+        Range range =
+            getAggregateRange(
+                aggregate.input(),
+                aggregate.keys(),
+                call.function().name(),
+                call.arguments(),
+                summary);
+        // A group exists only if it has a row, so its count is a safe divisor.
+        boolean countsEveryRow =
+            call.function() == AggregateFunction.COUNT
+                && !aggregate.keys().isEmpty()
+                && call.filter() == null
+                && call.arguments().stream()
+                    .noneMatch(rowCounts.properties().getProperties(aggregate.input())::isNullable);
+        yield countsEveryRow ? new Range(1, Math.max(1, range.high())) : range;
       }
       case PlanNode.Window window -> {
         WindowCall call = window.calls().get(index - window.input().getOutputs().size());
@@ -315,9 +340,13 @@ public final class RowSource {
           case ADD, SUBTRACT, COALESCE, GREATEST, LEAST ->
               operands.stream().mapToDouble(sumOf).sum();
           case MULTIPLY ->
-              Math.min(
+              Doubles.min(
                   multiplyBounds(sumOf.applyAsDouble(first), maxOf.applyAsDouble(last)),
-                  multiplyBounds(maxOf.applyAsDouble(first), sumOf.applyAsDouble(last)));
+                  multiplyBounds(maxOf.applyAsDouble(first), sumOf.applyAsDouble(last)),
+                  extent == Extent.ESTIMATED_ROOT_KEY
+                      ? new ProportionalColumns(this, rowCounts)
+                          .estimateAbsoluteSum(node, call, summary)
+                      : byRowCount);
           case DIVIDE -> sumOf.applyAsDouble(first) / Math.max(0, getRange(last, summary).low());
           case CASE ->
               IntStream.range(0, operands.size())
@@ -347,7 +376,7 @@ public final class RowSource {
                 column.sum() + 2 * multiplyBounds(Math.max(0, -column.min()), rowCount),
                 2 * multiplyBounds(Math.max(0, column.max()), rowCount) - column.sum());
         double padded =
-            (extent == Extent.ROOT_KEY ? column.maxFamilyAbsoluteSum() : total)
+            (extent == Extent.TOTAL ? total : column.maxFamilyAbsoluteSum())
                 * (1 + SUM_ROUNDING_ERROR);
         yield Double.isNaN(padded) ? otherwise : padded;
       }

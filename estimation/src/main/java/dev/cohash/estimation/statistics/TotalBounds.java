@@ -35,7 +35,7 @@ final class TotalBounds {
     Range cutOffContributions =
         hasCutOff && sample.representsCutOffPartitions()
             ? rangeOfRows
-                .apply(sample.getCutOffSummary(), Extent.ROOT_KEY)
+                .apply(sample.getCutOffSummary(), Extent.ESTIMATED_ROOT_KEY)
                 .scaleRange(sample.getCutOffCount())
             : Range.ZERO;
     unrepresentedRange =
@@ -86,17 +86,24 @@ final class TotalBounds {
     for (int rank = 1; rank <= count; rank *= 2) {
       Range contribution =
           contributionsByRank.computeIfAbsent(
-              rank, key -> rangeOfRows.apply(sample.getRankedMissingSummary(key), Extent.ROOT_KEY));
+              rank,
+              key ->
+                  rangeOfRows.apply(
+                      sample.getRankedMissingSummary(key), Extent.ESTIMATED_ROOT_KEY));
       sum = sum.addRange(contribution.scaleRange(Math.min(rank, count - rank + 1)));
     }
     return sum.intersectRange(hardRange);
   }
 
-  /** A partition may hold several outlying root keys, which only its total reveals. */
+  /**
+   * A partition may hold several outlying root keys, which only its total reveals. That requires a
+   * tight bound, which a sum with both signs or with an estimated contribution lacks.
+   */
   private Range boundOutlier(PartitionSummary outlier) {
-    Range largest = rangeOfRows.apply(outlier, Extent.ROOT_KEY);
+    Range largest = rangeOfRows.apply(outlier, Extent.ESTIMATED_ROOT_KEY);
     Range total = rangeOfRows.apply(outlier, Extent.TOTAL);
-    if (total.low() < 0 && total.high() > 0) {
+    if ((total.low() < 0 && total.high() > 0)
+        || !largest.equals(rangeOfRows.apply(outlier, Extent.ROOT_KEY))) {
       return largest;
     }
     double ordinary = rangeOfRows.apply(sample.getTypicalSummary(), Extent.TOTAL).getMagnitude();

@@ -252,8 +252,9 @@ final class ValueSetEstimator {
                       .allowForUnseen(new Range(0, limit - mean), allowance::getAmount)
                       .high();
           double scale = interval.getQuantile(supports[group] - 1) * Math.sqrt(clusterSize);
-          // The singletons of the largest seen contributor may have no counterpart that is missing.
-          double repeatable = Math.max(0, singletons[group] - rows.getPeak(group));
+          // The singletons of outliers and of the largest seen contributor may not recur.
+          double exceptional = rowCount - rows.getScaledTotal(group) + rows.getPeak(group);
+          double repeatable = Math.max(0, singletons[group] - exceptional);
           double expected =
               estimateUnseenValues(
                   Math.max(0, repeatable - scale * Math.sqrt(repeatable)),

@@ -1,0 +1,385 @@
+package dev.cohash.estimation.statistics;
+
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.statistics.SimulatedSales.AMOUNT;
+import static dev.cohash.estimation.statistics.SimulatedSales.PRICE;
+import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
+import static dev.cohash.estimation.statistics.SimulatedSales.QUANTITY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.statistics.SimulatedQuery.Intervals;
+import dev.cohash.estimation.statistics.SimulatedSales.Sale;
+import dev.cohash.estimation.statistics.SimulatedSales.Unit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test has data on which one term of the interval decides its coverage or its width. */
+final class GroupEstimatorTest {
+  private static final double MIN_COVERAGE = 0.93;
+  private static final int PARTITION_COUNT = 200;
+  private static final Expression FIRST_PRODUCT = isEqual(PRODUCT, ZERO);
+  private static final Variable FIRST = new Variable(3_000_000, "first", DataType.DOUBLE);
+  private static final Variable SECOND = new Variable(3_000_001, "second", DataType.DOUBLE);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Sale> sales = new ArrayList<>();
+  private int customerCount;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {10, 50, 90})
+  void hasNearlyTheTrueErrorOnOrdinaryData(double percent) {
+    addOrdinaryCustomers(2000, 4);
+    Intervals intervals = sumByProduct(storeSales()).drawSamples(percent);
+    assertThat(intervals.getCoverage()).isGreaterThan(MIN_COVERAGE);
+    assertThat(intervals.getWidthRatio()).isLessThan(1.3);
+  }
+
+  @Test
+  void cancelsTheErrorsOfTheTotalsOfAQuotient() {
+    addCustomers(3000, _ -> createSale(0, 1 + random.nextInt(4), random.nextDouble(15, 25)));
+    Intervals intervals = queryUnitPrice(storeSales(), false).drawSamples(50);
+    assertThat(intervals.getCoverage()).isGreaterThan(MIN_COVERAGE);
+    assertThat(intervals.getWidthRatio()).isLessThan(2);
+  }
+
+  @Test
+  void scalesByTheSizeOfWhatIsMissing() {
+    addOrdinaryCustomers(2000, 2);
+    SimulatedSales table = storeSales();
+    assertCovers(
+        sumByProduct(table).drawSamples(keepSmallest(table, 100, _ -> 1), MissingReason.LATE));
+  }
+
+  @Test
+  void estimatesASparseTotalFromTheManifest() {
+    addCustomers(
+        2000, index -> createSale(index % 100 == 0 ? 0 : 1, index % 100 == 0 ? 1 : 0, 1 + index));
+    SimulatedSales table = storeSales();
+    Intervals filtered = sumFirstProduct(table, AMOUNT).drawSamples(50);
+    Intervals unfiltered =
+        new SimulatedQuery(table, Literal.TRUE, false, FIRST, createSum(FIRST, AMOUNT))
+            .drawSamples(50);
+    assertThat(filtered.getMean(item -> Math.abs(item.estimate() / item.truth() - 1)))
+        .isLessThan(1e-9);
+    assertThat(filtered.getMean(item -> item.high() / item.truth())).isCloseTo(1, within(1e-6));
+    assertCovers(unfiltered);
+    assertThat(unfiltered.getHalfWidth()).isLessThan(1e-5);
+  }
+
+  /** All of them are missing in half of the samples, or in an eighth. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void allowsForCustomersWhoDominateAGroup(int largeCount) {
+    addOrdinaryCustomers(2000, 100);
+    addCustomers(largeCount, _ -> createSale(0, 30, 20));
+    assertCovers(sumFirstProduct(storeSales(), AMOUNT).drawSamples(50));
+  }
+
+  @Test
+  void addsTheSamplingErrorToAnUnseenContribution() {
+    addOrdinaryCustomers(2000, 10);
+    addCustomers(1, _ -> createSale(0, 40, 20));
+    assertCovers(sumFirstProduct(storeSales(), AMOUNT).drawSamples(80));
+  }
+
+  @Test
+  void allowsForACustomerThatTheFilterRejects() {
+    addOrdinaryCustomers(2000, 1);
+    addCustomers(1, _ -> createSale(1, 30, 20));
+    assertCovers(sumFirstProduct(storeSales(), AMOUNT).drawSamples(50));
+  }
+
+  @Test
+  void allowsForOneOfSeveralRejectedCustomersWhenLittleIsMissing() {
+    addOrdinaryCustomers(2000, 1);
+    addCustomers(12, _ -> createSale(1, 10, 20));
+    assertCovers(sumFirstProduct(storeSales(), AMOUNT).drawSamples(99));
+  }
+
+  @Test
+  void allowsForOneOfSeveralLargeCustomersWhenLittleIsMissing() {
+    addOrdinaryCustomers(2000, 100);
+    addCustomers(12, _ -> createSale(0, 10, 20));
+    assertCovers(sumFirstProduct(storeSales(), AMOUNT).drawSamples(99));
+  }
+
+  @Test
+  void learnsFromTheCustomersWhoDominateOtherGroups() {
+    addOrdinaryCustomers(2000, 400);
+    addCustomers(200, index -> createSale(index, 30, 20));
+    assertCovers(sumByProduct(storeSales()).drawSamples(50));
+  }
+
+  /** The seen sales of most products have one price, and so no residuals. */
+  @Test
+  void allowsForAnUnseenSaleAtAnotherPrice() {
+    addCustomers(6000, index -> createSale(index % 200, 1, random.nextInt(40) == 0 ? 5 : 20));
+    assertCovers(queryUnitPrice(storeSales(), true).drawSamples(50));
+  }
+
+  @Test
+  void sharesOneCustomerAmongManyGroups() {
+    addOrdinaryCustomers(4000, 200);
+    addLargeCustomer(30, index -> createSale(index, 1, 20));
+    assertThat(sumByProduct(storeSales()).drawSamples(50).getWidthRatio()).isLessThan(1.5);
+  }
+
+  @Test
+  void dropsTheAllowanceWhenLittleIsMissing() {
+    addOrdinaryCustomers(2000, 10);
+    addCustomers(400, _ -> createSale(1, 30, 20));
+    Intervals intervals = sumFirstProduct(storeSales(), AMOUNT).drawSamples(99);
+    assertCovers(intervals);
+    assertThat(intervals.getHalfWidth()).isLessThan(0.03);
+  }
+
+  @Test
+  void hasNoMarginIfAGroupIsLikelyComplete() {
+    addCustomers(1000, index -> createSale(index / 2, 1, 20));
+    Intervals intervals = sumByProduct(storeSales()).drawSamples(99.5);
+    assertCovers(intervals);
+    assertThat(intervals.getHalfWidth()).isLessThan(0.01);
+  }
+
+  @Test
+  void keepsTheMarginsOfGroupsThatAreSummedAgain() {
+    addCustomers(1000, index -> createSale(index / 2, 1, 20));
+    addCustomers(1000, _ -> createSale(0, 2, 20));
+    SimulatedQuery query =
+        new SimulatedQuery(
+            storeSales(),
+            isEqual(QUANTITY, createDouble(1)),
+            true,
+            FIRST,
+            createSum(FIRST, AMOUNT));
+    assertCovers(query.sumAgain().drawSamples(99.5).sumGroups());
+  }
+
+  @Test
+  void allowsForMissingOutliersAndDoesNotScaleIncludedOnes() {
+    addOrdinaryCustomers(2000, 2);
+    addCustomers(1, _ -> createSale(0, 1000, 20));
+    SimulatedQuery query = sumFirstProduct(storeSales(), AMOUNT);
+    assertCovers(query.drawSamples(50));
+    assertThat(query.drawSamples(90).getHalfWidth()).isLessThan(0.02);
+  }
+
+  /** The outlier moves the quotient further if the divisor is smaller than its estimate. */
+  @Test
+  void allowsForASmallerDivisor() {
+    addOrdinaryCustomers(2000, 200);
+    addCustomers(1, _ -> createSale(0, 1, 100_000));
+    assertCovers(queryUnitPrice(storeSales(), false).drawSamples(50));
+  }
+
+  @Test
+  void boundsAProductOfColumnsByAProportionalColumn() {
+    addOrdinaryCustomers(2000, 2);
+    addLargeCustomer(200, index -> createSale(0, index == 0 ? 20 : 2, index == 1 ? 200 : 20));
+    SimulatedSales table = storeSales();
+    Intervals intervals = sumFirstProduct(table, createProduct(QUANTITY, PRICE)).drawSamples(50);
+    assertCovers(intervals);
+    assertThat(intervals.getHalfWidth()).isLessThan(0.3);
+  }
+
+  /** The partitions with the most matching rows are the ones that are still running. */
+  @Test
+  void allowsForAFewPartitionsThatWereCutOff() {
+    addCustomers(8000, _ -> createSale(random.nextInt(2), 1, 20));
+    SimulatedSales table = storeSales();
+    assertCovers(
+        sumFirstProduct(table, AMOUNT)
+            .drawSamples(
+                keepSmallest(table, PARTITION_COUNT - 3, sale -> sale.product() == 0 ? 1 : -1),
+                MissingReason.CUT_OFF));
+  }
+
+  @Test
+  void usesHardBoundsIfManyPartitionsWereCutOff() {
+    addOrdinaryCustomers(2000, 2);
+    addCustomers(500, _ -> createSale(0, 20, 20));
+    SimulatedSales table = storeSales();
+    assertCovers(
+        sumFirstProduct(table, createProduct(AMOUNT, createDouble(2)))
+            .drawSamples(
+                keepSmallest(table, 10, sale -> sale.quantity() > 2 ? 10 : 0),
+                MissingReason.CUT_OFF));
+  }
+
+  @Test
+  void allowsForTheLargestCustomerOfACutOffPartition() {
+    addOrdinaryCustomers(2000, 10);
+    addLargeCustomer(15, _ -> createSale(0, 2, 20));
+    SimulatedSales table = storeSales();
+    assertCovers(
+        sumFirstProduct(table, AMOUNT)
+            .drawSamples(
+                keepSmallest(table, PARTITION_COUNT - 1, sale -> sale.product() == 0 ? 1 : 0),
+                MissingReason.CUT_OFF));
+  }
+
+  /** Of 8 partitions, one returns nothing and each other up to 60 buckets in unequal units. */
+  @ParameterizedTest
+  @ValueSource(strings = {"LATE", "CUT_OFF"})
+  void estimatesFromPartlyReadPartitions(MissingReason reason) {
+    addOrdinaryCustomers(6000, 4);
+    Intervals intervals =
+        sumByProduct(new SimulatedSales(8, sales))
+            .drawSamples(GroupEstimatorTest::drawBuckets, reason);
+    assertCovers(intervals);
+    assertThat(intervals.getWidthRatio()).isLessThan(2.2);
+  }
+
+  @Test
+  void doesNotTakeFewLargeUnitsForFewContributors() {
+    addOrdinaryCustomers(4000, 4);
+    assertCovers(
+        sumByProduct(new SimulatedSales(4, sales))
+            .drawSamples(
+                random ->
+                    IntStream.range(0, 4)
+                        .mapToObj(
+                            index ->
+                                new Unit(
+                                    index, random.nextInt(Buckets.COUNT), index == 0 ? 127 : 128))
+                        .toList(),
+                MissingReason.LATE));
+  }
+
+  @Test
+  void boundsAMedianByCustomersAndNotByUnits() {
+    addOrdinaryCustomers(3000, 1);
+    AggregateCall median =
+        AggregateCall.createCall(
+            FIRST, AggregateFunction.PERCENTILE_CONT, PRICE, createDouble(0.5));
+    Intervals intervals =
+        new SimulatedQuery(new SimulatedSales(8, sales), FIRST_PRODUCT, false, FIRST, median)
+            .drawSamples(GroupEstimatorTest::drawBuckets, MissingReason.LATE);
+    assertCovers(intervals);
+    assertThat(intervals.getWidthRatio()).isLessThan(2.5);
+  }
+
+  @Test
+  void allowsForACustomerWithManyOfTheValues() {
+    addOrdinaryCustomers(2000, 20);
+    addLargeCustomer(60, index -> createSale(0, 1, 100 + index));
+    SimulatedSales table = storeSales();
+    Variable count = new Variable(3_000_002, "count", DataType.BIGINT);
+    for (AggregateCall call :
+        List.of(
+            new AggregateCall(
+                count, AggregateFunction.COUNT, List.of(PRICE), true, null, List.of()),
+            AggregateCall.createCall(
+                FIRST, AggregateFunction.PERCENTILE_CONT, PRICE, createDouble(0.5)))) {
+      assertCovers(
+          new SimulatedQuery(table, FIRST_PRODUCT, false, call.output(), call).drawSamples(50));
+    }
+  }
+
+  private static List<Unit> drawBuckets(SplittableRandom random) {
+    List<Unit> units = new ArrayList<>();
+    int skippedPartition = random.nextInt(8);
+    for (int partition = 0; partition < 8; partition++) {
+      int bucket = random.nextInt(Buckets.COUNT);
+      for (int index = 0; index < 4 && partition != skippedPartition; index++) {
+        units.add(new Unit(partition, bucket, random.nextInt(2, 16)));
+        bucket += units.getLast().bucketCount();
+      }
+    }
+    return units;
+  }
+
+  /** Returns samples of the {@code count} partitions that have about the least work. */
+  private static Function<SplittableRandom, List<Unit>> keepSmallest(
+      SimulatedSales table, int count, ToDoubleFunction<Sale> work) {
+    return random -> {
+      double[] times =
+          IntStream.range(0, PARTITION_COUNT)
+              .mapToDouble(
+                  index ->
+                      table.getSales(index).stream().mapToDouble(work).sum()
+                          + random.nextGaussian())
+              .toArray();
+      return IntStream.range(0, PARTITION_COUNT)
+          .mapToObj(Unit::createWhole)
+          .sorted(Comparator.comparingDouble(unit -> times[unit.partition()]))
+          .limit(count)
+          .toList();
+    };
+  }
+
+  private static void assertCovers(Intervals intervals) {
+    assertThat(intervals.getCoverage()).isGreaterThanOrEqualTo(MIN_COVERAGE);
+    assertThat(intervals.getHalfWidth()).isFinite();
+  }
+
+  private static SimulatedQuery sumByProduct(SimulatedSales table) {
+    return new SimulatedQuery(table, Literal.TRUE, true, FIRST, createSum(FIRST, AMOUNT));
+  }
+
+  private static SimulatedQuery sumFirstProduct(SimulatedSales table, Expression argument) {
+    return new SimulatedQuery(table, FIRST_PRODUCT, false, FIRST, createSum(FIRST, argument));
+  }
+
+  private static SimulatedQuery queryUnitPrice(SimulatedSales table, boolean groupsByProduct) {
+    return new SimulatedQuery(
+        table,
+        groupsByProduct ? Literal.TRUE : FIRST_PRODUCT,
+        groupsByProduct,
+        createQuotient(FIRST, SECOND),
+        createSum(FIRST, AMOUNT),
+        createSum(SECOND, QUANTITY));
+  }
+
+  private static AggregateCall createSum(Variable output, Expression argument) {
+    return AggregateCall.createCall(output, AggregateFunction.SUM, argument);
+  }
+
+  private SimulatedSales storeSales() {
+    return new SimulatedSales(PARTITION_COUNT, sales);
+  }
+
+  private Sale createSale(int product, double quantity, double price) {
+    return new Sale(customerCount, product, quantity, price);
+  }
+
+  private void addOrdinaryCustomers(int count, int productCount) {
+    addCustomers(
+        count,
+        _ ->
+            createSale(
+                random.nextInt(productCount), 1 + random.nextInt(2), random.nextDouble(10, 30)));
+  }
+
+  /** Adds customers with one sale each. */
+  private void addCustomers(int count, IntFunction<Sale> salesByIndex) {
+    IntStream.range(0, count).forEach(index -> addLargeCustomer(1, _ -> salesByIndex.apply(index)));
+  }
+
+  private void addLargeCustomer(int saleCount, IntFunction<Sale> salesByIndex) {
+    IntStream.range(0, saleCount).mapToObj(salesByIndex).forEach(sales::add);
+    customerCount++;
+  }
+}
