@@ -22,6 +22,7 @@ import dev.cohash.estimation.bounds.BoundedValue;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.RowSource;
+import dev.cohash.estimation.round.QueryScope;
 import dev.cohash.estimation.statistics.SimulatedSales.Unit;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -135,6 +136,12 @@ final class SimulatedQuery {
           new BoundingContext(
               variables,
               new PropertyDeriver(sales.getCatalog(), sales.getManifest()),
+              new QueryScope(
+                  decomposition.getAggregate(),
+                  variables,
+                  sales.getCatalog(),
+                  sales.getManifest(),
+                  true),
               EXECUTION,
               BoundingContext.ERROR_RATE);
       BoundedPlan groups =

@@ -86,7 +86,7 @@ public final class Job {
       if (queue.hasStarted && !queue.isClosed) {
         long ageNanos = nowNanos - queue.startNanos;
         queue.isClosed =
-            maySample && queue.startNanos - budget.endNanos() > 0
+            (maySample && queue.startNanos - budget.endNanos() > 0)
                 ? ageNanos > LATE_RESULT_INTERVAL_NANOS
                 : hasClosed || (!queue.isBucketed && ageNanos > RESULT_INTERVAL_NANOS);
       }
