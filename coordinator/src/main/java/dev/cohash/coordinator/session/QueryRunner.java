@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
@@ -260,8 +261,9 @@ final class QueryRunner {
   /** On a failure, closing the query stops its plan at the next chunk of rows. */
   private Answer awaitAnswer(Future<Answer> answer, long deadlineNanos) {
     try {
-      return Uninterruptibles.getUninterruptibly(
-          answer, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      return Objects.requireNonNull(
+          Uninterruptibles.getUninterruptibly(
+              answer, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
     } catch (TimeoutException e) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
