@@ -235,10 +235,12 @@ class FullDepthSimulationTest {
   @Test
   void laterRoundReadsAVersionThatTheStoreHasDropped() {
     DispatchedQuery runner = cluster.openQuery("analyst", 100);
-    cluster.awaitQuery(cluster.submitRound(runner, createFragment(100, true), ofSeconds(600)));
+    cluster.awaitQuery(
+        cluster.submitRound(runner, createFragment(100, true), Duration.ofMinutes(10)));
     cluster.configureBackends(
         backend -> IntStream.range(-1, PARTITION_COUNT).forEach(backend.absentPartitions::add));
-    SimulatedQuery second = cluster.submitRound(runner, createFragment(1, true), ofSeconds(600));
+    SimulatedQuery second =
+        cluster.submitRound(runner, createFragment(1, true), Duration.ofMinutes(10));
     assertThat(getShare(cluster.awaitQuery(second))).isOne();
   }
 }
