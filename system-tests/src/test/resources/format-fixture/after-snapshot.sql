@@ -9,6 +9,8 @@ CREATE ROLE nightly PASSWORD 'fixture' ACCESS loader;
 CREATE ROLE dropped_role;
 DROP ROLE dropped_role;
 INSERT INTO tags SELECT 'tag ' || i, i FROM generate_series(1, 100) i;
+CREATE TABLE truncated (truncated_id integer PRIMARY KEY, note text DEFAULT 'none') DISTRIBUTED BY (truncated_id);
+INSERT INTO truncated (truncated_id) SELECT i FROM generate_series(1, 50) i;
 BEGIN;
 SET LOCAL cohash.batch_id = 'after-snapshot';
 INSERT INTO customers VALUES (1001, 'retail', '2021-02-28', 500);

@@ -1,8 +1,8 @@
 -- The statements that a coordinator's snapshot covers.
 CREATE TABLE products (product_id integer PRIMARY KEY, category text, price numeric(8,2)) DISTRIBUTED REPLICATED;
 CREATE TABLE customers (customer_id bigint PRIMARY KEY, segment varchar(12) NOT NULL, joined date) DISTRIBUTED BY (customer_id) WITH (split_threshold = 200);
-CREATE TABLE orders (order_id bigint PRIMARY KEY, customer_id bigint, placed timestamp, status char(6)) COLOCATE WITH customers (customer_id);
-CREATE TABLE line_items (order_id bigint, line_number smallint, product_id integer REFERENCES products, amount numeric(12,2), PRIMARY KEY (order_id, line_number)) COLOCATE WITH orders (order_id);
+CREATE TABLE orders (order_id bigint PRIMARY KEY, customer_id bigint, placed timestamp, status char(6)) COLOCATE WITH customers (customer_id) ON DELETE CASCADE;
+CREATE TABLE line_items (order_id bigint, line_number smallint, product_id integer REFERENCES products, amount numeric(12,2), PRIMARY KEY (order_id, line_number)) COLOCATE WITH orders (order_id) ON DELETE CASCADE;
 CREATE TABLE samples (site text, sample_id integer, a_boolean boolean, a_smallint smallint, a_bigint bigint, a_numeric numeric(12,3), a_wide_numeric numeric(38,6), a_real real, a_double double precision, a_text text, a_varchar varchar(8), a_char char(4), a_date date, a_timestamp timestamp, a_timestamptz timestamptz, PRIMARY KEY (site, sample_id)) DISTRIBUTED BY (site, sample_id);
 CREATE TABLE dropped (dropped_id integer PRIMARY KEY) DISTRIBUTED BY (dropped_id);
 CREATE VIEW segment_revenue AS SELECT segment, sum(amount) AS revenue FROM customers JOIN orders USING (customer_id) JOIN line_items USING (order_id) GROUP BY segment;
