@@ -115,3 +115,33 @@ gave the right rows or an absent replica.
 The checksums guard against accidents. A file with valid checksums is trusted, though the memory API
 still bounds every access. [full-size-partitions.md](full-size-partitions.md#a-read-error-under-a-mapping) covers disk
 read errors.
+
+## Figures of format 1
+
+Measured on an AMD EPYC with AVX-512 that other work shared; runs differ by up to a factor of two.
+
+`bin/cohash bench load --lines 32000000 --batches 8`: one copy of the retail data set in 4,000
+partitions takes 430 MB, 0.98 times DuckDB's file.
+
+`StorageBenchmark`, in the test sources of `storage`, with the arguments `DIRECTORY 1 20 3000000` (one
+partition, 12 million lines), in ns of CPU per row:
+
+| Operation | With the Vector API | Without |
+|---|---|---|
+| Scan an integer column of 4 bits / of 16 bits | 0.3 / 0.5 | 1.2 / 1.6 |
+| Scan a low-cardinality text column | 0.3 | 1.8 |
+| Read a column of each line's order | 0.9 | 2.9 |
+| Read a column of each order's customer | 3.2 | 5.5 |
+| Encode / apply / compact, per line loaded | 200 / 450 / 460 | 200 / 430 / 530 |
+
+Many small batches against one: `bin/cohash bench depth --partitions 64 --lines 4000000 --directory D --warm-up 8 --rounds 1 --executions 1`,
+with `--batches 2000` and `--batches 1`, run alternately three times on three shared cores. Ratios are geometric means over the 36 pricing queries.
+
+| | After 2,000 batches | After one |
+|---|---|---|
+| Node CPU, relative | 0.95 (the other runs: 0.71 and 1.42) | 1 |
+| Latency, relative | 0.96 (0.68 and 2.02) | 1 |
+| A node's files; their size | 9; 59 MB | 6; 50 MB |
+| Live heap after a restart: node; coordinator | 10.5 MB; 24 MB | 10.5 MB; 16 MB |
+| The coordinator's log and snapshots | 19 MB | 1 MB |
+| `cluster start`, while the cores were busy | 10.8 s | 10.7 s |
