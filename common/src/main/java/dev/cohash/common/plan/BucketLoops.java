@@ -1,5 +1,7 @@
 package dev.cohash.common.plan;
 
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import java.util.List;
 
@@ -39,6 +41,8 @@ public final class BucketLoops {
   private boolean isDivisible(PlanNode node) {
     return switch (node) {
       case PlanNode.Scan _ -> isPartitioned(node);
+      case PlanNode.Filter filter when keepsFirstRowsOfSplitKeys(filter) ->
+          isDivisible(filter.input().getInputs().getFirst());
       case PlanNode.Filter _, PlanNode.Project _, PlanNode.Expand _, PlanNode.UnionAll _ ->
           node.getInputs().stream().allMatch(this::isDivisible);
       case PlanNode.Limit limit ->
@@ -48,6 +52,23 @@ public final class BucketLoops {
       case PlanNode.Join join -> isDivisibleJoin(join);
       default -> false;
     };
+  }
+
+  /**
+   * Such a filter only thins out the rows that the coordinator will rank. Each bucket may keep its
+   * own first rows, since there are few split keys.
+   */
+  private boolean keepsFirstRowsOfSplitKeys(PlanNode.Filter filter) {
+    return filter.input() instanceof PlanNode.Window window
+        && window.partitionBy().size() == 1
+        && filter.predicate() instanceof Call call
+        && call.function() == ScalarFunction.LESS_OR_EQUAL
+        && call.arguments().getFirst().equals(window.calls().getFirst().output())
+        && deriver.getProperties(window).getPartitionKeys().stream()
+            .anyMatch(
+                key ->
+                    key.kind() == PartitionKey.Kind.SPLIT_KEY
+                        && key.columns().getFirst().containsAll(window.partitionBy()));
   }
 
   /** A sort below the groups only orders the rows within each. */

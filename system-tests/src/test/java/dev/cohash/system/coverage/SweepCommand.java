@@ -39,6 +39,7 @@ final class SweepCommand implements Callable<Integer> {
       arity = "1..*",
       description = {
         "scripts: the scripts in src/test/resources/coverage.",
+        "pricing: the pricing mix.",
         "retail: the pricing mix and each SQL construct.",
         "skewed: the skewed tables of bench coverage.",
         "random: random queries on random data.",
@@ -126,6 +127,8 @@ final class SweepCommand implements Callable<Integer> {
       }
       case "retail" ->
           scenarios.add(Scenario.createRetail(retail, batchCount, Scenario.listRetailQueries()));
+      case "pricing" ->
+          scenarios.add(Scenario.createRetail(retail, batchCount, PricingQuery.listQueries()));
       case "skewed" -> scenarios.add(Scenario.createSkewed(seed, 25_000, batchCount));
       case "random" -> {
         for (int index = 0; index * RANDOM_QUERIES_PER_DATA_SET < randomQueryCount; index++) {

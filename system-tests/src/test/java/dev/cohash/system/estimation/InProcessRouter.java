@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class InProcessRouter {
   private final int partitionCount;
 
-  /** By table id and primary key. */
+  /** By table id and primary key, for the tables that have children. */
   private final Map<Integer, Map<List<@Nullable Object>, Integer>> partitionsByKey =
       new HashMap<>();
 
@@ -51,6 +51,12 @@ final class InProcessRouter {
       Catalog catalog, Map<Integer, List<List<@Nullable Object>>> rowsByTable) {
     Map<Integer, Map<Integer, BatchBuilder>> routed = new HashMap<>();
     for (Table table : catalog.tables()) {
+      boolean isParent =
+          catalog.tables().stream()
+              .anyMatch(
+                  child ->
+                      child.distribution() instanceof Distribution.Colocated(ForeignKey key)
+                          && key.referencedTableId() == table.id());
       for (List<@Nullable Object> row : rowsByTable.getOrDefault(table.id(), List.of())) {
         if (table.distribution() instanceof Distribution.Colocated(ForeignKey parent)) {
           Table root = catalog.getTable(parent.referencedTableId());
@@ -64,7 +70,7 @@ final class InProcessRouter {
                 .forEach(partition -> appendRow(routed, partition, root, rootRow));
           }
         }
-        appendRow(routed, routeRow(table, row), table, row);
+        appendRow(routed, routeRow(table, isParent, row), table, row);
       }
     }
     return routed;
@@ -94,7 +100,7 @@ final class InProcessRouter {
         && splitKeys.put(parent.id(), key);
   }
 
-  private int routeRow(Table table, List<@Nullable Object> row) {
+  private int routeRow(Table table, boolean isParent, List<@Nullable Object> row) {
     int partition =
         switch (table.distribution()) {
           case Distribution.Replicated _ -> PartitionEntry.REPLICATED_PARTITION_INDEX;
@@ -114,7 +120,9 @@ final class InProcessRouter {
           }
         };
     List<@Nullable Object> key = selectValues(row, table.primaryKey());
-    partitionsByKey.computeIfAbsent(table.id(), _ -> new HashMap<>()).put(key, partition);
+    if (isParent) {
+      partitionsByKey.computeIfAbsent(table.id(), _ -> new HashMap<>()).put(key, partition);
+    }
     if (maySplit(table)) {
       rootRows.computeIfAbsent(table.id(), _ -> new HashMap<>()).put(key, row);
     }

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,5 +108,16 @@ final class SplitKeyIntervalTest {
     assertThat(answer.rounds()).allMatch(round -> round.rowCount() < CUSTOMER_COUNT / 4);
     assertThat(answer.rows().getValue(0, 1))
         .hasToString(warehouse.computeTruth(customers).getValue(0, "n"));
+  }
+
+  @Test
+  void firstRowsOfSplitKeysAreFoundBucketByBucket() {
+    List<String> lines =
+        warehouse.explainQuery(
+            "SELECT store FROM (SELECT store, row_number() OVER (PARTITION BY customer_id ORDER BY day) AS position"
+                + " FROM orders WHERE customer_id IN (0, 1)) numbered WHERE position = 1");
+
+    assertThat(String.join("\n", lines.subList(lines.indexOf("Rounds: 1"), lines.size())))
+        .containsSubsequence("ForEachBucket", "Window");
   }
 }
