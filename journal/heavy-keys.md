@@ -81,3 +81,28 @@ worst (three samples a query, too few to judge coverage). The cost of detection 
 - `count(DISTINCT order_id)` over `customers LEFT JOIN orders` sends the values to the coordinator, and
   its interval is wide: a relative half-width of 7.2 against 0.41 without heavy keys (2 million lines, 10 of 200 partitions).
   An average over `lag` by customer has 8.1 against 1.1.
+
+## Split keys as their own stratum
+
+A few split customers made whole answers unbounded. I had assumed one cause, the row-by-row bounds of a union. There were five.
+Median half-widths are for 200,000 lines with five keys of 3% each, in 400 partitions; the changes were measured together.
+
+| Query | Level | Before | Cause | Change | After |
+|---|---:|---:|---|---|---:|
+| `EXISTS` and `NOT EXISTS` | 50% | open | The planner did not know that the split rows are unique, so an unseen match could repeat without limit | Small constant relations have keys | 12% |
+| Distinct customers of an outer join | 99.7% | 18% | The alias of the key was not known to be mergeable, so every customer went to the coordinator | Variables that confine a row to a partition share its root key | 0.8% |
+| Mean orders per customer, outer join | 50% | 720% | Any number of split groups could be unseen | No more groups than listed keys | 49% |
+| Cohorts | 50% | 190% | Both branches were one fragment, so the regular one ran in the second round with uncertain keys | A fragment per stratum | 63% |
+| Orders with an earlier one | 99.7% | 5.7% | Guest orders were allowed to match unseen rows | A NULL key matches nothing | 0.3% |
+
+Most of the remaining width at 50% was the first-level allowance of the regular stratum, which I found only by running each stratum alone.
+A `lag` of the sort key now lies between the seen neighbor and the row itself, and a filter on a row number leaves at most that many rows per key.
+
+An existence test with unseen right rows used to join all pairs and rank them. It is now a semi join and an anti join. The rank prefilter of
+a split key sorted a whole partition's rows (455 MB for 3.75 million orders), and now runs by bucket.
+
+Still open:
+
+- Any other window over a split key sends its rows to one coordinator: 7.5 million orders took 5 s. Their order interleaves all
+  partitions, so no node can compute a part of it. A `lag` of another column has the column's whole range once more than 2.5% is missing.
+- A count of pairs within a split key has no upper bound. Scaling by the square of the ratio would need the number of pairs per row, which nothing measures.

@@ -82,6 +82,7 @@ checked against the 1% minimum by itself, so the label now states the smallest f
 
 ## What stays wide
 
+[replicates.md](replicates.md) has since narrowed the first of these.
 Interval arithmetic ignores correlation. A second aggregate adds the half-widths of its rows: the
 mean revenue of 400 stores is ±1.2% where the total is ±0.02%. Estimates from different fragments
 are never linearized together. An average above a threshold from an earlier round is bounded as a

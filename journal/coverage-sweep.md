@@ -1,0 +1,26 @@
+# The coverage sweep
+
+## Problem
+
+The 104 queries of [the coverage report](coverage-report.md) all covered, while an unfiltered gross margin covered 60%. The report needs a
+cluster and unseeded samples, pools the columns of a query, and its data had been written by the author of the estimator. One test drew five
+samples per query, and another failed only when its first unseeded sample happened to show a rare row.
+
+## Design
+
+- **Random data, not only random queries.** The seed also draws the skew of customers, products and amounts, and how much a customer's rows
+  resemble each other. Most faults below needed one corner of that space.
+- **A sample costs a merge.** Each partition's result of a fragment is kept, so a draw takes milliseconds. The seven scripts at five levels,
+  with 1,000 draws for each failing cell, took 46 s on six threads.
+- **Draw until it is clear.** A cell stops once so few misses would be unlikely at 90% coverage, and otherwise goes on to 1,000 draws.
+  A cell that truly covers 92% can therefore pass the screen; one at 85% hardly can.
+- **Each column by itself.** A sum that covers 100% hid the average beside it.
+
+The sweep reproduced all seven known faults on the old estimator, within a few points of the figures from a real cluster (64% against 57% for the margin).
+
+## What it got wrong
+
+It first counted an interval with one open end only when it missed. A query with 18 misses in 1,020 answers was reported at 0%.
+
+Its first 100 random queries found only two faults in the old estimator, one of them the margin. Random queries
+are a weak search; [replicates.md](replicates.md) lists what 600 found in new code.
