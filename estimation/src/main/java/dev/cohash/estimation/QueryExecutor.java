@@ -208,12 +208,18 @@ public final class QueryExecutor {
     result
         .missingPartitions()
         .forEach((reason, partitions) -> missingCounts.put(reason, partitions.cardinality()));
+    if (round.skippedDataShare() > 0) {
+      missingCounts.merge(
+          MissingReason.SAMPLED, result.getCompletePartitions().cardinality(), Integer::sum);
+    }
     missingCounts.values().removeIf(count -> count == 0);
     return new RoundStatistics(
         round.roundNumber(),
         round.elapsedTime(),
         round.isPartitioned() ? result.includedPartitions().cardinality() : 0,
-        result.units().stream().mapToInt(SamplingUnit::bucketCount).sum(),
+        (int)
+            (result.units().stream().mapToInt(SamplingUnit::bucketCount).sum()
+                * (1 - round.skippedDataShare())),
         missingCounts,
         result.executionCount(),
         result.hedgeCount(),

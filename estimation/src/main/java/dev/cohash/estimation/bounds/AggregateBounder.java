@@ -271,10 +271,23 @@ public final class AggregateBounder {
     }
     BoundedValue member =
         new Reduction(this::reduceTerm, rowState, List.of()).boundMember(estimate, argument, value);
+    // Without the rows that may not belong, the percentile may be an unseen value.
+    BoundedValue unseen =
+        BoundedValue.createInRange(
+            estimate,
+            input.unseenRows().stream()
+                .map(rows -> rows.getRange(argument))
+                .reduce(Range.EMPTY, Range::spanRange));
     return BoundedValue.createBounded(
         estimate,
-        boundPercentileEnd(call, argument, value, member.low(), Reduction.Side.LOW),
-        boundPercentileEnd(call, argument, value, member.high(), Reduction.Side.HIGH));
+        boundPercentileEnd(
+            call, argument, value, createLeast(member.low(), unseen.low()), Reduction.Side.LOW),
+        boundPercentileEnd(
+            call,
+            argument,
+            value,
+            createGreatest(member.high(), unseen.high()),
+            Reduction.Side.HIGH));
   }
 
   /** A row that may not belong moves the percentile at most as far as an extreme value does. */

@@ -5,6 +5,7 @@ import dev.cohash.common.plan.PlanNode;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -29,15 +30,20 @@ public record GroupErrors(
    * One value of every group.
    *
    * @param estimates NaN for NULL
-   * @param unseenAmount what root keys unlike the counted ones may add to all groups together
-   * @param maxRowAmount the largest magnitude that one missing row may add
    */
   public record Column(
-      boolean isTotal,
-      double[] estimates,
-      double[] standardErrors,
-      Range unseenAmount,
-      double maxRowAmount) {}
+      boolean isTotal, double[] estimates, double[] standardErrors, UnseenAmounts unseen) {}
+
+  /**
+   * What root keys unlike the counted ones may add to a total.
+   *
+   * @param overall to all groups together
+   * @param perRow the largest magnitude of one of their rows
+   * @param perGroup to any one group
+   */
+  public record UnseenAmounts(Range overall, double perRow, Supplier<Range> perGroup) {
+    public static final UnseenAmounts NONE = new UnseenAmounts(Range.ZERO, 0, () -> Range.ZERO);
+  }
 
   int getGroupCount() {
     return supports.length;
@@ -61,8 +67,10 @@ public record GroupErrors(
                     column.isTotal,
                     select.apply(column.estimates),
                     select.apply(column.standardErrors),
-                    column.unseenAmount.scaleRange(share),
-                    column.maxRowAmount)));
+                    new UnseenAmounts(
+                        column.unseen.overall.scaleRange(share),
+                        column.unseen.perRow,
+                        column.unseen.perGroup))));
     return new GroupErrors(
         new PlanNode.Values(certainColumns.outputs(), certainColumns.rows().selectRows(groups)),
         selected,

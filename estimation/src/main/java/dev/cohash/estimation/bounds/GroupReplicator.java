@@ -161,7 +161,7 @@ final class GroupReplicator {
   }
 
   boolean hasUnseenAmount() {
-    return columns.stream().anyMatch(column -> column.unseenAmount().getMagnitude() > 0);
+    return columns.stream().anyMatch(column -> column.unseen().overall().getMagnitude() > 0);
   }
 
   /** Adds one end of each unseen amount to random groups, as the fewest rows that can hold it. */
@@ -169,14 +169,27 @@ final class GroupReplicator {
     return createRows(
         column -> {
           double[] values = column.estimates().clone();
-          double amount = isHigh ? column.unseenAmount().high() : column.unseenAmount().low();
+          double amount =
+              isHigh ? column.unseen().overall().high() : column.unseen().overall().low();
           int rowCount =
-              Math.clamp((long) (Math.abs(amount) / column.maxRowAmount()), 1, values.length);
+              Math.clamp((long) (Math.abs(amount) / column.unseen().perRow()), 1, values.length);
           // The same seed puts the rows of all totals into the same groups.
           new SplittableRandom(seed)
               .ints(rowCount, 0, values.length)
               .forEach(group -> values[group] += amount / rowCount);
           return values;
+        },
+        _ -> true);
+  }
+
+  /** Adds to every group one end of what a single missing root key may add to one of them. */
+  Batch addConcentratedAmounts(boolean isHigh) {
+    return createRows(
+        column -> {
+          Range amount = column.unseen().perGroup().get();
+          return Arrays.stream(column.estimates())
+              .map(estimate -> estimate + (isHigh ? amount.high() : amount.low()))
+              .toArray();
         },
         _ -> true);
   }

@@ -112,8 +112,13 @@ final class LimitBounder {
 
     if (context.measuresSelection()
         && order.stream().anyMatch(key -> input.isUncertain(key.variable()))) {
+      // A row whose sort keys are known cannot be lucky.
+      Expression isKnown =
+          createAnd(order.stream().map(key -> input.getValue(key.variable()).isCertain()).toList());
       context.recordSelection(
-          (long) lastPosition, context.countRows(input.node(), input.state().estimated()));
+          (long) lastPosition,
+          context.countRows(
+              input.node(), createAnd(input.state().estimated(), negatePredicate(isKnown))));
     }
     ProjectionBuilder columns = new ProjectionBuilder(context);
     Variable latest =

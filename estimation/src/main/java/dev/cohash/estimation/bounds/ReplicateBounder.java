@@ -4,6 +4,8 @@ import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.common.expression.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
@@ -16,6 +18,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
@@ -30,6 +33,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,18 +50,23 @@ record ReplicateBounder(
     Function<PlanNode, @Nullable Source> sources,
     BoundingContext context) {
 
-  BoundedPlan boundAggregate(Supplier<BoundedPlan> worstCase) {
+  BoundedPlan boundAggregate(Supplier<BoundedPlan> rowByRow) {
     if (!context.canExecute() || context.requiresHardBounds()) {
-      return worstCase.get();
+      return rowByRow.get();
     }
     // A fixed seed gives the same sample the same answer.
     RandomGenerator random = new SplittableRandom(0);
     ReplicatePlan plan = ReplicatePlan.createPlan(aggregate, sources, context, random).orElse(null);
+    if (plan == null) {
+      return rowByRow.get();
+    }
+    Supplier<BoundedPlan> worstCase =
+        () -> widenExtremes(widenExtremes(rowByRow.get(), plan, true), plan, false);
     ReplicateEnvelope envelope =
-        plan == null || plan.results().stream().allMatch(result -> dependsOnOneGroup(result, plan))
+        plan.results().stream().allMatch(result -> dependsOnOneGroup(result, plan))
             ? null
-            : runReplicates(plan, random);
-    if (plan == null || envelope == null) {
+            : runVariants(() -> new ReplicateEnvelope(plan, context, random)).orElse(null);
+    if (envelope == null) {
       return worstCase.get();
     }
     int[] reliableRows =
@@ -94,13 +103,13 @@ record ReplicateBounder(
         : rows.addUnseenRows(new UnseenRows(Map.of(), UnseenRows.Frequency.createLimited(0), null));
   }
 
-  private @Nullable ReplicateEnvelope runReplicates(ReplicatePlan plan, RandomGenerator random) {
+  private static <T> Optional<T> runVariants(Supplier<T> execution) {
     try {
-      return new ReplicateEnvelope(plan, context, random);
+      return Optional.of(execution.get());
     } catch (SqlException error) {
       // A variant may leave the domain of a function although the true values do not.
       if (error.getSqlState().getCode().startsWith("22")) {
-        return null;
+        return Optional.empty();
       }
       throw error;
     }
@@ -175,14 +184,7 @@ record ReplicateBounder(
   /** Returns {@code worstCase} with the values of {@code replicated} in the rows that it has. */
   private BoundedPlan replaceRows(
       BoundedPlan worstCase, BoundedPlan replicated, List<Variable> replicatedKeys) {
-    List<JoinKey> keys =
-        Streams.zip(
-                aggregate.keys().stream(),
-                replicatedKeys.stream(),
-                (left, right) -> new JoinKey(left, right, true))
-            .toList();
-    PlanNode joined =
-        new PlanNode.Join(JoinType.LEFT, worstCase.node(), replicated.node(), keys, Literal.TRUE);
+    PlanNode joined = joinOnKeys(worstCase.node(), replicated.node(), replicatedKeys);
     ProjectionBuilder columns = new ProjectionBuilder(context);
     Expression isReplicated =
         columns.bindExpression(
@@ -214,5 +216,57 @@ record ReplicateBounder(
                 ZERO));
     return new BoundedPlan(
         columns.buildPlan(joined), values, state, worstCase.unseenRows(), List.of());
+  }
+
+  /**
+   * A group's own interval ignores a root key that could be in any of many groups, but an extreme
+   * of all groups is reached wherever that key is.
+   */
+  private BoundedPlan widenExtremes(BoundedPlan rows, ReplicatePlan plan, boolean isHigh) {
+    List<Variable> extremes =
+        plan.extremes().stream().filter(output -> dependsOnOneGroup(output, plan)).toList();
+    Batch variant =
+        extremes.isEmpty()
+            ? null
+            : runVariants(
+                    () ->
+                        plan.computeResults(input -> input.addConcentratedAmounts(isHigh), context))
+                .orElse(null);
+    if (variant == null) {
+      return rows;
+    }
+    List<Variable> outputs =
+        variant.types().stream().map(type -> context.createVariable("variant", type)).toList();
+    ProjectionBuilder columns = new ProjectionBuilder(context);
+    Map<Expression, BoundedValue> values = new LinkedHashMap<>(rows.values());
+    for (AggregateCall call : aggregate.calls()) {
+      if (extremes.contains(call.output())) {
+        BoundedValue value = rows.getValue(call.output());
+        Variable reached = outputs.get(plan.keyCount() + plan.results().indexOf(call.output()));
+        values.put(
+            call.output(),
+            columns.bindValue(
+                call.function() == AggregateFunction.MAX
+                    ? value.replaceBounds(value.low(), createGreatest(value.high(), reached))
+                    : value.replaceBounds(createLeast(value.low(), reached), value.high())));
+      }
+    }
+    PlanNode joined =
+        joinOnKeys(
+            rows.node(),
+            new PlanNode.Values(outputs, variant),
+            outputs.subList(0, plan.keyCount()));
+    return new BoundedPlan(
+        columns.buildPlan(joined), values, rows.state(), rows.unseenRows(), List.of());
+  }
+
+  private PlanNode joinOnKeys(PlanNode left, PlanNode right, List<Variable> rightKeys) {
+    List<JoinKey> keys =
+        Streams.zip(
+                aggregate.keys().stream(),
+                rightKeys.stream(),
+                (leftKey, rightKey) -> new JoinKey(leftKey, rightKey, true))
+            .toList();
+    return new PlanNode.Join(JoinType.LEFT, left, right, keys, Literal.TRUE);
   }
 }

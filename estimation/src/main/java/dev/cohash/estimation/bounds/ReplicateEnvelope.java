@@ -78,7 +78,7 @@ final class ReplicateEnvelope {
             .mapToDouble(input -> input.getErrors().clusterSize())
             .max()
             .orElseThrow();
-    estimates = fullPlan.computeEstimates(context);
+    estimates = fullPlan.computeResults(GroupReplicator::getEstimates, context);
     fullValues = readValues(estimates);
     IntStream.range(0, estimates.rowCount())
         .forEach(row -> rowIndexes.put(readKeys(estimates, row), row));
@@ -144,9 +144,18 @@ final class ReplicateEnvelope {
   /** Returns the interval of one of {@link ReplicatePlan#results} in a reliable row. */
   Range computeInterval(int result, int row) {
     double estimate = fullValues[result][row];
-    double bias = sumChanges(result, row, change -> change) / replicates.size();
+    double meanChange = sumChanges(result, row, change -> change) / replicates.size();
     double meanSquare = sumChanges(result, row, change -> change * change) / replicates.size();
-    double deviation = Math.sqrt(Math.max(0, meanSquare - bias * bias) * sampledShare);
+    double variance = Math.max(0, meanSquare - meanChange * meanChange);
+    double deviation = Math.sqrt(variance * sampledShare);
+    // The noise that only the sampling of groups adds to the mean change is no bias.
+    double bias =
+        Math.copySign(
+            Math.sqrt(
+                Math.max(
+                    0,
+                    meanChange * meanChange - (1 - sampledShare) * variance / replicates.size())),
+            meanChange);
     double independentMargin =
         Math.max(
             findLargestChange(replicates, result, row) * Math.sqrt(sampledShare),

@@ -185,12 +185,11 @@ record ReplicatePlan(
         extremes);
   }
 
-  /** Returns the keys and the results at the estimates. */
-  Batch computeEstimates(BoundingContext context) {
+  /** Returns the keys and the results of a variant, without the probes. */
+  Batch computeResults(Function<GroupReplicator, Batch> variants, BoundingContext context) {
     return context.executePlan(
         Plans.selectOutputs(
-            readVariant(GroupReplicator::getEstimates),
-            node.getOutputs().subList(0, keyCount + results.size())));
+            readVariant(variants), node.getOutputs().subList(0, keyCount + results.size())));
   }
 
   /** Returns the plan over the given variant of each input. */

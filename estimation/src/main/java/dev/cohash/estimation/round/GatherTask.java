@@ -13,7 +13,7 @@ sealed interface GatherTask permits RowGather, GroupGather {
   static GatherTask createTask(GatherSite site, NodePlan plan, QueryScope scope) {
     return site.root() instanceof PlanNode.Aggregate aggregate
         ? new GroupGather(site, aggregate, plan, scope)
-        : new RowGather(site, plan, scope);
+        : new RowGather(site, plan, scope, RowSample.ALL);
   }
 
   Fragment getFragment();

@@ -9,10 +9,12 @@ import java.time.Duration;
  * @param roundNumber starts at 1; fragments with the same number are independent of each other
  * @param isPartitioned false if the fragment read only replicated tables
  * @param rowCount the rows of the merged result
+ * @param skippedDataShare the share of the data that was left out within the counted buckets
  */
 public record RoundResult(
     int roundNumber,
     boolean isPartitioned,
     FragmentResult result,
     Duration elapsedTime,
-    int rowCount) {}
+    int rowCount,
+    double skippedDataShare) {}

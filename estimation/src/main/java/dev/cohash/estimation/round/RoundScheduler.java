@@ -10,6 +10,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
@@ -107,8 +108,12 @@ public final class RoundScheduler {
         ranges.putAll(RangeEvaluator.measureRanges(input, outputs, context));
       }
     }
+    NodePlan plan = NodePlan.createPlan(site, inputs, ranges, scope);
+    Optional<RowSample> rowSample = chooseRowSample(site, plan, laterRoundCount);
     GatherTask task =
-        GatherTask.createTask(site, NodePlan.createPlan(site, inputs, ranges, scope), scope);
+        rowSample.isPresent()
+            ? new RowGather(site, plan, scope, rowSample.get())
+            : GatherTask.createTask(site, plan, scope);
     // All fragments share one sample, which for any other would no longer be random.
     if (isAloneInStage
         && laterRoundCount == 0
@@ -129,14 +134,17 @@ public final class RoundScheduler {
             site.isPartitioned(),
             result,
             elapsedTime,
-            rows.rowCount()));
+            rows.rowCount(),
+            rowSample.map(RowSample::skippedDataShare).orElse(0.0)));
 
     Source relation = task.interpretResult(result, rows, this::runReplicatedQuery);
     if (stages.stream().allMatch(Stage::isExact)) {
       return new SiteResult(
           relation,
           !site.isPartitioned()
-              || result.getCompletePartitions().cardinality() == scope.catalog().partitionCount());
+              || (rowSample.isEmpty()
+                  && result.getCompletePartitions().cardinality()
+                      == scope.catalog().partitionCount()));
     }
     // The nodes have applied 95% intervals, from which nothing is proven.
     return new SiteResult(
@@ -145,6 +153,24 @@ public final class RoundScheduler {
                 ? Certainty.dropProofs(relation.boundRows(context), site.getReplacedNode())
                 : relation.boundRows(context),
         false);
+  }
+
+  /** May run a round of its own, which counts the rows. */
+  private Optional<RowSample> chooseRowSample(GatherSite site, NodePlan plan, int laterRoundCount) {
+    long startNanos = System.nanoTime();
+    return SplitRowSampler.createSampler(
+            site, plan, scope, budget.getRoundEndNanos(startNanos, laterRoundCount) - startNanos)
+        .flatMap(
+            sampler -> {
+              Fragment count =
+                  scope.createFragment(
+                      sampler.createCountPlan(scope.variables()), null, plan.inputs());
+              return sampler.chooseSample(
+                  awaitResult(
+                      runner.runFragment(
+                          count, budget.getRoundEndNanos(startNanos, laterRoundCount + 1))),
+                  scope);
+            });
   }
 
   private void checkIncludedPartitions(GatherSite site, FragmentResult result) {

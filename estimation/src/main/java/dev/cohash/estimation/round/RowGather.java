@@ -7,6 +7,7 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;
@@ -23,13 +24,15 @@ final class RowGather implements GatherTask {
   private final GatherSite site;
   private final NodePlan plan;
   private final QueryScope scope;
+  private final RowSample rowSample;
   private final Fragment fragment;
 
-  RowGather(GatherSite site, NodePlan plan, QueryScope scope) {
+  RowGather(GatherSite site, NodePlan plan, QueryScope scope, RowSample rowSample) {
+    this.rowSample = rowSample;
     this.site = site;
     this.plan = plan;
     this.scope = scope;
-    PlanNode rows = plan.rows().node();
+    PlanNode rows = Plans.createFilter(plan.rows().node(), rowSample.isSelected());
     PlanNode mergePlan = null;
     if (site.isPartitioned()) {
       rows = new PlanNode.ForEachPartition(rows, List.of());
@@ -55,13 +58,21 @@ final class RowGather implements GatherTask {
         plan.rows()
             .replaceNode(new PlanNode.Values(fragment.plan().getOutputs(), mergedRows))
             .replaceOrder(List.of());
+    boolean isSampled = rowSample.share() < 1;
     if (!site.isPartitioned()
-        || result.getCompletePartitions().cardinality() == scope.catalog().partitionCount()) {
+        || (!isSampled
+            && result.getCompletePartitions().cardinality() == scope.catalog().partitionCount())) {
       return _ -> seen;
     }
     RowSource source = plan.createSource(site, scope);
     List<Variable> outputs = site.gather().getOutputs();
     PartitionSample sample = new PartitionSample(source, result, source.findOutliers(outputs));
+    if (isSampled) {
+      return context ->
+          seen.addUnseenRows(
+              new UnseenRowEstimator(sample, context)
+                  .describeSampledRows(outputs, mergedRows.rowCount(), rowSample.share()));
+    }
     boolean foundOnlyPartition =
         mergedRows.rowCount() > 0
             && source.getProperties().getLocality(List.of()) instanceof Locality.Confined;

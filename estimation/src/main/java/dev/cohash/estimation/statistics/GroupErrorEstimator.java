@@ -85,28 +85,34 @@ public final class GroupErrorEstimator {
                     .anyMatch(item -> Expressions.getVariables(item).contains(call.output()))
                 ? sample.getSource().getRowCovariate()
                 : measure.covariate();
-        totals.put(call.output(), new SampledTotal(measure, covariate, bounds, groups, sample));
+        SampledTotal total = new SampledTotal(measure, covariate, bounds, groups, sample);
+        totals.put(call.output(), total);
         Range unseenAmount =
             new UnseenAllowance(bounds, weights, 1, new double[0], interval).getLargestAmount();
-        double maxRowAmount =
+        Range rowAmounts =
             call.function() == AggregateFunction.COUNT
-                ? 1
+                ? new Range(0, 1)
                 : sample
                     .getSource()
-                    .getRange(call.arguments().getFirst(), sample.getMissingSummary())
-                    .getMagnitude();
-        if (!Double.isFinite(unseenAmount.getMagnitude())) {
-          return Optional.empty();
-        }
+                    .getRange(call.arguments().getFirst(), sample.getMissingSummary());
         columns.put(
             call.output(),
-            estimateColumn(call.output(), totals, unseenAmount, maxRowAmount, interval));
+            estimateColumn(
+                call.output(),
+                totals,
+                new GroupErrors.UnseenAmounts(
+                    unseenAmount,
+                    rowAmounts.getMagnitude(),
+                    () -> total.getConcentratedAmount().spanRange(rowAmounts)),
+                interval));
         certainOutputs.remove(call.output());
       }
     }
     smoothExpressions.forEach(
         expression ->
-            columns.put(expression, estimateColumn(expression, totals, Range.ZERO, 0, interval)));
+            columns.put(
+                expression,
+                estimateColumn(expression, totals, GroupErrors.UnseenAmounts.NONE, interval)));
     return Optional.of(
         new GroupErrors(
             new PlanNode.Values(
@@ -126,8 +132,7 @@ public final class GroupErrorEstimator {
   private GroupErrors.Column estimateColumn(
       Expression expression,
       Map<Variable, SampledTotal> totals,
-      Range unseenAmount,
-      double maxRowAmount,
+      GroupErrors.UnseenAmounts unseen,
       ScoreInterval interval) {
     SmoothFunction function = new SmoothFunction(expression);
     List<Variable> inputs = function.getInputs();
@@ -153,6 +158,6 @@ public final class GroupErrorEstimator {
           .forEach(group -> estimates[group] = Double.NaN);
     }
     return new GroupErrors.Column(
-        expression instanceof Variable, estimates, standardErrors, unseenAmount, maxRowAmount);
+        expression instanceof Variable, estimates, standardErrors, unseen);
   }
 }

@@ -95,6 +95,14 @@ final class TotalBounds {
     return sum.intersectRange(hardRange);
   }
 
+  /** Returns the size of the largest missing contribution, per largest counted one. */
+  double getLargestMissingRatio() {
+    double ratio =
+        rangeOfRows.apply(sample.getMissingSummary(), Extent.ROOT_KEY).getMagnitude()
+            / rangeOfRows.apply(sample.getIncludedSummary(), Extent.ROOT_KEY).getMagnitude();
+    return Double.isFinite(ratio) ? ratio : 1;
+  }
+
   /**
    * A partition may hold several outlying root keys, which only its total reveals. That requires a
    * tight bound, which a sum with both signs or with an estimated contribution lacks.

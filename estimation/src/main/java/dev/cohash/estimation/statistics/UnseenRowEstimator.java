@@ -11,6 +11,7 @@ import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.UnseenRows;
 import dev.cohash.estimation.manifest.Extent;
+import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.HashMap;
 import java.util.List;
@@ -44,8 +45,32 @@ public final class UnseenRowEstimator {
             .mapToDouble(outlier -> source.getMaxRowCount(outlier, Extent.ROOT_KEY))
             .sum();
     return new UnseenRows(
-        describeValues(outputs),
+        describeValues(outputs, sample.getMissingSummary()),
         estimateFrequency(seenCount, clusterSize, outlierCount, true),
+        null);
+  }
+
+  /**
+   * The same, for a Gather that returned each row of its units with the probability {@code share}.
+   */
+  public UnseenRows describeSampledRows(List<Variable> outputs, int seenCount, double share) {
+    PartitionSummary all = source.getProfile().getOverallSummary();
+    Map<Expression, Range> ranges = describeValues(outputs, all);
+    double hardCount = source.getMaxRowCount(all, Extent.TOTAL);
+    if (interval == null) {
+      return new UnseenRows(ranges, UnseenRows.Frequency.createLimited(hardCount), null);
+    }
+    // Only the missing units take rows in clusters, of which the sample has its share.
+    double unitRatio = sample.getRowWeights().ratio();
+    double ratio = (1 + unitRatio) / share - 1;
+    double clusterSize = 1 + share * (getRowsPerRootKey() - 1) * unitRatio / (1 + unitRatio);
+    double outlierCount = describeRows(outputs, seenCount).frequency().outlierCount();
+    double maxCount = interval.computeCountLimit(seenCount, ratio, clusterSize) + outlierCount;
+    return new UnseenRows(
+        ranges,
+        new UnseenRows.Frequency(
+                maxCount, seenCount * ratio, ratio, outlierCount, clusterSize, true)
+            .limitCount(hardCount),
         null);
   }
 
@@ -59,7 +84,7 @@ public final class UnseenRowEstimator {
   public UnseenRows describeGroups(
       PlanNode.Aggregate aggregate, Set<Expression> smoothExpressions, GroupEstimator seen) {
     int singletonCount = seen.countSingletons();
-    Map<Expression, Range> ranges = describeValues(aggregate.keys());
+    Map<Expression, Range> ranges = describeValues(aggregate.keys(), sample.getMissingSummary());
     for (AggregateCall call : aggregate.calls()) {
       boolean isCount = call.function() == AggregateFunction.COUNT;
       boolean skipsRows =
@@ -103,10 +128,11 @@ public final class UnseenRowEstimator {
             .intersectRange(bounds.getHardRange());
   }
 
-  private Map<Expression, Range> describeValues(List<Variable> variables) {
+  private Map<Expression, Range> describeValues(
+      List<Variable> variables, PartitionSummary summary) {
     Map<Expression, Range> ranges = new HashMap<>();
     for (Variable variable : variables) {
-      ranges.put(variable, source.getRange(variable, sample.getMissingSummary()));
+      ranges.put(variable, source.getRange(variable, summary));
       ranges.put(
           createIsNull(variable),
           new Range(0, source.getProperties().isNullable(variable) ? 1 : 0));

@@ -50,9 +50,12 @@ final class CoverageSweepTest {
     "1001, 5, 90, the worst case of an extreme",
     "1003, 16, 50, the noise of a spread",
     "1010, 6, 99.9, mirrored replicates",
+    "1016, 12, 50, a root key that is concentrated in one group",
     "1019, 15, 5, the share of rows that vanish",
     "1020, 6, 99.9, a linearized value that is proven",
-    "1021, 6, 90, the scaling of sparse groups"
+    "1021, 6, 90, the scaling of sparse groups",
+    "2016, 15, 50, one enormous row in an extreme",
+    "2018, 20, 5, unseen values in a percentile of uncertain rows"
   })
   void coversRandomQuery(long dataSeed, int queryIndex, double percent, String unusedTerm)
       throws IOException {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class InProcessRouter {
   private final int partitionCount;
 
-  /** By table id and primary key, for the tables that have children. */
+  /** By table id and primary key, for the tables that may have children. */
   private final Map<Integer, Map<List<@Nullable Object>, Integer>> partitionsByKey =
       new HashMap<>();
 
@@ -51,12 +51,14 @@ final class InProcessRouter {
       Catalog catalog, Map<Integer, List<List<@Nullable Object>>> rowsByTable) {
     Map<Integer, Map<Integer, BatchBuilder>> routed = new HashMap<>();
     for (Table table : catalog.tables()) {
+      // A script may create the children of a table with a simple key after loading it.
       boolean isParent =
-          catalog.tables().stream()
-              .anyMatch(
-                  child ->
-                      child.distribution() instanceof Distribution.Colocated(ForeignKey key)
-                          && key.referencedTableId() == table.id());
+          table.primaryKey().size() == 1
+              || catalog.tables().stream()
+                  .anyMatch(
+                      child ->
+                          child.distribution() instanceof Distribution.Colocated(ForeignKey key)
+                              && key.referencedTableId() == table.id());
       for (List<@Nullable Object> row : rowsByTable.getOrDefault(table.id(), List.of())) {
         if (table.distribution() instanceof Distribution.Colocated(ForeignKey parent)) {
           Table root = catalog.getTable(parent.referencedTableId());

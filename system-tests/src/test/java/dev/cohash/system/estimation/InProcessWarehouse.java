@@ -47,6 +47,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -57,7 +58,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -239,8 +239,15 @@ public final class InProcessWarehouse implements AutoCloseable {
     private final InProcessNodes nodes =
         new InProcessNodes(partitionCount, InProcessWarehouse.this::getSnapshot, EXECUTION);
 
+    private Duration timeout = Duration.ofMinutes(10);
+
     private RepeatedQuery(QueryPlan logicalPlan) {
       plan = Planner.planQuery(logicalPlan, getCatalog(), manifest, () -> {});
+    }
+
+    /** Sets the time for which the query plans its rounds; nothing enforces it. */
+    void setTimeout(Duration timeout) {
+      this.timeout = timeout;
     }
 
     public ResultTable computeTruth() {
@@ -280,7 +287,7 @@ public final class InProcessWarehouse implements AutoCloseable {
     private Answer executeFragments(AnswerMode mode, Function<Fragment, FragmentResult> results) {
       FragmentRunner runner =
           (fragment, _) -> CompletableFuture.completedFuture(results.apply(fragment));
-      long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(10);
+      long deadlineNanos = System.nanoTime() + timeout.toNanos();
       return QueryExecutor.executeQuery(
           plan,
           new QueryEnvironment(

@@ -1,0 +1,14 @@
+package dev.cohash.estimation.round;
+
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+
+/**
+ * A uniform sample of the rows of a Gather.
+ *
+ * @param share the probability that a row satisfies {@code isSelected}
+ * @param skippedDataShare the other rows, as a share of their table
+ */
+record RowSample(Expression isSelected, double share, double skippedDataShare) {
+  static final RowSample ALL = new RowSample(Literal.TRUE, 1, 0);
+}
