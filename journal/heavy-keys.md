@@ -104,5 +104,7 @@ a split key sorted a whole partition's rows (455 MB for 3.75 million orders), an
 Still open:
 
 - Any other window over a split key sends its rows to one coordinator: 7.5 million orders took 5 s. Their order interleaves all
-  partitions, so no node can compute a part of it. A `lag` of another column has the column's whole range once more than 2.5% is missing.
+  partitions, so no node can compute a part of it, and at a billion lines such queries all missed their deadline. A first round now counts the rows,
+  and if they are too many, a hash of the row key selects 50,000. That is narrow for a `lag` of the sort key. For any other column it is
+  in time but useless. Sampling whole window partitions, such as (customer, product), would give true neighbors; it was not built.
 - A count of pairs within a split key has no upper bound. Scaling by the square of the ratio would need the number of pairs per row, which nothing measures.

@@ -39,6 +39,9 @@ now a case of `CoverageSweepTest`. Each fix was checked on its own query, but th
 | Groups with more than 5 units | 90% | 29% | Scaling took every group of one row from 5 to 6, and further scaling crossed nothing | A variant without the scaling of sparse groups | 100% |
 | ABC classes | 5% | 83% | When nearly all rows vanish, every replicate has the same signed sum, which is small by chance in a quarter of the samples | Also test the change of the row count | 100% |
 
+The worst case of a `max` was not safe either: 76% at half of the partitions, and 49% for a sum of rare large amounts in a second sweep. Each group's interval
+ignores a customer who could be in any of 720 groups, but the maximum is wherever that customer is. It now also spans a variant in which every group gets that amount.
+
 The sweep also found an older fault. A linearized estimate was not confined to the bounds of interval arithmetic, so where the manifest
 proved a ratio, the answer showed the scaled estimate with zero width. It covered 5%.
 
