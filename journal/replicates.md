@@ -42,6 +42,8 @@ now a case of `CoverageSweepTest`. Each fix was checked on its own query, but th
 The worst case of a `max` was not safe either: 76% at half of the partitions, and 49% for a sum of rare large amounts in a second sweep. Each group's interval
 ignores a customer who could be in any of 720 groups, but the maximum is wherever that customer is. It now also spans a variant in which every group gets that amount.
 
+An outer join from the products covered 89% at 1%: a category without any seen group never changed, so its 0 looked reliable. Only rows with a group now count as input.
+
 The sweep also found an older fault. A linearized estimate was not confined to the bounds of interval arithmetic, so where the manifest
 proved a ratio, the answer showed the scaled estimate with zero width. It covered 5%.
 

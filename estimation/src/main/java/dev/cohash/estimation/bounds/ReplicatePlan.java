@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A <em>probe</em> measures how much of a result's input changes between two variants, without
  * pairing their rows. It is three sums over a value a: Σa², Σsa and Σa, where s is each group's
  * random sign. The squared change of the second has the expectation Σ(Δa)². The first probe has a =
- * 1.
+ * 1 in the rows that have a group, which those of an outer join may lack.
  *
  * @param results the outputs of the Aggregate, and the expressions over them that the query reads
  * @param extremes the outputs that are the value of one group
@@ -85,7 +85,7 @@ record ReplicatePlan(
     PlanNode.Aggregate plain =
         (PlanNode.Aggregate) rewriter.readSmoothColumns(aggregate.replaceInputs(List.of(rows)));
     List<AggregateCall> probes = new ArrayList<>();
-    for (Expression value : listProbedValues(plain)) {
+    for (Expression value : listProbedValues(plain, sign)) {
       for (Expression factor : List.of(value, sign, ONE)) {
         probes.add(
             AggregateCall.createCall(
@@ -238,8 +238,8 @@ record ReplicatePlan(
         && call.function() != AggregateFunction.SINGLE_VALUE;
   }
 
-  private static Set<Expression> listProbedValues(PlanNode.Aggregate aggregate) {
-    Set<Expression> values = new LinkedHashSet<>(List.of(ONE));
+  private static Set<Expression> listProbedValues(PlanNode.Aggregate aggregate, Variable sign) {
+    Set<Expression> values = new LinkedHashSet<>(List.of(createProduct(sign, sign)));
     for (AggregateCall call : aggregate.calls()) {
       Expression value = Reduction.getAggregatedValue(call.arguments(), call.filter());
       values.add(

@@ -66,6 +66,15 @@ final class CoverageSweepTest {
   }
 
   @Test
+  void coversAnOuterJoinToGroupsThatWereHardlySeen() throws IOException {
+    sweepScenario(
+        Scenario.createRetail(new RetailSpec(6, 100_000, 2), 4, Scenario.listRetailQueries())
+            .selectQueries("outer_join_totals"),
+        1000,
+        List.of(1.0));
+  }
+
+  @Test
   void aggregatesOfEstimatesAreNarrow() throws IOException {
     List<Result> results =
         sweepScenario(Scenario.readScript("aggregates_of_estimates", SEED), 400, List.of(99.7));
