@@ -30,3 +30,11 @@ is then one more source for the ordinary reconciliation ([repair.md](repair.md))
 A deleted row can be in a run, in the unused bytes of a file, in a staged delta, in a replica that has moved away, in a quarantined file, and, for the root row of a split key, in the Raft log and its snapshots.
 `BackupTest` searches every file of the cluster for the row's text. Ratis has no call that closes a segment, so the purge appends a segment's worth of entries without effect, and takes snapshots until the old ones are gone.
 A purge recorded in the log, which a down node would do on its return, was rejected: the statement's success must mean that the bytes are gone.
+
+## Runs on real processes
+
+[docs/backup.md](../docs/backup.md#figures) has the times. Many small partitions restore at about 7 ms per replica on a node, like a refill: each import syncs its own file and replaces the manifest.
+With 100 million lines, a node was killed 140 MB into its file, and the backup finished from the other replicas. A page of that backup was then zeroed: the restore failed and named the partition. After the page was put back and a node killed and restarted, repeating the
+command gave the same count and sum as the source.
+
+`BackupTest` first bounded the bytes of an incremental backup after two batches, and failed once: a whole partition's worth was new, as happens when compaction merges the two runs between the backups. It now loads one run.

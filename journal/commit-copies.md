@@ -27,6 +27,8 @@ either, because each removed a check that the author had thought of.
 | Holders count by node id, as released | 31 |
 | A restart ends an incarnation, but repair does not | 6 |
 
+Without planted bugs, both simulations pass 1,500 seeds, the older one now with failing syncs among its faults.
+
 ## Options
 
 | Option | Assessment |

@@ -83,3 +83,8 @@ reopened in 26 ms in a warm JVM.
 
 Measured again after the changes to loads and the engine, three alternating pairs of `bench depth` runs gave node CPU ratios of 0.71, 1.42 and 0.95, and latency ratios of
 0.68, 2.02 and 0.96. Test runs shared the three cores during the first two pairs, so their spread, in both directions, is not the data's; only the third pair was nearly undisturbed.
+
+## Statistics of dropped tables
+
+Each version's statistics were merged from the previous one's, dropped tables included. Creating, loading and dropping a table of 8 columns 600 times (2 nodes, 64 partitions, one run each, side by side) left a node with 103 MB of data files,
+and the last 100 cycles took 97 ms each, against 74 ms for the second 100. With dropped tables filtered out it has 1 MB, and the cycles take 64 and 72 ms.

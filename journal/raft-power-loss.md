@@ -21,6 +21,8 @@ From Ratis's source: a follower writes a received snapshot without a sync, renam
 The only call into the state machine on that path is `pause`, before the renames, so a sync there does not cover them. `pause` therefore syncs the file and links it into a directory that Ratis does not touch,
 from which a restart finishes the installation. Ratis also syncs no directory for a new segment; the state machine's `flush` hook does that when the names have changed.
 
+`strace` of a wiped coordinator that received a snapshot shows the order: `fsync` of the file, the link, `fsync` of both directories, the two renames, `fsync` of the new directory, and the removal of the link.
+
 ## Ratis 3.3.1
 
 The package mirror had `ratis-server` 3.3.1, but not `ratis-proto`, `ratis-client` or `ratis-metrics-api` of that version, so the dependency stays at 3.3.0.

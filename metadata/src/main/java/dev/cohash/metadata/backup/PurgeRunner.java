@@ -48,7 +48,9 @@ public record PurgeRunner(MaintenanceContext context) {
         .formatted(loadVersion, state.membership().nodes().size());
   }
 
-  /** A staged delta holds the rows that its batch added. */
+  /**
+   * A staged delta holds the rows that its batch added, and queries must not need an older version.
+   */
   private MetadataState awaitReleasedDeltas(long loadVersion) {
     while (true) {
       ReplicaCensus census = context.censusTaker().get();
@@ -61,7 +63,8 @@ public record PurgeRunner(MaintenanceContext context) {
             "nodes %s are unreachable, so their disks cannot be purged".formatted(downNodeIds),
             "Start or decommission them, and repeat the statement.");
       }
-      if (state.staging().pendingDeltas().values().stream()
+      if (state.getVisibleVersion() >= loadVersion
+          && state.staging().pendingDeltas().values().stream()
               .allMatch(deltas -> deltas.getFirst().loadVersion() > loadVersion)
           && state.placement().partitions().stream().noneMatch(PartitionPlacement::isMoving)) {
         return state;
