@@ -21,6 +21,7 @@ import dev.cohash.rpc.Address;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.query.WarmUpRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,6 +62,10 @@ class PausedCommitTest {
                 transport);
         LoadService loader =
             new LoadService(metadata, transport, _ -> true, directory.resolve("spool"))) {
+      // A node registers when its warm-up has ended, which an empty workload makes it do at once.
+      transport.registerBlockingHandler(
+          WarmUpRequest.class,
+          _ -> new WarmUpRequest.Workload(new byte[0], new byte[0], List.of()));
       IntStream.range(0, nodes.length).forEach(nodeId -> startNode(nodeId, transport));
       awaitReplication(metadata);
       metadata.changeCatalog(
