@@ -72,3 +72,62 @@ chance, but only more fault draws on several seeds would show that.
 At 99.8%, 36% of the answers are flagged and 93% of those lack no row. The flag may be false only with proof. The manifest has no values of text columns, so it cannot exclude
 a further `channel` or `segment`, and nothing can exclude a missing customer in a listing. A dictionary of few-valued text columns in the manifest would remove the first kind;
 it changes a stored format and was not built.
+
+## The last report before the estimator was rebuilt
+
+```sh
+bin/cohash bench coverage --seed 2029 --plot coverage.svg
+```
+
+This starts local clusters and compares approximate answers with exact ones for 104 queries: the pricing mix, one query
+per construct, and skewed data with rare groups, heavy keys and enormous rows. It prints a line per query and exits with 1 if a
+promise or a width target is missed. It takes about half an hour on 28 cores of a shared AMD EPYC; `--queries` and the draw counts select
+a part. The figures are from one run, on a seed that was not used for tuning.
+
+![Coverage of each query at each level](coverage.svg)
+
+### Random samples
+
+Each query has 1,000 draws at each level, on 1,000 partitions with 100,000 retail lines and 25,000 customers in the skewed tables.
+With that many draws, any coverage below 93% fails. Open-ended intervals do not count as covering.
+
+| Partitions included | 1% | 5% | 50% | 90% | 99.8% |
+|---|---:|---:|---:|---:|---:|
+| Lowest coverage of a query, data in 1 batch | 97.5% | 96.3% | 96.1% | 95.9% | 98.0% |
+| The same in 200 batches | 97.8% | 96.8% | 96.0% | 95.9% | 97.6% |
+| Coverage of all intervals, 1 batch | 99.9% | 99.9% | 98.6% | 98.1% | 99.3% |
+| Intervals with an open end | 0.4% | 0.0% | 0.0% | 0.0% | 0.0% |
+| Answers within ±5% | 1.8% | 4.0% | 10.1% | 37.1% | 90.1% |
+| `present` rows that are wrong | 0.0% | 0.0% | 0.0% | 0.0% | 0.0% |
+| Answers flagged for possibly missing groups | 58% | 50% | 39% | 37% | 35% |
+| Of those, the ones that lacked no row | 20% | 34% | 56% | 66% | 91% |
+
+No true group was absent without a flag, and no unseen group was shown as zero. The data is small, so few answers are narrow.
+
+### Failed nodes and short deadlines
+
+These parts have fewer answers, so a query fails only on a shortfall whose binomial probability is under 0.135%, such as 10 misses in 40.
+The report marks every value under 93% all the same.
+
+| Cause | Approximate answers | Coverage of all intervals | Queries under 93% |
+|---|---:|---:|---|
+| 2 to 31 of 32 nodes paused | 5,209 | 98.8% | none |
+| 2 to 31 of 32 nodes killed | 1,551 | 99.7% | 1 of 104: 90.0% of 15 answers |
+| A deadline cut off running partitions, 20 million lines | 30 | 100% | none |
+| A short deadline without cut-off partitions | 1,013 | 97.5% | 4 of 69: 90.9 to 92.9% of 6 to 22 answers |
+
+Those five queries were run once more on the same data, with `--kill-draws 60` or `--deadline-draws 1000`. The first covered 100% of 48 answers, and
+the other four 95.6 to 98.2% in 541. In that run `split_key_group` missed in one of its 7 cut-off answers.
+
+### Widths
+
+Median half-widths at 5% of 4,000 partitions, with 400,000 customers or 20 million retail lines:
+
+| Comparison | Ratio | Target |
+|---|---:|---:|
+| Sums or counts of 10 large regions, to the textbook interval | 1.04 | 1.2 |
+| A total that a manifest sum predicts, to the textbook interval | 0.04 | 0.5 |
+| Sums of the regions with five split keys of 3% each, to those without | 0.95 | 1.3 |
+| The same for the median pricing query | 1.00 | 1.3 |
+| The same for the worst one, `loyalty_discount`, which ranges from 0.85 to 1.37 on other seeds | 1.23 | 1.3 |
+| Rows of the largest partition with those keys, to the mean | 1.73 | 2 |

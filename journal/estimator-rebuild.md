@@ -39,3 +39,12 @@ the amount, and scales that column's largest customer instead. That is an estima
 With 99.9% the median was 1.69, and all 36 were within ±5%. With a quarter of the buckets of large partitions it was 24, and none was within ±5%: a
 partly read partition is missing for every bound, so its largest customer is always allowed for. Whether that customer's bucket was read is the
 next thing to report, and should remove much of this.
+
+## Against the targets
+
+The sweeps of [docs/accuracy.md](../docs/accuracy.md#measured-coverage) found no coverage failure on their seeds. They were the third round: seed 1 had 13 failing cells
+in 600 random queries and seed 2 had 5 in 1,000, nearly all in aggregates of estimates ([replicates.md](replicates.md)). A further seed may well find another.
+The run of seed 4 and the widths precede the last fix, which only sends more outer joins to their worst-case bounds.
+
+The width targets are missed. At 99.9% the elasticity is ±6.2% for a true error of 0.7%. At half, the median ratio is 3.0 against a target of 1.5, which 14 of 59 queries meet.
+Top customers were ±33% at 99.9% until rows with known values stopped counting as candidates of the selection; they are now ±0.8%.
