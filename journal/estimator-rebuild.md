@@ -44,7 +44,11 @@ next thing to report, and should remove much of this.
 
 The sweeps of [docs/accuracy.md](../docs/accuracy.md#measured-coverage) found no coverage failure on their seeds. They were the third round: seed 1 had 13 failing cells
 in 600 random queries and seed 2 had 5 in 1,000, nearly all in aggregates of estimates ([replicates.md](replicates.md)). A further seed may well find another.
-The run of seed 4 and the widths precede the last fix, which only sends more outer joins to their worst-case bounds.
+The run of seed 4 and the widths precede the fix for outer joins, and all runs precede the last one below. Both only widen intervals.
+
+One cell of seed 2, a mean of Pareto rebates per customer, stayed at 92.8% with half of the partitions. I had blamed the tail of the rebates, but the manifest bounds their sum. The fault was
+in the divisor: large missing customers inflate the estimated count, and the linearization weighted that error by the estimated sum, which was 40% of the true one. With that
+share in the divisor's leverage it covers 99.6% of 1,000 draws, and its median half-width went from 37% to 38%.
 
 The width targets are missed. At 99.9% the elasticity is ±6.2% for a true error of 0.7%. At half, the median ratio is 3.0 against a target of 1.5, which 14 of 59 queries meet.
 Top customers were ±33% at 99.9% until rows with known values stopped counting as candidates of the selection; they are now ±0.8%.

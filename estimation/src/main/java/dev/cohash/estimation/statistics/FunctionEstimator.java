@@ -83,10 +83,16 @@ final class FunctionEstimator {
         new UnseenAllowance(
             covariate, sample.getRowWeights(), supports.length, new double[0], interval));
     Range covariateStep = covariate.sumLargestContributions(1);
+    // Missing root keys that are large but add nothing to a divisor inflate it by this share.
+    double inflatedShare =
+        Math.min(
+            1,
+            allowances.getLast().getLargestAmount().getMagnitude()
+                / (weights.sum() * (1 + weights.ratio())));
     return group -> {
       double seenValue = computeSeenValue(group);
       double estimate = computeEstimate(group);
-      double leverage = computeLeverage(group, interval);
+      double leverage = computeLeverage(group, inflatedShare, interval);
       if (!Double.isFinite(leverage)) {
         return Range.UNBOUNDED;
       }
@@ -130,7 +136,7 @@ final class FunctionEstimator {
    * Returns the factor by which the error of a quotient grows if a divisor is smaller than its
    * estimate (Fieller), or infinity if a divisor may have either sign.
    */
-  private double computeLeverage(int group, ScoreInterval interval) {
+  private double computeLeverage(int group, double inflatedShare, ScoreInterval interval) {
     double leverage = 1;
     for (int divisor : function.getDivisorSteps()) {
       linearizeStep(group, divisor);
@@ -140,7 +146,7 @@ final class FunctionEstimator {
       if (relativeMargin >= 1 && (function.containsDifference(divisor) || hasSignedInput())) {
         return Double.POSITIVE_INFINITY;
       }
-      leverage = Math.max(leverage, 1 + relativeMargin);
+      leverage = Math.max(leverage, 1 + relativeMargin + inflatedShare);
     }
     return leverage;
   }

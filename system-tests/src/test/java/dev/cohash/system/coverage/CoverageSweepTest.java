@@ -55,6 +55,7 @@ final class CoverageSweepTest {
     "1020, 6, 99.9, a linearized value that is proven",
     "1021, 6, 90, the scaling of sparse groups",
     "2016, 15, 50, one enormous row in an extreme",
+    "2017, 0, 50, a divisor that large missing root keys inflate",
     "2018, 20, 5, unseen values in a percentile of uncertain rows"
   })
   void coversRandomQuery(long dataSeed, int queryIndex, double percent, String unusedTerm)
