@@ -17,6 +17,8 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.Engine;
+import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.round.PlanExplainer;
 import dev.cohash.estimation.round.QueryScope;
@@ -174,6 +176,11 @@ public final class QueryExecutor {
   /** {@code rowColumns} supplies the columns that vary by row. */
   private Batch assembleRows(
       AnswerLabel label, int rowCount, Function<AnswerShape.Column, Vector> rowColumns) {
+    long labelCount =
+        shape.columns().stream().filter(column -> column.role().getLabelType() != null).count();
+    ExecutionContext context = environment.executionContext();
+    new ExecutionLimits(context.cancellation(), context.memory())
+        .reserveBytes(Long.BYTES * labelCount * rowCount);
     List<Vector> vectors = new ArrayList<>();
     for (AnswerShape.Column column : shape.columns()) {
       Object constant =

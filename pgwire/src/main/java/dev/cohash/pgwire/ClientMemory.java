@@ -75,7 +75,7 @@ public final class ClientMemory {
       if (addedBytes > 0) {
         changeRoleBytes(addedBytes);
         try {
-          reservation.reserveBytes(addedBytes, () -> {});
+          reservation.reserveAllocatedBytes(addedBytes, () -> {});
         } catch (SqlException e) {
           changeRoleBytes(-addedBytes);
           throw e;

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +54,17 @@ class UnreadResultTest {
     assertThat(sendQuery("maria", "large", LONG_TIMEOUT).replyType()).isEqualTo('E');
     assertThat(sendQuery("maria", "small", LONG_TIMEOUT).replyType()).isEqualTo('T');
     assertThat(sendQuery("pablo", "large", LONG_TIMEOUT).replyType()).isEqualTo('T');
+  }
+
+  @Test
+  void refusesALargeResultWithoutWaitingForMemory() throws IOException {
+    AtomicBoolean isRevoked = new AtomicBoolean();
+    try (MemoryPool.Reservation query = database.pool.openReservation(() -> isRevoked.set(true))) {
+      query.reserveBytes(60_000_000, () -> {});
+
+      assertThat(sendQuery("maria", "large", LONG_TIMEOUT).replyType()).isEqualTo('E');
+      assertThat(isRevoked).isFalse();
+    }
   }
 
   @Test

@@ -25,6 +25,8 @@ public final class MemoryPool {
   /** A request revokes the largest reservation after this many polls, about a quarter second. */
   private static final int MAX_POLL_COUNT = 125;
 
+  private static final int MAX_WAITING_SHARE_DIVISOR = 64;
+
   private final long capacityBytes;
   private final Set<Reservation> holders = new HashSet<>();
   private volatile long reservedBytes;
@@ -113,6 +115,20 @@ public final class MemoryPool {
         checkRevocation();
         checkpoint.run();
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      }
+    }
+
+    /**
+     * As {@link #reserveBytes}, for data that is already on the heap. A large request fails instead
+     * of waiting, because the data of many waiting requests would exhaust the heap.
+     */
+    public void reserveAllocatedBytes(long byteCount, Runnable checkpoint) {
+      if (byteCount <= capacityBytes / MAX_WAITING_SHARE_DIVISOR) {
+        reserveBytes(byteCount, checkpoint);
+      } else if (!tryReserveBytes(byteCount)) {
+        throw createLimitError(
+            "a result of %d bytes does not fit into the %d free bytes of query memory of a process"
+                .formatted(byteCount, getAvailableBytes()));
       }
     }
 

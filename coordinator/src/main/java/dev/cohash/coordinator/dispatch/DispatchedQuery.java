@@ -122,8 +122,11 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private FragmentResult decodeOutcome(
       Outcome outcome, EarlyMerger merger, boolean isReplicatedOnly, long deadlineNanos) {
     // The decoded rows stay charged until the query is closed.
-    new ExecutionLimits(context.cancellation(), context.memory())
-        .reserveBytes(outcome.results().stream().mapToLong(PartialResult::getByteCount).sum());
+    context
+        .memory()
+        .reserveAllocatedBytes(
+            outcome.results().stream().mapToLong(PartialResult::getByteCount).sum(),
+            new ExecutionLimits(context.cancellation(), context.memory())::checkCancellation);
     if (isReplicatedOnly) {
       return new FragmentResult(
           merger.collectRows(outcome.results()),
