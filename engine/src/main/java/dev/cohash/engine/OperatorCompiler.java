@@ -8,6 +8,7 @@ import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.aggregate.GroupingSetAggregation;
 import dev.cohash.engine.aggregate.HashAggregation;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
@@ -298,8 +299,14 @@ final class OperatorCompiler {
     }
     if (loop != null) {
       input = new LoopOperator(input, body.bucket);
-      listConfinedCalls(aggregate, loop.bucketKeys())
+      // The results of units are added, so a plan has no distinct value that spans buckets.
+      aggregate
+          .calls()
           .forEach(call -> epochCounters.putIfAbsent(call, body.bucket::getSequenceNumber));
+    }
+    if (expand != null && GroupingSetAggregation.hasDisjointSets(aggregate, expand)) {
+      return new GroupingSetAggregation(
+          new ExpandOperator(input, expand), aggregate, epochCounters::get, limits);
     }
     Operator expanded = expand == null ? input : new ExpandOperator(input, expand);
     return createBatchOperator(

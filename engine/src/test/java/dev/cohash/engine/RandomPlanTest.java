@@ -164,7 +164,7 @@ class RandomPlanTest {
     Fragment fragment =
         new Fragment(
             new PlanNode.ForEachPartition(
-                isPartitioned ? new PlanNode.ForEachBucket(plan, List.of()) : plan, List.of()),
+                isPartitioned ? new PlanNode.ForEachBucket(plan) : plan, List.of()),
             null,
             TestDatabase.TABLES.stream()
                 .filter(

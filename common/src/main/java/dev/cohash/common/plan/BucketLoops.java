@@ -26,16 +26,10 @@ public final class BucketLoops {
     if (node instanceof PlanNode.Join join && !isDivisible(join) && isLookup(join)) {
       return join.replaceInputs(List.of(wrapSubplans(join.left()), join.right()));
     }
-    // The engine rewrites an aggregation together with the Expand below it.
-    if (node instanceof PlanNode.Expand || !isDivisible(node)) {
-      return Plans.mapInputs(node, this::wrapSubplans);
-    }
-    PlanProperties properties = deriver.getProperties(node);
-    return new PlanNode.ForEachBucket(
-        node,
-        node.getOutputs().stream()
-            .filter(key -> !(properties.getLocality(List.of(key)) instanceof Locality.Spanning))
-            .toList());
+    // The engine runs an aggregation together with the Expand below it.
+    return node instanceof PlanNode.Expand || !isDivisible(node)
+        ? Plans.mapInputs(node, this::wrapSubplans)
+        : new PlanNode.ForEachBucket(node);
   }
 
   private boolean isDivisible(PlanNode node) {

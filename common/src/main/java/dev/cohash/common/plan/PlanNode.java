@@ -85,10 +85,8 @@ public sealed interface PlanNode {
   /**
    * Below a {@link ForEachPartition}: runs {@code input} once per bucket of the unit and
    * concatenates the results.
-   *
-   * @param bucketKeys outputs of which each value other than NULL occurs in only one bucket
    */
-  record ForEachBucket(PlanNode input, List<Variable> bucketKeys) implements PlanNode {}
+  record ForEachBucket(PlanNode input) implements PlanNode {}
 
   default List<Variable> getOutputs() {
     return switch (this) {
@@ -152,7 +150,7 @@ public sealed interface PlanNode {
       case Gather _ -> new Gather(inputs.getFirst());
       case Broadcast _ -> new Broadcast(inputs.getFirst());
       case ForEachPartition loop -> new ForEachPartition(inputs.getFirst(), loop.attributes());
-      case ForEachBucket loop -> new ForEachBucket(inputs.getFirst(), loop.bucketKeys());
+      case ForEachBucket _ -> new ForEachBucket(inputs.getFirst());
     };
   }
 

@@ -202,8 +202,7 @@ public final class Plans {
           new PlanNode.UnionAll(union.inputs(), renameAll.apply(union.outputs()));
       case PlanNode.Input input ->
           new PlanNode.Input(input.inputIndex(), renameAll.apply(input.outputs()));
-      case PlanNode.ForEachBucket loop ->
-          new PlanNode.ForEachBucket(loop.input(), renameAll.apply(loop.bucketKeys()));
+
       case PlanNode.ForEachPartition loop ->
           new PlanNode.ForEachPartition(
               loop.input(),

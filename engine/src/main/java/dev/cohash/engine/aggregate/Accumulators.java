@@ -55,11 +55,7 @@ final class Accumulators {
         };
     return call.distinct()
         ? new DistinctAccumulator(
-            accumulator,
-            inputTypes,
-            call.function() != AggregateFunction.ARRAY_AGG,
-            distinctScope.findEpochCounter(call),
-            limits)
+            accumulator, inputTypes, distinctScope.findEpochCounter(call), limits)
         : accumulator;
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DistinctAccumulator implements Accumulator {
   private final Accumulator delegate;
-  private final boolean ignoresNulls;
+
   private final @Nullable LongSupplier epochCounter;
   private final TupleAdapter adapter;
   private final GroupTable tuples;
@@ -25,11 +25,10 @@ final class DistinctAccumulator implements Accumulator {
   DistinctAccumulator(
       Accumulator delegate,
       List<DataType> argumentTypes,
-      boolean ignoresNulls,
       @Nullable LongSupplier epochCounter,
       ExecutionLimits limits) {
     this.delegate = delegate;
-    this.ignoresNulls = ignoresNulls;
+
     this.epochCounter = epochCounter;
     adapter = new TupleAdapter(argumentTypes);
     tuples = GroupTable.createSet(adapter.getTupleTypes(), limits);
@@ -41,10 +40,7 @@ final class DistinctAccumulator implements Accumulator {
       epoch = epochCounter.getAsLong();
       flushTuples(rows.groupCount());
     }
-    // The rows of another grouping set have no argument, but would make the groups sparse.
-    if (!ignoresNulls || hasValue(arguments.getColumn(0), rows.rowCount())) {
-      tuples.insertKeys(adapter.createTuples(rows, arguments), rows.rowCount());
-    }
+    tuples.insertKeys(adapter.createTuples(rows, arguments), rows.rowCount());
   }
 
   @Override
@@ -57,14 +53,6 @@ final class DistinctAccumulator implements Accumulator {
   public void clearGroups(int groupCount) {
     tuples.clearGroups();
     delegate.clearGroups(groupCount);
-  }
-
-  private static boolean hasValue(Vector column, int rowCount) {
-    int row = 0;
-    while (row < rowCount && column.isNull(row)) {
-      row++;
-    }
-    return row < rowCount;
   }
 
   private void flushTuples(int groupCount) {

@@ -43,15 +43,27 @@ public final class HashAggregation {
 
   /** Consumes the input, and returns the result, valid until the next call. */
   public Batch computeRows() {
-    table.clearGroups();
-    calls.clearGroups();
+    clearGroups();
     input.openCursor();
     for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
-      // Without keys every group id stays 0, and one row suffices to create that group.
-      GroupRuns groups = table.insertKeys(keys, hasKeys ? rowCount : 1);
-      calls.addRows(groups, rowCount, table.getGroupCount(), input);
+      addChunk(rowCount);
     }
+    return computeResult();
+  }
 
+  void clearGroups() {
+    table.clearGroups();
+    calls.clearGroups();
+  }
+
+  /** Adds the current chunk of the input. */
+  void addChunk(int rowCount) {
+    // Without keys every group id stays 0, and one row suffices to create that group.
+    GroupRuns groups = table.insertKeys(keys, hasKeys ? rowCount : 1);
+    calls.addRows(groups, rowCount, table.getGroupCount(), input);
+  }
+
+  Batch computeResult() {
     int groupCount = hasKeys ? table.getGroupCount() : 1;
     List<Vector> columns = new ArrayList<>(table.getKeys().columns());
     calls.appendResults(groupCount, columns);

@@ -45,6 +45,11 @@ public final class ExpandOperator implements Operator {
     return inputRowCount;
   }
 
+  /** Returns the projection of the current chunk. */
+  public int getProjectionIndex() {
+    return projectionIndex;
+  }
+
   @Override
   public Vector getColumn(int columnIndex) {
     return projections.get(projectionIndex).evaluateColumn(columnIndex);

@@ -66,8 +66,8 @@ final class OrdinalRewriter {
       case PlanNode.Aggregate aggregate -> rewriteAggregate(aggregate);
       case PlanNode.Window window -> rewriteWindow(window);
       case PlanNode.Expand expand -> rewriteExpand(expand);
-      case PlanNode.ForEachBucket loop -> rewriteBucketLoop(loop);
-      case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Limit _ -> {
+
+      case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.ForEachBucket _ -> {
         Result input = rewriteNode(node.getInputs().getFirst());
         yield new Result(node.replaceInputs(List.of(input.node())), input.ordinals());
       }
@@ -206,18 +206,6 @@ final class OrdinalRewriter {
       }
     }
     return new Result(new PlanNode.Expand(input.node(), outputs, projections), ordinals);
-  }
-
-  private Result rewriteBucketLoop(PlanNode.ForEachBucket loop) {
-    Result input = rewriteNode(loop.input());
-    List<Variable> ordinalKeys =
-        input.ordinals().stream()
-            .filter(known -> loop.bucketKeys().containsAll(known.key()))
-            .map(KeyOrdinal::ordinal)
-            .toList();
-    return new Result(
-        new PlanNode.ForEachBucket(input.node(), concatenateLists(loop.bucketKeys(), ordinalKeys)),
-        input.ordinals());
   }
 
   private Result rewriteWindow(PlanNode.Window window) {

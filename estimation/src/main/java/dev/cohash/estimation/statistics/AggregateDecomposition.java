@@ -345,15 +345,20 @@ public final class AggregateDecomposition {
     List<Expression> arguments = new ArrayList<>();
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateCall call : partitionCalls) {
-      arguments.add(Reduction.getAggregatedValue(call.arguments(), call.filter()));
-      outputs.add(variables.createVariable("argument", arguments.getLast().type()));
+      arguments.add(Reduction.getAggregatedValue(call.arguments(), null));
+      Variable argument = variables.createVariable("argument", arguments.getLast().type());
+      outputs.add(argument);
+      if (call.filter() != null) {
+        arguments.add(call.filter());
+        outputs.add(variables.createVariable("filter", DataType.BOOLEAN));
+      }
       calls.add(
           new AggregateCall(
               call.output(),
               call.function(),
-              List.of(outputs.getLast()),
+              List.of(argument),
               call.distinct(),
-              null,
+              call.filter() == null ? null : outputs.getLast(),
               List.of()));
     }
     if (!valueSets.values().stream().allMatch(ValueSet::isPacked)) {
