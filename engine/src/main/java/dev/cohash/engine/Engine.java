@@ -40,6 +40,12 @@ public final class Engine {
         new SharedState(fragment.tablesById(), fragment.inputs(), replicated, context));
   }
 
+  /** Combines partial results of disjoint sets of units into one, in the smaller of their forms. */
+  public static Batch combineResults(
+      Fragment fragment, List<Batch> partialResults, ExecutionContext context) {
+    return PartialResults.combineResults(fragment, partialResults, context);
+  }
+
   /** Combines partial results of disjoint sets of partitions into one with the plan's columns. */
   public static Batch mergeResults(
       Fragment fragment, List<Batch> partialResults, ExecutionContext context) {

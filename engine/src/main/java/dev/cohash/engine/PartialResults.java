@@ -61,6 +61,23 @@ final class PartialResults {
     }
   }
 
+  /** Like {@link #mergeResults}, but keeps partition rows as they are while that is smaller. */
+  static Batch combineResults(Fragment fragment, List<Batch> results, ExecutionContext context) {
+    List<DataType> types = results.getFirst().types();
+    List<DataType> mergedTypes = getTypes(fragment.plan());
+    long rowCount = results.stream().mapToLong(Batch::rowCount).sum();
+    long minGroupCount = results.stream().mapToLong(Batch::rowCount).max().orElseThrow();
+    boolean keepsRows =
+        rowCount > MIN_ROWS_PER_WORKER / 2
+            && !types.equals(mergedTypes)
+            && results.stream().allMatch(result -> result.types().equals(types))
+            && (minGroupCount > MIN_ROWS_PER_WORKER / 2
+                || rowCount * types.size() <= 2 * minGroupCount * mergedTypes.size());
+    return keepsRows
+        ? Batch.concatenateBatches(types, results)
+        : mergeResults(fragment, results, context);
+  }
+
   private static Batch mergeSerially(
       Fragment fragment, List<Batch> results, ExecutionContext context) {
     List<Batch> outputs = new ArrayList<>(results);

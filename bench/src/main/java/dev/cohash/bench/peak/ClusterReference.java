@@ -48,7 +48,8 @@ final class ClusterReference implements Reference {
                 + loadVersion);
         return ResultTable.runQuery(connection, sql);
       } catch (SQLException e) {
-        if (attemptCount == MAX_ATTEMPT_COUNT) {
+        // A size limit is reached on every attempt.
+        if (attemptCount == MAX_ATTEMPT_COUNT || "54000".equals(e.getSQLState())) {
           throw e;
         }
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);

@@ -21,6 +21,7 @@ public final class PartitionLoopOperator implements Operator {
   private final Supplier<UnitSequence> units;
   private final PartitionCursor cursor;
   private int nextPosition;
+  private long unitRowCount;
   private int rowCount;
 
   public PartitionLoopOperator(
@@ -39,6 +40,7 @@ public final class PartitionLoopOperator implements Operator {
   @Override
   public void openCursor() {
     nextPosition = 0;
+    unitRowCount = 0;
     rowCount = 0;
   }
 
@@ -48,6 +50,10 @@ public final class PartitionLoopOperator implements Operator {
       rowCount = input.nextChunk();
     }
     while (rowCount == 0) {
+      if (unitRowCount > 0) {
+        cursor.getUnit().recordRows(unitRowCount);
+        unitRowCount = 0;
+      }
       Unit unit = units.get().getUnit(nextPosition++);
       if (unit == null) {
         return 0;
@@ -56,6 +62,7 @@ public final class PartitionLoopOperator implements Operator {
       input.openCursor();
       rowCount = input.nextChunk();
     }
+    unitRowCount += rowCount;
     return rowCount;
   }
 

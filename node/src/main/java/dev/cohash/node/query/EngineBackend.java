@@ -109,7 +109,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
         () -> {
           try (MemoryPool.Reservation memory = getMemoryPool().openReservation()) {
             new ExecutionLimits(cancellation, memory).reserveBytes(byteCount);
-            return Engine.mergeResults(
+            return Engine.combineResults(
                     fragments.getUnchecked(task).decodeMergeFragment(),
                     results.stream().map(Batch::fromBytes).toList(),
                     ExecutionContext.createSerial(cancellation, memory))

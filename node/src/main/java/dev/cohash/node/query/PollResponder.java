@@ -149,7 +149,9 @@ final class PollResponder {
     if (merged != null) {
       byteCount += merged.getByteCount();
       // A small result is not merged again, since further arrivals could delay it without end.
-      if (merged.getByteCount() > MERGE_INPUT_BYTES || byteCount < LARGE_RESULT_BYTES) {
+      if (merged.getByteCount() > MERGE_INPUT_BYTES
+          || byteCount > 2 * MERGE_INPUT_BYTES
+          || byteCount < LARGE_RESULT_BYTES) {
         return merged;
       }
       inputs.addFirst(merged);
