@@ -21,7 +21,6 @@ public final class PartitionLoopOperator implements Operator {
   private final Supplier<UnitSequence> units;
   private final PartitionCursor cursor;
   private int nextPosition;
-  private long unitRowCount;
   private int rowCount;
 
   public PartitionLoopOperator(
@@ -40,7 +39,6 @@ public final class PartitionLoopOperator implements Operator {
   @Override
   public void openCursor() {
     nextPosition = 0;
-    unitRowCount = 0;
     rowCount = 0;
   }
 
@@ -50,10 +48,6 @@ public final class PartitionLoopOperator implements Operator {
       rowCount = input.nextChunk();
     }
     while (rowCount == 0) {
-      if (unitRowCount > 0) {
-        cursor.getUnit().recordRows(unitRowCount);
-        unitRowCount = 0;
-      }
       Unit unit = units.get().getUnit(nextPosition++);
       if (unit == null) {
         return 0;
@@ -62,7 +56,6 @@ public final class PartitionLoopOperator implements Operator {
       input.openCursor();
       rowCount = input.nextChunk();
     }
-    unitRowCount += rowCount;
     return rowCount;
   }
 

@@ -51,10 +51,6 @@ public final class Unit {
         .asLong();
   }
 
-  void recordRows(long rowCount) {
-    source.recordUnitRows(rowCount);
-  }
-
   /** Takes the remaining buckets from the source, and returns how many the unit has. */
   int completeBuckets() {
     getBucketIndex(Buckets.COUNT);

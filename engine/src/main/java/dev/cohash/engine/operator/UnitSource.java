@@ -23,9 +23,6 @@ public interface UnitSource {
   /** Adds a bucket to the current unit. Returns {@link #NO_BUCKET} to end it, but not at first. */
   int nextBucket();
 
-  /** Reports how many rows the current unit has returned, before the next one is requested. */
-  default void recordUnitRows(long rowCount) {}
-
   /** Returns a source in which each of {@code partitions} is one unit. */
   static UnitSource readWholePartitions(List<PartitionSnapshot> partitions) {
     Iterator<PartitionSnapshot> remaining = partitions.iterator();

@@ -44,11 +44,6 @@ final class ScheduledUnitSource implements UnitSource {
     return step == null ? NO_BUCKET : step.bucketIndex();
   }
 
-  @Override
-  public void recordUnitRows(long rowCount) {
-    worker.recordUnitRows(rowCount);
-  }
-
   private void finishStep() {
     if (isInStep) {
       isInStep = false;

@@ -5,13 +5,6 @@ package dev.cohash.node.scheduler;
  * decides whether it starts, so the steps that are never started are missing at random.
  */
 final class CostModel {
-  /**
-   * What a row of a small unit predicts for a full one: about four rows, each of which is encoded,
-   * sent and merged by one coordinator.
-   */
-  private static final long NANOS_PER_UNIT_ROW = 2_000;
-
-  private long firstUnitRowCount;
   private long firstStepNanos;
   private int firstStepCount;
   private long laterStepNanos;
@@ -36,15 +29,6 @@ final class CostModel {
     resultStepCount += stepCount;
     finishNanos += coreNanos;
     resultBytes += byteCount;
-  }
-
-  void recordUnit(long rowCount) {
-    firstUnitRowCount = firstUnitRowCount == 0 ? rowCount : firstUnitRowCount;
-  }
-
-  /** Returns what a further unit adds to the query by repeating the groups of the others. */
-  long predictUnitNanos() {
-    return firstUnitRowCount * NANOS_PER_UNIT_ROW;
   }
 
   int getFinishedStepCount() {

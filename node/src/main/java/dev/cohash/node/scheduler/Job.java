@@ -40,9 +40,6 @@ public final class Job {
   /** Similar jobs complete in order of arrival, which is the same on every node. */
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** Units whose rows cost more than this are not kept small for the sake of the estimator. */
-  private static final long MAX_SMALL_UNIT_NANOS = Duration.ofMillis(50).toNanos();
-
   final SchedulingPolicy policy;
   final List<StepQueue> queues = new ArrayList<>();
   final List<Worker> workers = new ArrayList<>();
@@ -143,8 +140,7 @@ public final class Job {
   /** The first units are small, so that even the first sample has enough of them. */
   boolean isUnitComplete(StepQueue queue, int bucketCount) {
     int minUnitCount = policy.minUnitsPerPartition();
-    return !hasManyGroups()
-        && queue.unitCount < minUnitCount
+    return queue.unitCount < minUnitCount
         && bucketCount * minUnitCount >= Buckets.COUNT * SchedulingPolicy.SAMPLE_FRACTION;
   }
 
@@ -161,8 +157,7 @@ public final class Job {
       return new Priority(Phase.OWED, userStatus, usedNanos);
     }
     if (finishedCount > 0 && canComplete(nowNanos)) {
-      long factor =
-          policy.goal() == Goal.ESTIMATE && !hasManyGroups() ? 2 * ESTIMATE_COST_FACTOR : 2;
+      long factor = policy.goal() == Goal.ESTIMATE ? 2 * ESTIMATE_COST_FACTOR : 2;
       long ageNanos = Math.min(nowNanos - budget.startNanos(), MAX_AGE_NANOS);
       return new Priority(
           Phase.COMPLETING, userStatus, factor * predictRemainingNanos() - ageNanos);
@@ -240,7 +235,7 @@ public final class Job {
     }
     boolean mayStartQueue = !hasClosed || nowNanos - budget.endNanos() > 0;
     StepQueue best = null;
-    long bestNanos = MIN_WORKER_NANOS + costs.predictUnitNanos();
+    long bestNanos = MIN_WORKER_NANOS;
     for (StepQueue queue : queues) {
       if (!queue.hasNextStep() || !(queue.hasStarted || mayStartQueue)) {
         continue;
@@ -249,22 +244,12 @@ public final class Job {
         return queue;
       }
       long workerNanos = queue.steps.size() * costs.predictStepNanos() / (queue.workers.size() + 1);
-      if (workerNanos > bestNanos && !awaitsFirstUnit(queue)) {
+      if (workerNanos > bestNanos) {
         best = queue;
         bestNanos = workerNanos;
       }
     }
     return best;
-  }
-
-  /** The first unit shows whether the rows of further ones would cost more than they save. */
-  private boolean awaitsFirstUnit(StepQueue queue) {
-    return queue.isBucketed && policy.minUnitsPerPartition() > 1 && queue.unitCount == 1;
-  }
-
-  /** With many groups, a sample leaves each of them imprecise, and costs more to estimate. */
-  private boolean hasManyGroups() {
-    return costs.predictUnitNanos() > MAX_SMALL_UNIT_NANOS;
   }
 
   /** A further worker of average size must leave half of the memory, since workers grow. */

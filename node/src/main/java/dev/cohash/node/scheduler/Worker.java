@@ -98,15 +98,6 @@ public final class Worker {
     return scheduler.passCheckpoint(this);
   }
 
-  /** Records the rows of a finished unit, which its result will hold. */
-  public void recordUnitRows(long rowCount) {
-    if (queue.isBucketed && job.policy.minUnitsPerPartition() > 1) {
-      synchronized (scheduler) {
-        job.costs.recordUnit(rowCount);
-      }
-    }
-  }
-
   /** Returns whether the result is no longer needed. */
   public boolean isCanceled() {
     return isCanceled;
