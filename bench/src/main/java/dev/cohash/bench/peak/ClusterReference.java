@@ -48,13 +48,17 @@ final class ClusterReference implements Reference {
                 + loadVersion);
         return ResultTable.runQuery(connection, sql);
       } catch (SQLException e) {
-        // A size limit is reached on every attempt.
-        if (attemptCount == MAX_ATTEMPT_COUNT || "54000".equals(e.getSQLState())) {
+
+        if (attemptCount == MAX_ATTEMPT_COUNT || exceedsLimit(e)) {
           throw e;
         }
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       }
     }
+  }
+
+  static boolean exceedsLimit(SQLException error) {
+    return "54000".equals(error.getSQLState());
   }
 
   @Override

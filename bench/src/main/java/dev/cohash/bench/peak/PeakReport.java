@@ -140,7 +140,12 @@ public final class PeakReport {
     table.addRow("Useful-answer rate", formatShare(outcomes, Outcome::isUseful));
     table.addRow("Exact", formatShare(outcomes, Outcome::isExact));
     table.addRow("Late", formatShare(outcomes, Outcome::isLate));
-    table.addRow("Refused or failed", formatShare(outcomes, outcome -> outcome.check() == null));
+    table.addRow(
+        "Refused or failed", formatShare(outcomes, outcome -> outcome.query().answer() == null));
+    table.addRow(
+        "Answered, but without a true result",
+        formatShare(
+            outcomes, outcome -> outcome.query().answer() != null && outcome.check() == null));
     table.addRow("Latency p50 / p99 / max, ms", formatLatencies(outcomes));
     table.addRow(
         "Partitions included, mean",

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Gatherers;
@@ -56,10 +55,10 @@ final class RunChecker {
     for (Outcome outcome : outcomes) {
       QueryRecord record = outcome.query();
       LabeledAnswer answer = record.answer();
-      if (answer == null) {
+      if (answer == null || outcome.check() == null) {
         continue;
       }
-      Objects.requireNonNull(outcome.check()).getViolations().stream()
+      outcome.check().getViolations().stream()
           .limit(1)
           .forEach(violation -> violations.add("%s in %s".formatted(violation, record.sql())));
       if (answer.exact() && answer.loadVersion() < startVersion + record.acknowledgedBatchCount()) {
@@ -80,18 +79,21 @@ final class RunChecker {
   }
 
   private Outcome checkAnswer(QueryRecord record) {
+    AnswerCheck check = null;
     try {
-      AnswerCheck check =
-          record.answer() == null
-              ? null
-              : new AnswerCheck(record.answer(), getExpectedRows(record.answer(), record.sql()));
-      return new Outcome(
-          record,
-          check,
-          faultLog.isEveryPartitionHealthy(
-              record.arrivalNanos(), record.arrivalNanos() + record.latencyNanos()));
+      if (record.answer() != null) {
+        check = new AnswerCheck(record.answer(), getExpectedRows(record.answer(), record.sql()));
+      }
     } catch (SQLException e) {
-      throw new IllegalStateException("the reference failed on " + record.sql(), e);
+      // The exact result may exceed a limit that the sample did not. The answer is then not useful.
+      if (!ClusterReference.exceedsLimit(e)) {
+        throw new IllegalStateException("the reference failed on " + record.sql(), e);
+      }
     }
+    return new Outcome(
+        record,
+        check,
+        faultLog.isEveryPartitionHealthy(
+            record.arrivalNanos(), record.arrivalNanos() + record.latencyNanos()));
   }
 }
