@@ -15,7 +15,7 @@ were added to the coordinator afterwards, and needed no change in the console mo
 The starting design named Netty and Micrometer. Sessions block, so Netty would have handed every request
 to a virtual thread anyway; the JDK's server does that directly. Its one drawback is that its limits
 are system properties. There is one monitoring system, so the Prometheus client is used without a facade.
-Neither alternative was built.
+Neither alternative was built at first. Netty has since replaced the JDK's server ([client-limits.md](client-limits.md)).
 
 | Session model | Assessment |
 |---|---|
@@ -61,6 +61,10 @@ A column in two notations was hard to read in the screenshots. The error is the 
 covers the interval, and overstates the shorter side; the chart and the tooltip show both sides. `max`,
 whose interval has one side, still gets a range. The error is computed after the value is rounded, since
 rounding the two independently can uncover an end; 20,000 random intervals test that.
+
+A ratio of 10 was wrong in the other direction: 39,455 with bounds 25,304 to 149,171 read "40,000 ± 110,000", which
+suggests a negative revenue. The limit is 2 again, and the notation is now chosen for a whole column, so that it
+stays uniform. ± is also never used where it would allow a sign that the interval rules out.
 
 The notice's "750 sampled" counts the partitions that were *left out*. Next to "250 of 1,000" it read as
 a contradiction, so the banner says "not sampled". The partition map was first in index order, which
