@@ -1,5 +1,7 @@
 # Admission: overload becomes sampling
 
+This design was replaced by [the bucket scheduler](bucket-scheduler.md).
+
 ## Problem
 
 Under overload the partitions that finish before the deadline are a biased sample. The sample must be chosen
