@@ -78,13 +78,13 @@ The commit also adds `QueryBudgetTest`, `LocalAttemptTest`, `DisjointResultsTest
 (60 pauses of 3 to 296 of 300 nodes).
 
 ## Changes to existing tests
-**Three assertions were loosened, and a fourth was changed to allow more.** The commit gives no reason for any of them. The explanations below are inferred.
+**Three assertions were loosened, and a fourth allows a small sample twice as many nodes.** The commit gives no reason for any of them. The explanations below are inferred.
 
 | Test | Before | After | Effect |
 |---|---|---|---|
 | `OverloadTest.overloadShrinksPlannedSamples`, now `overloadShrinksSamples` | No query lacks a partition of its planned sample | Every query has 1% of the partitions, and none is cut off | **Looser:** any number may be `late`. The 1% is new. The limits on included share and wasted executions are unchanged. |
 | `OverloadTest.heavyUserWithShortQueueNeitherSamplesNorDelaysOthers` | At most 15 heavy queries lack a planned partition | As above | **Looser** for `late`; stricter for cut-off partitions and the 1%. The limits for light users are unchanged. |
-| `DispatchScenarioTest`, a node that pauses during a query | All nodes together execute the partition count plus 250 | The other nodes execute exactly the partition count | **Looser:** the paused node's own count is no longer checked. The 300 ms limit is unchanged. |
+| `DispatchScenarioTest.aggregatorFailureRecomputesOnlyItsOwnPartitions` | All nodes together execute the partition count plus 250 | The other nodes execute exactly the partition count | **Looser:** the paused node's own count is no longer checked. The 300 ms limit is unchanged. |
 | `OverloadTest.smallSampleOfCheapPartitionsUsesFewNodesAndCoversAllEvenly` | 8,000 samples of 20 partitions, each on 2 nodes | 4,000 samples of 40, each on 4 nodes | Follows the new block rule, by which a sample of 20 also takes 4 nodes. The mean and limits of the selection counts are unchanged. |
 | `FinalPlanDeadlineTest`, 2 tests | The overrun of a final plan is limited | Deleted with its class | No overrun is allowed now. The commit adds no test of the session's return at the deadline. |
 | `SimulatedQuery.checkExactlyOnce` | Each included partition occurs once | Each bucket occurs at most once, and the counts equal the units | The same check, by bucket |
