@@ -1,0 +1,95 @@
+# Independent coverage test
+
+Commit tested: ac3645e. The data and queries are model-written, by a tester who read neither the estimation source nor
+docs/accuracy.md. Nothing below was fixed as part of this test.
+
+There were 108 queries: 66 exploratory ones on three schemas (B2B accounts with refunds and guest orders; orders with heavy
+customers and rare discounts; members with long-tail items), and 42 that vary or minimize their failures. The 66 ran at 1, 5, 50, 90
+and 99.9% of 1,000 partitions with seed 1; 42 of them also ran with `--partitions 8 --seed 2`, with no confirmed failure.
+A passing query had as few as 40 draws. Every failure below has 1,000. There was no internal error. Split keys were not targeted.
+
+To reproduce, save a script and run `system-tests/sweep-coverage FILE.sql --all --draws 1000 --percents 1,5,50,90,99,99.9`.
+
+## 1. Outer join to a sparse child table
+
+```sql
+CREATE TABLE orders (order_id bigint PRIMARY KEY) DISTRIBUTED BY (order_id);
+INSERT INTO orders SELECT i FROM generate_series(1, 25000) AS g (i);
+CREATE TABLE refunds (refund_id bigint PRIMARY KEY, order_id bigint, refund numeric(10,2)) COLOCATE WITH orders (order_id);
+INSERT INTO refunds SELECT i, 50 * i, 10 + i % 90 FROM generate_series(1, 500) AS g (i);
+SELECT count(*) AS order_count FROM orders LEFT JOIN refunds USING (order_id);
+SELECT avg(coalesce(refund, 0)) AS refund_per_order FROM orders LEFT JOIN refunds USING (order_id);
+```
+
+| Coverage % at | 1% | 5% | 50% | 90% | 99% | 99.9% |
+|---|---:|---:|---:|---:|---:|---:|
+| `order_count` | 97.3 | 96.4 | 95.3 | 95.1 | **91.4** | **37.2** |
+| `refund_per_order` | 100 | 99.8 | 96.5 | 95.4 | **92.9** | **37.7** |
+
+At 99.9% one answer is 24979 in [24979, 24980]; the true count is 25000. On similar data at 99.9%, `sum` of a left column (39.2%),
+`RIGHT JOIN` (40.5%), `FULL JOIN` (38.5%), `count(DISTINCT)` of the left key (33.8%), a median (69.5%) and grouped counts (64.4%) fail too.
+`NOT EXISTS`, a left join to a grouped subquery and a left join to a replicated table pass.
+Unverified hypothesis: a missing partition without rows of the right table is treated as having no rows of the join.
+
+## 2. Minimum and maximum of similar group totals
+
+```sql
+CREATE TABLE sales (sale_id bigint PRIMARY KEY, store integer, promo boolean, units integer, paid numeric(10,2)) DISTRIBUTED BY (sale_id);
+INSERT INTO sales SELECT i, i % 41, i % 7 = 0, CASE WHEN i % 2003 = 0 THEN 24 ELSE 1 END, 5 + i % 97 FROM generate_series(1, 100000) AS g (i);
+SELECT min(revenue) AS lowest, max(revenue) AS highest FROM (SELECT store, sum(paid) AS revenue FROM sales GROUP BY 1) t;
+```
+
+| Coverage % at | 1% | 5% | 50% | 90% | 99% | 99.9% |
+|---|---:|---:|---:|---:|---:|---:|
+| Lower of the two columns | **62.1** | **55.2** | **38.8** | **41.2** | **82.1** | **81.7** |
+
+At 50% one `lowest` is 122453.04 in [116839.66, 128288.32]; the true value is 129181. These 41 totals are almost equal. With random
+totals from 104,099 to 115,843, coverage was 90.3% at 1% and 75.4% at 5%, and passed at 50% and above.
+Unverified hypothesis: the extreme of 41 separate 95% bounds is not a simultaneous bound.
+
+## 3. Grouping by a class of an estimate
+
+On the table of section 2:
+
+```sql
+SELECT CASE WHEN revenue > 140000 THEN 'large' ELSE 'small' END AS size, count(*) AS stores FROM (SELECT store, sum(paid) AS revenue FROM sales GROUP BY 1) t GROUP BY 1;
+```
+
+At 1%, coverage is **85.1%** and **17.7%** of 843 `present` rows are wrong; one answer is 28 in [1, 40] for a true count of 41.
+It passes at 5% and above. With the random totals and a threshold of 120,000, it failed at 5%: 92.8% coverage, 8.3% wrong rows.
+
+## 4. Standard deviation of daily totals with rare bulk orders (marginal), and unbounded intervals
+
+This script is not minimized.
+
+```sql
+CREATE VIEW draws AS
+SELECT i, (a + 0.5)::float8 / 2147483647 AS u, (b + 0.5)::float8 / 2147483647 AS v, (c + 0.5)::float8 / 2147483647 AS w
+FROM (SELECT i, a, b, (b * b + 13 * i) % 2147483647 AS c
+  FROM (SELECT i, a, (a * a + 11 * i) % 2147483647 AS b
+    FROM (SELECT i, (h * h + 7 * i) % 2147483647 AS a
+      FROM (SELECT i::bigint AS i, (i::bigint * 1103515245 + seed * 987654321::bigint) % 2147483647 AS h
+        FROM generate_series(1, 100000) AS g (i), (SELECT 1 AS seed) AS s) AS s1) AS s2) AS s3) AS s4;
+CREATE TABLE accounts (account_id bigint PRIMARY KEY, tier text, credit_limit numeric(12,2)) DISTRIBUTED BY (account_id);
+INSERT INTO accounts SELECT i, CASE WHEN u < 0.003 THEN 'enterprise' WHEN u < 0.1 THEN 'business' ELSE 'consumer' END, CASE WHEN u < 0.1 THEN 1000 / power(v, 0.7) END FROM draws WHERE i <= 15000;
+CREATE TABLE products (product_id integer PRIMARY KEY, category integer, price numeric(10,2), cost numeric(10,2)) DISTRIBUTED REPLICATED;
+INSERT INTO products SELECT i, i % 8, CASE WHEN i > 297 THEN 2999 ELSE floor(3 + 80 * u * u) + 0.99 END, CASE WHEN i > 297 THEN 2800 ELSE (4 + 80 * u * u) * (0.5 + 0.3 * v) END FROM draws WHERE i <= 300;
+CREATE TABLE sales (sale_id bigint PRIMARY KEY, account_id bigint, product_id integer REFERENCES products, sold_on date, channel text, quantity integer, amount numeric(12,2), rebate numeric(12,2)) COLOCATE WITH accounts (account_id);
+INSERT INTO sales SELECT i, account_id, product_id, date '2025-01-01' + (i * 7919 % 365)::integer, CASE WHEN i % 997 = 0 THEN 'phone' WHEN i % 3 = 0 THEN 'web' ELSE 'store' END, quantity, quantity * price * CASE WHEN abs(quantity) > 10 THEN 0.7 WHEN i % 11 = 0 THEN 0.85 ELSE 1 END, CASE WHEN quantity > 10 THEN quantity * price * 0.03 END
+FROM (SELECT i, CASE WHEN i % 13 <> 0 THEN 1 + floor(u * u * 15000) END AS account_id, (1 + floor(v * v * 300))::integer AS product_id, CASE WHEN w < 0.002 THEN 50 + i % 400 WHEN w < 0.03 THEN -1 WHEN w < 0.8 THEN 1 ELSE 2 END AS quantity FROM draws WHERE i <= 60000) d JOIN products USING (product_id);
+SELECT regr_slope(quantity, amount / quantity / price) AS elasticity FROM sales JOIN products USING (product_id);
+SELECT avg(revenue) AS daily_mean, stddev(revenue) AS daily_spread FROM (SELECT sold_on, sum(amount) AS revenue FROM sales GROUP BY 1) t;
+SELECT avg(amount / quantity) AS unit_price FROM sales WHERE channel = 'web';
+```
+
+- `daily_spread` covers **91.7%** at 90%. It passes at the other levels, and with `--partitions 8 --seed 2`.
+- At 99.9%, `elasticity` is unbounded in 22.5% of 40 answers and `unit_price` in 12.5% of 80. At 90% and below both always are.
+  Both divide by `quantity`, which is -1 for a refund and never 0.
+
+## Harness reports that are probably not product failures
+
+- `SELECT promo, bool_or(units > 10) FROM sales GROUP BY 1` on the table of section 2 reports "P5: group [t, t] is absent without a
+  flag". In the one answer inspected, both groups are listed as `uncertain`, as documented. The harness appears to treat the boolean
+  aggregate as a group key.
+- `GROUP BY ROLLUP (coupon)` with a nullable `coupon` reports 50 to 100% wrong `present` rows. Two true rows then have a NULL key.
+  The query passes when it also selects `grouping(coupon)`.
