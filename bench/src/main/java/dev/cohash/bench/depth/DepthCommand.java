@@ -12,7 +12,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The {@code bench depth} command. It exits with 1 if an answer was wrong. */
+/** The {@code bench depth} command. It exits with 1 if an answer was wrong or a query failed. */
 @Command(
     name = "depth",
     description =
@@ -38,14 +38,18 @@ public final class DepthCommand implements Callable<Integer> {
         systems.getReference().runQuery(systems.drawStatements(query).referenceSql());
       }
       systems.getReference().executeStatement("SET threads = 1");
-      systems.warmUpCluster(options.warmUpCount);
-      DepthRun run = new DepthRun(systems);
       DepthReport report = new DepthReport();
+      for (int passIndex = 0; passIndex < options.warmUpCount; passIndex++) {
+        runPass(systems, report, query -> systems.runQuery(systems.drawStatements(query)));
+      }
+      DepthRun run = new DepthRun(systems);
       for (int roundIndex = 1; roundIndex <= roundCount; roundIndex++) {
         progress.printf("Round %d of %d%n", roundIndex, roundCount);
-        for (Workload.Query query : systems.getQueries()) {
-          report.addSample(query.name(), run.measureQuery(query, options.executionCount));
-        }
+        runPass(
+            systems,
+            report,
+            query ->
+                report.addSample(query.name(), run.measureQuery(query, options.executionCount)));
       }
       long referenceBytes = Files.size(systems.getReference().getDatabaseFile());
       commandSpec
@@ -54,5 +58,22 @@ public final class DepthCommand implements Callable<Integer> {
           .println(report.formatReport(run.getReplicaBytes(), referenceBytes));
       return report.hasViolations() ? 1 : 0;
     }
+  }
+
+  /** Applies {@code action} to each query that has not failed yet, and reports a failure. */
+  private static void runPass(DepthSystems systems, DepthReport report, QueryAction action) {
+    for (Workload.Query query : systems.getQueries()) {
+      try {
+        if (!report.hasFailed(query.name())) {
+          action.runQuery(query);
+        }
+      } catch (SQLException e) {
+        report.addFailure(query.name(), e);
+      }
+    }
+  }
+
+  private interface QueryAction {
+    void runQuery(Workload.Query query) throws SQLException;
   }
 }

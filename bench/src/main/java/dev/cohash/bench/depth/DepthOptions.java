@@ -2,7 +2,9 @@ package dev.cohash.bench.depth;
 
 import dev.cohash.bench.retail.RetailGenerator;
 import dev.cohash.bench.retail.RetailOptions;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -25,6 +27,13 @@ final class DepthOptions {
           "PRICING; DENORMALIZED, the same with one wide table in DuckDB; or TPCH, whose scale"
               + " factor follows from --lines.")
   private WorkloadKind workloadKind = WorkloadKind.PRICING;
+
+  @Option(
+      names = "--workload-directory",
+      paramLabel = "DIRECTORY",
+      description =
+          "Replaces --workload by the files schema.sql, data.sql, parameters.sql and queries.sql.")
+  private @Nullable Path workloadDirectory;
 
   @Option(names = "--partitions", paramLabel = "COUNT")
   int partitionCount = 2;
@@ -62,8 +71,12 @@ final class DepthOptions {
     warmUpCount = defaultWarmUpCount;
   }
 
-  Workload createWorkload() {
+  Workload createWorkload() throws IOException, SQLException {
     RetailGenerator generator = data.createGenerator();
+    if (workloadDirectory != null) {
+      return FileWorkload.readDirectory(
+          workloadDirectory, generator.getSpec().lineCount(), data.getBatchCount());
+    }
     return workloadKind == WorkloadKind.TPCH
         ? new TpchWorkload(
             generator.getSpec().lineCount() / TpchWorkload.LINES_PER_SCALE_FACTOR,
@@ -79,6 +92,7 @@ final class DepthOptions {
   }
 
   String getReferenceFileName() {
-    return workloadKind.name().toLowerCase(Locale.ROOT) + ".duckdb";
+    return (workloadDirectory == null ? workloadKind.name().toLowerCase(Locale.ROOT) : "files")
+        + ".duckdb";
   }
 }

@@ -3,6 +3,7 @@ package dev.cohash.bench.depth;
 import static java.util.Comparator.comparingDouble;
 
 import dev.cohash.bench.TextTable;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,13 +17,25 @@ final class DepthReport {
   private final Map<String, List<DepthSample>> samplesByQuery = new LinkedHashMap<>();
   private final List<String> violations = new ArrayList<>();
 
+  private final Map<String, String> failuresByQuery = new LinkedHashMap<>();
+
   void addSample(String queryName, DepthSample sample) {
     samplesByQuery.computeIfAbsent(queryName, _ -> new ArrayList<>()).add(sample);
     sample.violations().forEach(violation -> violations.add(queryName + ": " + violation));
   }
 
+  /** Excludes a query from the table and the mean. */
+  void addFailure(String queryName, SQLException error) {
+    samplesByQuery.remove(queryName);
+    failuresByQuery.put(queryName, error.getSQLState() + " " + error.getMessage());
+  }
+
+  boolean hasFailed(String queryName) {
+    return failuresByQuery.containsKey(queryName);
+  }
+
   boolean hasViolations() {
-    return !violations.isEmpty();
+    return !violations.isEmpty() || !failuresByQuery.isEmpty();
   }
 
   String formatReport(long replicaBytes, long referenceBytes) {
@@ -67,6 +80,9 @@ final class DepthReport {
                     .mapToInt(DepthSample::executionCount)
                     .sum(),
                 violations.size()));
+    failuresByQuery.forEach(
+        (queryName, message) ->
+            lines.add("Failed, and not in the mean: %s: %s".formatted(queryName, message)));
     violations.stream().limit(MAX_LISTED_VIOLATION_COUNT).forEach(lines::add);
     return String.join("\n", lines);
   }

@@ -79,14 +79,6 @@ final class DepthSystems implements AutoCloseable {
     return LabeledAnswer.runQuery(connection, statements.sql());
   }
 
-  void warmUpCluster(int passCount) throws SQLException {
-    for (int passIndex = 0; passIndex < passCount; passIndex++) {
-      for (Workload.Query query : queries) {
-        runQuery(drawStatements(query));
-      }
-    }
-  }
-
   /** Matches columns by position, since the systems name an unnamed expression differently. */
   static List<String> findViolations(LabeledAnswer answer, ResultTable expected) {
     if (!answer.exact()) {

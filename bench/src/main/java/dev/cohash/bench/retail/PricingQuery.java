@@ -1,17 +1,12 @@
 package dev.cohash.bench.retail;
 
+import dev.cohash.bench.SqlScripts;
 import java.math.BigDecimal;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 
 /** A query of the pricing mix. Its SQL runs unchanged on PostgreSQL and DuckDB. */
 public record PricingQuery(String name, String template) {
-  private static final String NAME_PREFIX = "-- name: ";
-  private static final Pattern PARAMETER = Pattern.compile("\\$\\{(\\w+)}");
-
   /** Returns the mix, in which every query has the same weight. */
   public static List<PricingQuery> listQueries() {
     return listQueries("queries.sql");
@@ -19,24 +14,15 @@ public record PricingQuery(String name, String template) {
 
   /** Returns the queries of a resource in the same format. */
   public static List<PricingQuery> listQueries(String resourceName) {
-    return RetailTable.readStatements(resourceName).stream()
-        .map(
-            text ->
-                new PricingQuery(
-                    text.substring(NAME_PREFIX.length(), text.indexOf('\n')),
-                    text.substring(text.indexOf('\n') + 1)))
+    return SqlScripts.parseNamedStatements(RetailTable.readScript(resourceName)).entrySet().stream()
+        .map(entry -> new PricingQuery(entry.getKey(), entry.getValue()))
         .toList();
   }
 
   /** Returns the SQL with freshly drawn literals. */
   public String createSql(RetailSpec spec, RandomGenerator random) {
-    Map<String, String> literals = new HashMap<>();
-    return PARAMETER
-        .matcher(template)
-        .replaceAll(
-            match ->
-                literals.computeIfAbsent(
-                    match.group(1), parameter -> drawLiteral(parameter, spec, random)));
+    return SqlScripts.replaceParameters(
+        template, parameter -> drawLiteral(parameter, spec, random));
   }
 
   /** Returns the first date of about the last {@code dayCount} days of the history. */

@@ -1,7 +1,7 @@
 package dev.cohash.bench.retail;
 
-import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import dev.cohash.bench.SqlScripts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -34,17 +34,13 @@ public enum RetailTable {
 
   /** Returns the CREATE TABLE statements. */
   public static List<String> getSchemaStatements() {
-    return readStatements("schema.sql");
+    return SqlScripts.splitStatements(readScript("schema.sql"));
   }
 
-  static List<String> readStatements(String resourceName) {
+  static String readScript(String resourceName) {
     try {
-      return Splitter.on(";\n")
-          .trimResults()
-          .omitEmptyStrings()
-          .splitToList(
-              Resources.toString(
-                  Resources.getResource(RetailTable.class, resourceName), StandardCharsets.UTF_8));
+      return Resources.toString(
+          Resources.getResource(RetailTable.class, resourceName), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
