@@ -72,7 +72,7 @@ public final class PeakReport {
     List<String> lines =
         new ArrayList<>(
             List.of(
-                "arrival_epoch_ms,query,latency_ms,exact,useful,included_partitions,intervals,covering_intervals,sqlstate"));
+                "arrival_epoch_ms,query,latency_ms,exact,useful,included_partitions,intervals,covering_intervals,sqlstate,included_share,median_half_width"));
     for (Outcome outcome : outcomes) {
       QueryRecord query = outcome.query();
       AnswerCheck check = outcome.check();
@@ -89,7 +89,9 @@ public final class PeakReport {
                   check == null ? 0 : check.getCoveringIntervalCount(),
                   query.error() == null
                       ? ""
-                      : query.error().substring(0, query.error().indexOf(' '))));
+                      : query.error().substring(0, query.error().indexOf(' ')),
+ query.answer() == null ? 0 : query.answer().getIncludedShare(),
+ check == null ? "" : check.getMedianHalfWidth()));
     }
     return lines;
   }

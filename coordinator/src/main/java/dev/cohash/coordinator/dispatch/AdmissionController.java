@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 /**
  * Bounds what the nodes cannot shed by themselves: the messages and the fixed cost of a query on
  * each node that it reaches. It counts queries, and estimates neither costs nor capacity. Confined
- * to the event loop. See journal/scheduler.md.
+ * to the event loop. See journal/bucket-scheduler.md.
  */
 final class AdmissionController {
   /** A query, as admission sees it. */
