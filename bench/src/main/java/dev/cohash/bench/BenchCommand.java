@@ -6,11 +6,13 @@ import dev.cohash.bench.depth.ScaleCommand;
 import dev.cohash.bench.load.LoadBenchCommand;
 import dev.cohash.bench.overload.OverloadCommand;
 import dev.cohash.bench.peak.CapacityCommand;
+import dev.cohash.bench.peak.CheckCommand;
 import dev.cohash.bench.peak.LocalTarget;
 import dev.cohash.bench.peak.PeakOptions;
 import dev.cohash.bench.peak.PeakReport;
 import dev.cohash.bench.peak.PeakScenario;
 import dev.cohash.bench.peak.PeakTarget;
+import dev.cohash.bench.peak.RecordedRun;
 import dev.cohash.bench.peak.RemoteTarget;
 import dev.cohash.bench.retail.RetailGenerator;
 import dev.cohash.bench.retail.RetailOptions;
@@ -19,12 +21,12 @@ import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.Credentials;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,6 +39,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     subcommands = {
+      CheckCommand.class,
       CoverageCommand.class,
       LoadBenchCommand.class,
       DepthCommand.class,
@@ -87,6 +90,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Receives a CSV line per query.")
   private @Nullable Path queryLogFile;
 
+  @Option(
+      names = "--record",
+      paramLabel = "FILE",
+      description = "Receives every answer, for \"bench check\".")
+  private @Nullable Path recordFile;
+
   @Mixin private RetailOptions data = new RetailOptions(10_000_000, 4);
   @Mixin private PeakOptions peak;
 
@@ -120,14 +129,16 @@ public final class BenchCommand implements Callable<Integer> {
   private int runScenario(PeakTarget target, RetailGenerator generator)
       throws IOException, SQLException {
     try (target) {
-      PeakReport report =
-          new PeakScenario(target, generator, peak, commandSpec.commandLine().getErr())
-              .runScenario();
-      commandSpec.commandLine().getOut().println(report.formatReport());
-      if (queryLogFile != null) {
-        Files.write(queryLogFile, report.formatQueryLog());
+      PeakScenario scenario =
+          new PeakScenario(target, generator, peak, commandSpec.commandLine().getErr());
+      RecordedRun run = scenario.runScenario();
+      if (recordFile != null) {
+        run.writeFile(recordFile);
       }
-      return report.getViolations().isEmpty() ? 0 : 1;
+      Optional<PeakReport> report = scenario.checkRun(run);
+      return report.isEmpty()
+          ? 0
+          : report.get().printReport(commandSpec.commandLine().getOut(), queryLogFile);
     }
   }
 }

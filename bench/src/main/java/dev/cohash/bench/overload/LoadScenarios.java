@@ -55,7 +55,7 @@ final class LoadScenarios {
       long startNanos = System.nanoTime();
       double completedCount =
           analysts.startClosedLoop(driver, SATURATING_CLIENT_COUNT, measured).join().stream()
-              .mapToDouble(OverloadReport::getIncludedShare)
+              .mapToDouble(QueryRecord::getIncludedShare)
               .sum();
       capacity = completedCount * 1e9 / (System.nanoTime() - startNanos);
     }
@@ -84,7 +84,7 @@ final class LoadScenarios {
       addCounters("Sustained", before, driver);
       long recoveryNanos =
           recovery.stream()
-              .filter(record -> OverloadReport.getIncludedShare(record) < 1)
+              .filter(record -> record.getIncludedShare() < 1)
               .mapToLong(record -> record.arrivalNanos() - endNanos)
               .max()
               .orElse(0);

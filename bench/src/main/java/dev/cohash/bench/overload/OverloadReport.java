@@ -27,12 +27,6 @@ final class OverloadReport {
   private final TextTable figures = new TextTable("Figure", "Value");
   private final List<String> violations = new ArrayList<>();
 
-  /** Returns 0 for a query that failed. */
-  static double getIncludedShare(QueryRecord record) {
-    LabeledAnswer answer = record.answer();
-    return answer == null ? 0 : answer.getIncludedShare();
-  }
-
   void addPhase(String name, List<QueryRecord> records) {
     phases.put(name, records);
   }
@@ -110,7 +104,7 @@ final class OverloadReport {
   private static void addRow(
       TextTable table, String name, List<QueryRecord> records, List<AnswerCheck> checks) {
     double meanShare =
-        records.stream().mapToDouble(OverloadReport::getIncludedShare).average().orElse(0);
+        records.stream().mapToDouble(QueryRecord::getIncludedShare).average().orElse(0);
     table.addRow(
         name,
         records.size(),

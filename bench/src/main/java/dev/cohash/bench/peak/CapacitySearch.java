@@ -2,7 +2,6 @@ package dev.cohash.bench.peak;
 
 import com.google.common.math.Quantiles;
 import dev.cohash.bench.TextTable;
-import dev.cohash.bench.check.LabeledAnswer;
 import dev.cohash.bench.peak.PeakReport.Outcome;
 import dev.cohash.bench.retail.RetailSpec;
 import dev.cohash.launcher.LocalCluster;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -40,7 +40,7 @@ final class CapacitySearch implements AutoCloseable {
       throws IOException, SQLException {
     this.cluster = cluster;
     driver = new QueryDriver(cluster.getSqlUrls(), CONNECTION_COUNT, spec);
-    checker = new RunChecker(reference, new FaultLog(List.of()), 100);
+    checker = new RunChecker(reference, Set.of(), 100);
   }
 
   /** Runs a closed loop, and returns the queries per second of its last third. */
@@ -104,7 +104,7 @@ final class CapacitySearch implements AutoCloseable {
     double usefulShare =
         (double) outcomes.stream().filter(Outcome::isUseful).count() / records.size();
     double includedShare =
-        records.stream().mapToDouble(CapacitySearch::getIncludedShare).average().orElseThrow();
+        records.stream().mapToDouble(QueryRecord::getIncludedShare).average().orElseThrow();
     Map<Integer, Double> latencies =
         Quantiles.percentiles()
             .indexes(50, 99)
@@ -121,12 +121,5 @@ final class CapacitySearch implements AutoCloseable {
       capacity = Math.max(capacity, submittedRate);
     }
     return hasPassed;
-  }
-
-  private static double getIncludedShare(QueryRecord record) {
-    LabeledAnswer answer = record.answer();
-    return answer == null
-        ? 0
-        : (double) answer.includedPartitionCount() / answer.totalPartitionCount();
   }
 }

@@ -38,6 +38,14 @@ final class DuckDbReference implements Reference {
     this.historyVersion = historyVersion;
   }
 
+  DuckDbReference(Path scratchDirectory, RecordedRun run) throws IOException, SQLException {
+    this(
+        scratchDirectory,
+        new RetailGenerator(run.spec()),
+        run.liveBatchLineCount(),
+        run.historyVersion());
+  }
+
   @Override
   public void advanceToVersion(long loadVersion) throws IOException, SQLException {
     int historyBatchCount = Math.toIntExact(Math.ceilDiv(spec.lineCount(), MAX_BATCH_LINE_COUNT));

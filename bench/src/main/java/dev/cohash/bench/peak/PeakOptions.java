@@ -68,13 +68,14 @@ public final class PeakOptions {
   /** What supplies the true results. */
   enum ReferenceKind {
     DUCKDB,
-    CLUSTER
+    CLUSTER,
+    NONE
   }
 
   @Option(
       names = "--reference",
       paramLabel = "SOURCE",
       description =
-          "Of the true results: duckdb, or cluster for exact queries after the run. The second is for data too large for DuckDB, and runs of under 10 minutes.")
+          "Of the true results: duckdb, or cluster for exact queries after the run. The second is for data too large for DuckDB, and runs of under 10 minutes. With none, use --record and \"bench check\".")
   ReferenceKind reference = ReferenceKind.DUCKDB;
 }

@@ -8,6 +8,10 @@ import com.google.common.math.Quantiles;
 import dev.cohash.bench.TextTable;
 import dev.cohash.bench.check.AnswerCheck;
 import dev.cohash.bench.check.LabeledAnswer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,7 +34,7 @@ public final class PeakReport {
    */
   record Outcome(QueryRecord query, @Nullable AnswerCheck check, boolean healthy) {
     boolean isExact() {
-      return query.answer() != null && query.answer().exact();
+      return query.isExact();
     }
 
     boolean isLate() {
@@ -42,33 +46,27 @@ public final class PeakReport {
     }
   }
 
+  private final RecordedRun run;
   private final List<Outcome> outcomes;
   private final List<String> violations;
-  private final LiveLoader loader;
-  private final double executionRatio;
-  private final Duration cpuTime;
 
-  PeakReport(
-      List<Outcome> outcomes,
-      List<String> violations,
-      LiveLoader loader,
-      double executionRatio,
-      Duration cpuTime) {
+  PeakReport(RecordedRun run, List<Outcome> outcomes) {
+    this.run = run;
     this.outcomes = outcomes;
-    this.violations = violations;
-    this.loader = loader;
-    this.executionRatio = executionRatio;
-    this.cpuTime = cpuTime;
+    violations = RunChecker.listViolations(outcomes, run.startVersion());
   }
 
-  /** Returns the broken promises, any of which voids the figures. */
-  public List<String> getViolations() {
-    return violations;
+  /** Returns the exit status: 1 if a promise was broken, which voids the figures. */
+  public int printReport(PrintWriter output, @Nullable Path queryLogFile) throws IOException {
+    output.println(formatReport());
+    if (queryLogFile != null) {
+      Files.write(queryLogFile, formatQueryLog());
+    }
+    return violations.isEmpty() ? 0 : 1;
   }
 
   /** Returns a CSV line per query, after a header, for relating queries to external faults. */
-  public List<String> formatQueryLog() {
-    long epochOffsetMillis = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+  private List<String> formatQueryLog() {
     List<String> lines =
         new ArrayList<>(
             List.of(
@@ -79,7 +77,7 @@ public final class PeakReport {
       lines.add(
           Joiner.on(',')
               .join(
-                  epochOffsetMillis + query.arrivalNanos() / 1_000_000,
+                  run.epochOffsetMillis() + query.arrivalNanos() / 1_000_000,
                   query.queryName(),
                   query.latencyNanos() / 1_000_000,
                   outcome.isExact(),
@@ -90,13 +88,13 @@ public final class PeakReport {
                   query.error() == null
                       ? ""
                       : query.error().substring(0, query.error().indexOf(' ')),
- query.answer() == null ? 0 : query.answer().getIncludedShare(),
- check == null ? "" : check.getMedianHalfWidth()));
+                  query.getIncludedShare(),
+                  check == null ? "" : check.getMedianHalfWidth()));
     }
     return lines;
   }
 
-  public String formatReport() {
+  private String formatReport() {
     List<String> sections = new ArrayList<>(List.of(formatQueries().toString()));
     addList(
         sections,
@@ -124,7 +122,7 @@ public final class PeakReport {
             .map(query -> query.queryName() + ": " + query.error())
             .distinct()
             .toList());
-    addList(sections, "Failed loads", loader.getFailures());
+    addList(sections, "Failed loads", run.loadFailures());
     addList(sections, "BROKEN PROMISES", violations);
     sections.add(formatSummary().toString());
     return String.join("\n", sections);
@@ -150,27 +148,28 @@ public final class PeakReport {
             outcomes, outcome -> outcome.query().answer() != null && outcome.check() == null));
     table.addRow("Latency p50 / p99 / max, ms", formatLatencies(outcomes));
     table.addRow(
-        "Partitions included, mean",
+        "Data included, mean",
         formatPercent(
             Math.round(
                 answers.stream()
                     .mapToDouble(answer -> answer.getIncludedShare() * answer.totalPartitionCount())
                     .sum()),
             answers.stream().mapToLong(LabeledAnswer::totalPartitionCount).sum()));
-    table.addRow("Executions per partition", String.format(Locale.ROOT, "%.4f", executionRatio));
+    table.addRow(
+        "Executions per partition", String.format(Locale.ROOT, "%.4f", run.executionRatio()));
     table.addRow("Queries with a healthy replica of every partition", healthy.size());
     table.addRow("  of those, exact", formatShare(healthy, Outcome::isExact));
     table.addRow("  latency p50 / p99 / max, ms", formatLatencies(healthy));
     table.addRow("Coverage of approximate answers", formatCoverage(outcomes));
     table.addRow(
         "CPU of all processes per query, ms",
-        cpuTime.isZero() ? "-" : cpuTime.toMillis() / Math.max(1, outcomes.size()));
+        run.cpuTime().isZero() ? "-" : run.cpuTime().toMillis() / Math.max(1, outcomes.size()));
     table.addRow(
         "Batches acknowledged / failed",
-        loader.getAcknowledgedCount() + " / " + loader.getFailures().size());
+        run.loadLatencies().size() + " / " + run.loadFailures().size());
     table.addRow(
         "Batch latency p50 / p99 / max, ms",
-        formatMillis(loader.getLatencies().stream().map(Duration::toNanos).toList()));
+        formatMillis(run.loadLatencies().stream().map(Duration::toNanos).toList()));
     table.addRow("Broken promises", violations.size());
     return table;
   }

@@ -1,5 +1,7 @@
 package dev.cohash.bench.peak;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.cohash.bench.retail.RetailGenerator;
 import dev.cohash.bench.retail.RetailSpec;
 import dev.cohash.launcher.SqlUrl;
@@ -12,13 +14,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Runs the peak scenario on a cluster that holds the retail history, then checks every answer. */
+/** Runs the peak scenario on a cluster that holds the retail history, and checks its answers. */
 public final class PeakScenario {
   private final PeakTarget cluster;
   private final RetailGenerator generator;
@@ -33,7 +36,7 @@ public final class PeakScenario {
     this.progress = progress;
   }
 
-  public PeakReport runScenario() throws IOException, SQLException {
+  public RecordedRun runScenario() throws IOException, SQLException {
     SplittableRandom random = new SplittableRandom(options.faultSeed);
     long startVersion = cluster.readStatus().loadVersion();
     int earlierBatchCount = countLiveBatches();
@@ -52,17 +55,40 @@ public final class PeakScenario {
       ClusterCounters before = ClusterCounters.readCounters(cluster);
       List<QueryRecord> records = sendQueriesUnderFaults(driver, loader, faultLog, random);
       ClusterCounters after = ClusterCounters.readCounters(cluster);
-      progress.printf("Checking %d answers%n", records.size());
-      try (Reference reference = openReference(startVersion - earlierBatchCount)) {
-        List<PeakReport.Outcome> outcomes =
-            new RunChecker(reference, faultLog, options.checkedPercent).checkAnswers(records);
-        return new PeakReport(
-            outcomes,
-            RunChecker.listViolations(outcomes, startVersion),
-            loader,
-            after.getExecutionRatioSince(before),
-            after.getCpuTimeSince(before));
-      }
+      return new RecordedRun(
+          generator.getSpec(),
+          options.loadLineCount,
+          startVersion - earlierBatchCount,
+          startVersion,
+          records,
+          records.stream()
+              .filter(
+                  record ->
+                      faultLog.isEveryPartitionHealthy(
+                          record.arrivalNanos(), record.arrivalNanos() + record.latencyNanos()))
+              .map(QueryRecord::arrivalNanos)
+              .collect(toSet()),
+          System.currentTimeMillis() - System.nanoTime() / 1_000_000,
+          loader.getLatencies(),
+          loader.getFailures(),
+          after.getExecutionRatioSince(before),
+          after.getCpuTimeSince(before));
+    }
+  }
+
+  /** Returns empty if the options name no reference. */
+  public Optional<PeakReport> checkRun(RecordedRun run) throws IOException, SQLException {
+    if (options.reference == PeakOptions.ReferenceKind.NONE) {
+      return Optional.empty();
+    }
+    progress.printf("Checking %d answers%n", run.queries().size());
+    try (Reference reference =
+        options.reference == PeakOptions.ReferenceKind.CLUSTER
+            ? new ClusterReference(cluster.getSqlUrls())
+            : new DuckDbReference(cluster.getScratchDirectory(), run)) {
+      RunChecker checker =
+          new RunChecker(reference, run.healthyArrivalNanos(), options.checkedPercent);
+      return Optional.of(new PeakReport(run, checker.checkAnswers(run.queries())));
     }
   }
 
@@ -106,15 +132,6 @@ public final class PeakScenario {
       loadThread.shutdown();
       return records;
     }
-  }
-
-  private Reference openReference(long historyVersion) throws IOException, SQLException {
-    return switch (options.reference) {
-      case DUCKDB ->
-          new DuckDbReference(
-              cluster.getScratchDirectory(), generator, options.loadLineCount, historyVersion);
-      case CLUSTER -> new ClusterReference(cluster.getSqlUrls());
-    };
   }
 
   /** Returns how many live batches earlier runs have loaded. */

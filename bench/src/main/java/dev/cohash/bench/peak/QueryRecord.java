@@ -16,4 +16,13 @@ public record QueryRecord(
     long latencyNanos,
     int acknowledgedBatchCount,
     @Nullable LabeledAnswer answer,
-    @Nullable String error) {}
+    @Nullable String error) {
+  boolean isExact() {
+    return answer != null && answer.exact();
+  }
+
+  /** Returns the share of all buckets that the answer counts, and 0 for an error. */
+  public double getIncludedShare() {
+    return answer == null ? 0 : answer.getIncludedShare();
+  }
+}

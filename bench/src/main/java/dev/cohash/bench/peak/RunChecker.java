@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Gatherers;
@@ -20,13 +21,13 @@ import java.util.stream.Gatherers;
 /** Checks each answer of a run against the true result at its own load version. */
 final class RunChecker {
   private final Reference reference;
-  private final FaultLog faultLog;
+  private final Set<Long> healthyArrivalNanos;
   private final double checkedPercent;
 
-  RunChecker(Reference reference, FaultLog faultLog, double checkedPercent) {
+  RunChecker(Reference reference, Set<Long> healthyArrivalNanos, double checkedPercent) {
     this.checkedPercent = checkedPercent;
     this.reference = reference;
-    this.faultLog = faultLog;
+    this.healthyArrivalNanos = healthyArrivalNanos;
   }
 
   /** Returns the outcomes in order of arrival. */
@@ -90,10 +91,6 @@ final class RunChecker {
         throw new IllegalStateException("the reference failed on " + record.sql(), e);
       }
     }
-    return new Outcome(
-        record,
-        check,
-        faultLog.isEveryPartitionHealthy(
-            record.arrivalNanos(), record.arrivalNanos() + record.latencyNanos()));
+    return new Outcome(record, check, healthyArrivalNanos.contains(record.arrivalNanos()));
   }
 }

@@ -3,7 +3,8 @@
  * or one partition that is not bucketed. A {@link dev.cohash.node.scheduler.Job} has {@link
  * dev.cohash.node.scheduler.StepQueue}s, from which its {@link dev.cohash.node.scheduler.Worker}s
  * draw. The monitor of the {@link dev.cohash.node.scheduler.CoreScheduler} guards them all. Nothing
- * here blocks or starts a thread, so the simulation runs the same code. See journal/bucket-scheduler.md.
+ * here blocks or starts a thread, so the simulation runs the same code. See
+ * journal/bucket-scheduler.md.
  */
 @NullMarked
 package dev.cohash.node.scheduler;
