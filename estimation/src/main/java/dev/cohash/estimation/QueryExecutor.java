@@ -16,7 +16,6 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.estimation.bounds.BoundedPlan;
@@ -98,10 +97,9 @@ public final class QueryExecutor {
     double relativeError = 0;
     if (label.isExact() || !plan.readsUserTable()) {
       Batch values =
-          Engine.executePlan(
-              Plans.selectOutputs(result.node(), plan.root().getOutputs()),
-              List.of(),
-              environment.executionContext());
+          stage
+              .createContext(0)
+              .executePlan(Plans.selectOutputs(result.node(), plan.root().getOutputs()));
       rows =
           assembleRows(
               label,

@@ -14,12 +14,11 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.engine.Engine;
-import dev.cohash.engine.ExecutionContext;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,24 +44,24 @@ public final class BoundingContext {
   private final VariableAllocator variables;
   private final PropertyDeriver properties;
   private final QueryFacts facts;
-  private final @Nullable ExecutionContext execution;
+  private final @Nullable Function<PlanNode, Batch> executor;
   private final double errorRate;
   private double selectedShare = 1;
 
   /**
-   * @param execution null if the plan will run on the data nodes, so that no part can run now
+   * @param executor null if the plan will run on the data nodes, so that no part can run now
    * @param errorRate for estimates, after any adjustment for selection; 0 asks for hard bounds
    */
   public BoundingContext(
       VariableAllocator variables,
       PropertyDeriver properties,
       QueryFacts facts,
-      @Nullable ExecutionContext execution,
+      @Nullable Function<PlanNode, Batch> executor,
       double errorRate) {
     this.variables = variables;
     this.properties = properties;
     this.facts = facts;
-    this.execution = execution;
+    this.executor = executor;
     this.errorRate = errorRate;
   }
 
@@ -126,13 +125,13 @@ public final class BoundingContext {
   }
 
   boolean canExecute() {
-    return execution != null;
+    return executor != null;
   }
 
   public Batch executePlan(PlanNode node) {
     return node instanceof PlanNode.Values values
         ? values.rows()
-        : Engine.executePlan(node, List.of(), requireNonNull(execution));
+        : requireNonNull(executor).apply(node);
   }
 
   /** Runs {@code plan}, so that its rows can be read several times. */

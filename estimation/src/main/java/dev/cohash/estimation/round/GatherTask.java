@@ -21,10 +21,11 @@ sealed interface GatherTask permits RowGather, GroupGather {
   /**
    * Returns the relation that replaces the site, as a function of the confidence that is asked for.
    *
+   * @param mergedRows a leaf with the outputs of the fragment
    * @param replicatedQueries runs a plan over replicated tables, unless no node answers in time
    */
   Source interpretResult(
       FragmentResult result,
-      Batch mergedRows,
+      PlanNode mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries);
 }

@@ -103,7 +103,7 @@ final class GroupGather implements GatherTask {
   @Override
   public Source interpretResult(
       FragmentResult result,
-      Batch mergedRows,
+      PlanNode mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries) {
     boolean isMissingPartitions =
         result.getCompletePartitions().cardinality() < scope.catalog().partitionCount();
@@ -161,7 +161,7 @@ final class GroupGather implements GatherTask {
         return bounder != null || Double.isFinite(maxGroupCount)
             ? Optional.empty()
             : GroupErrorEstimator.describeErrors(
-                decomposition, mergedRows, sample, smoothExpressions, context);
+                decomposition, context.executePlan(mergedRows), sample, smoothExpressions, context);
       }
     };
   }

@@ -12,11 +12,11 @@ import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.engine.ExecutionContext;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.manifest.PlanFacts;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +38,8 @@ public record QueryScope(
   }
 
   /** See the constructor of {@link BoundingContext}. */
-  BoundingContext createContext(@Nullable ExecutionContext execution, double errorRate) {
-    return new BoundingContext(variables, createPropertyDeriver(), this, execution, errorRate);
+  BoundingContext createContext(@Nullable Function<PlanNode, Batch> executor, double errorRate) {
+    return new BoundingContext(variables, createPropertyDeriver(), this, executor, errorRate);
   }
 
   /**

@@ -87,7 +87,11 @@ public final class RoundScheduler {
       sources.put(sites.get(index).getReplacedNode(), results.get(index).relation());
     }
     return new Stage(
-        plan, sources, results.stream().allMatch(SiteResult::isExact), scope, execution);
+        plan,
+        sources,
+        results.stream().allMatch(SiteResult::isExact),
+        scope,
+        node -> Engine.executePlan(node, List.of(), execution));
   }
 
   private SiteResult runSite(GatherSite site, int laterRoundCount, boolean isAloneInStage) {
@@ -137,7 +141,11 @@ public final class RoundScheduler {
             rows.rowCount(),
             rowSample.map(RowSample::skippedDataShare).orElse(0.0)));
 
-    Source relation = task.interpretResult(result, rows, this::runReplicatedQuery);
+    Source relation =
+        task.interpretResult(
+            result,
+            new PlanNode.Values(task.getFragment().plan().getOutputs(), rows),
+            this::runReplicatedQuery);
     if (stages.stream().allMatch(Stage::isExact)) {
       return new SiteResult(
           relation,

@@ -52,12 +52,10 @@ final class RowGather implements GatherTask {
   @Override
   public Source interpretResult(
       FragmentResult result,
-      Batch mergedRows,
+      PlanNode mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries) {
-    BoundedPlan seen =
-        plan.rows()
-            .replaceNode(new PlanNode.Values(fragment.plan().getOutputs(), mergedRows))
-            .replaceOrder(List.of());
+    int rowCount = ((PlanNode.Values) mergedRows).rows().rowCount();
+    BoundedPlan seen = plan.rows().replaceNode(mergedRows).replaceOrder(List.of());
     boolean isSampled = rowSample.share() < 1;
     if (!site.isPartitioned()
         || (!isSampled
@@ -71,17 +69,15 @@ final class RowGather implements GatherTask {
       return context ->
           seen.addUnseenRows(
               new UnseenRowEstimator(sample, context)
-                  .describeSampledRows(outputs, mergedRows.rowCount(), rowSample.share()));
+                  .describeSampledRows(outputs, rowCount, rowSample.share()));
     }
     boolean foundOnlyPartition =
-        mergedRows.rowCount() > 0
-            && source.getProperties().getLocality(List.of()) instanceof Locality.Confined;
+        rowCount > 0 && source.getProperties().getLocality(List.of()) instanceof Locality.Confined;
     if (sample.isComplete() || foundOnlyPartition) {
       return _ -> seen;
     }
     return context ->
-        seen.addUnseenRows(
-            new UnseenRowEstimator(sample, context).describeRows(outputs, mergedRows.rowCount()));
+        seen.addUnseenRows(new UnseenRowEstimator(sample, context).describeRows(outputs, rowCount));
   }
 
   private static PlanNode keepFirstRows(PlanNode.Limit limit, PlanNode rows) {

@@ -2,7 +2,7 @@ package dev.cohash.estimation.round;
 
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.engine.ExecutionContext;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.PlanBounder;
@@ -23,19 +23,19 @@ public final class Stage {
   private final Map<PlanNode, Source> sources;
   private final boolean isExact;
   private final QueryScope scope;
-  private final ExecutionContext execution;
+  private final Function<PlanNode, Batch> executor;
 
   Stage(
       PlanNode plan,
       Map<PlanNode, Source> sources,
       boolean isExact,
       QueryScope scope,
-      ExecutionContext execution) {
+      Function<PlanNode, Batch> executor) {
     this.plan = plan;
     this.sources = sources;
     this.isExact = isExact;
     this.scope = scope;
-    this.execution = execution;
+    this.executor = executor;
   }
 
   /** Returns whether every round that this stage depends on included every partition. */
@@ -78,7 +78,7 @@ public final class Stage {
 
   /** Returns a context in which to execute a result of this stage. */
   public BoundingContext createContext(double errorRate) {
-    return scope.createContext(execution, errorRate);
+    return scope.createContext(executor, errorRate);
   }
 
   private BoundedPlan boundPlan(BoundingContext context) {

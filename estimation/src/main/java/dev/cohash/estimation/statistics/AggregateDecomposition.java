@@ -18,7 +18,6 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.Reduction;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,17 +127,18 @@ public final class AggregateDecomposition {
   }
 
   /** Returns the result of the Aggregate over the included partitions, with the moments. */
-  public PlanNode createFinalPlan(Batch mergedRows) {
+  public PlanNode createFinalPlan(PlanNode mergedRows) {
     return finishRows(readRows(mergedRows), List.of());
   }
 
   /** Returns the merged rows, under the keys of the original Aggregate. */
-  PlanNode readRows(Batch mergedRows) {
-    List<Variable> outputs = new ArrayList<>(fragmentPlan.getOutputs());
-    for (int index = 0; index < aggregate.keys().size(); index++) {
-      outputs.set(index, aggregate.keys().get(index));
-    }
-    return new PlanNode.Values(outputs, mergedRows);
+  PlanNode readRows(PlanNode mergedRows) {
+    UnaryOperator<Variable> renameKey =
+        variable -> {
+          int index = partialKeys.subList(0, aggregate.keys().size()).indexOf(variable);
+          return index < 0 ? variable : aggregate.keys().get(index);
+        };
+    return Plans.transformBottomUp(mergedRows, node -> Plans.mapVariables(node, renameKey));
   }
 
   /** Reduces the value sets in {@code rows} to one row per group, with {@code extraCalls}. */

@@ -34,7 +34,7 @@ public final class GroupErrorEstimator {
       AggregateDecomposition decomposition, Batch mergedRows, PartitionSample sample) {
     this.decomposition = decomposition;
     this.sample = sample;
-    groups = new GroupColumns(decomposition.readRows(mergedRows).getOutputs(), mergedRows);
+    groups = new GroupColumns(decomposition.getFragmentPlan().getOutputs(), mergedRows);
   }
 
   /** Returns empty unless all calls are totals, and the counted units are a random sample. */

@@ -11,7 +11,6 @@ import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
@@ -75,7 +74,7 @@ public final class GroupEstimator {
    */
   public GroupEstimator(
       AggregateDecomposition decomposition,
-      Batch mergedRows,
+      PlanNode mergedRows,
       PartitionSample sample,
       Function<AggregateCall, AggregateCall> origins,
       boolean isSummedAgain,

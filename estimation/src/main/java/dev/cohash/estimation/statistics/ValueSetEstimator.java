@@ -17,7 +17,6 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.QuantileBounder;
 import dev.cohash.estimation.bounds.Range;
@@ -58,7 +57,7 @@ final class ValueSetEstimator {
   }
 
   /** Returns one row per group, with the columns that {@link #estimateCall} needs. */
-  GroupColumns readGroups(Batch mergedRows) {
+  GroupColumns readGroups(PlanNode mergedRows) {
     PlanNode rows = decomposition.readRows(mergedRows);
     List<AggregateCall> extraCalls = new ArrayList<>();
     for (AggregateCall call : decomposition.getAggregate().calls()) {
@@ -183,7 +182,7 @@ final class ValueSetEstimator {
             createDifference(squares, explained), createDouble(weights.getBiasCorrection())));
   }
 
-  private QuantileBounder.MissingRows describeMissingRows(AggregateCall call, Batch mergedRows) {
+  private QuantileBounder.MissingRows describeMissingRows(AggregateCall call, PlanNode mergedRows) {
     TotalBounds rows =
         TotalBounds.getBounds(
             AggregateCall.createCall(call.output(), AggregateFunction.COUNT), sample);

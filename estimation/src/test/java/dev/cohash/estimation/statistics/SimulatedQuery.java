@@ -112,7 +112,12 @@ final class SimulatedQuery {
     FragmentResult complete =
         runFragment(sales.drawPartitions(100, new SplittableRandom(0)), MissingReason.DOWN);
     double[][] columns =
-        readValues(decomposition.createFinalPlan(complete.partialResults().getFirst()), value);
+        readValues(
+            decomposition.createFinalPlan(
+                new PlanNode.Values(
+                    decomposition.getFragmentPlan().getOutputs(),
+                    complete.partialResults().getFirst())),
+            value);
     IntStream.range(0, columns[0].length)
         .forEach(row -> truths.put(columns[0][row], columns[1][row]));
   }
@@ -142,12 +147,14 @@ final class SimulatedQuery {
                   sales.getCatalog(),
                   sales.getManifest(),
                   true),
-              EXECUTION,
+              node -> Engine.executePlan(node, List.of(), EXECUTION),
               BoundingContext.ERROR_RATE);
       BoundedPlan groups =
           new GroupEstimator(
                   decomposition,
-                  result.partialResults().getFirst(),
+                  new PlanNode.Values(
+                      decomposition.getFragmentPlan().getOutputs(),
+                      result.partialResults().getFirst()),
                   new PartitionSample(source, result, design.outliers()),
                   Function.identity(),
                   isSummedAgain,
