@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
@@ -20,7 +22,9 @@ import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's big-endian binary format of each type. Dates and timestamps count from 2000. */
@@ -40,7 +44,12 @@ final class BinaryFormat {
       case BOOLEAN -> output.writeBoolean((Boolean) value);
       case SMALLINT -> output.writeShort(((Long) value).intValue());
       case INTEGER -> output.writeInt(((Long) value).intValue());
-      case BIGINT -> output.writeLong((Long) value);
+      case BIGINT ->
+          output.write(
+              type.equals(DataType.OID)
+                  ? Ints.toByteArray(((Long) value).intValue())
+                  : Longs.toByteArray((Long) value));
+      case UUID -> output.write(HexFormat.of().parseHex(((String) value).replace("-", "")));
       case NUMERIC -> writeNumeric((BigDecimal) value, output);
       case REAL -> output.writeFloat(((Double) value).floatValue());
       case DOUBLE -> output.writeDouble((Double) value);
@@ -82,11 +91,9 @@ final class BinaryFormat {
       case BOOLEAN -> input.get() != 0;
       case SMALLINT -> (long) input.getShort();
       case INTEGER -> (long) input.getInt();
-      // An oid is a bigint of four unsigned bytes.
+      case UUID -> new UUID(input.getLong(), input.getLong()).toString();
       case BIGINT ->
-          input.remaining() == Integer.BYTES
-              ? Integer.toUnsignedLong(input.getInt())
-              : input.getLong();
+          type.equals(DataType.OID) ? Integer.toUnsignedLong(input.getInt()) : input.getLong();
       case NUMERIC -> readNumeric(input);
       case REAL -> (double) input.getFloat();
       case DOUBLE -> input.getDouble();

@@ -102,7 +102,7 @@ final class DataRowEncoder {
     }
     if (column.isDecimalText && column.vector instanceof LongVector longs) {
       appendDecimal(longs.values()[rowIndex], column.type.scale());
-    } else if (column.vector instanceof TextVector text && column.type.kind() != TypeKind.CHAR) {
+    } else if (column.vector instanceof TextVector text && column.isStoredText) {
       TextDictionary dictionary = text.dictionary();
       int code = text.codes()[rowIndex];
       appendBytes(dictionary.getBytes(), dictionary.getStart(code), dictionary.getEnd(code));
@@ -158,6 +158,9 @@ final class DataRowEncoder {
     final boolean isBinary;
     final boolean isDecimalText;
 
+    /** Whether the bytes of a {@link TextVector} are sent as they are. */
+    final boolean isStoredText;
+
     /** An earlier column with the same bytes in every row. */
     @Nullable Column original;
 
@@ -171,6 +174,7 @@ final class DataRowEncoder {
       this.vector = vector;
       this.isBinary = isBinary;
       nulls = vector.nulls();
+      isStoredText = type.kind() != TypeKind.CHAR && !(isBinary && type.kind() == TypeKind.UUID);
       isDecimalText =
           !isBinary
               && type.hasLongEncoding()

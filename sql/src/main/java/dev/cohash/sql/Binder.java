@@ -3,6 +3,7 @@ package dev.cohash.sql;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.binder.CommandBinder;
+import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.type.Parameters;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,18 @@ public final class Binder {
     return bindStatement(statement, context, List.of());
   }
 
+  /** Binds a statement that has no recursive query. */
+  public static Statement bindStatement(
+      ParsedStatement statement, BindContext context, List<Literal> parameters) {
+    return bindStatement(
+        statement,
+        context,
+        parameters,
+        _ -> {
+          throw new IllegalArgumentException("a recursive query needs a QueryEvaluator");
+        });
+  }
+
   /**
    * Binds a statement for execution.
    *
@@ -24,8 +37,14 @@ public final class Binder {
    *     #describeStatement} returned
    */
   public static Statement bindStatement(
-      ParsedStatement statement, BindContext context, List<Literal> parameters) {
-    return new CommandBinder(context, Parameters.fromValues(parameters))
+      ParsedStatement statement,
+      BindContext context,
+      List<Literal> parameters,
+      QueryEvaluator evaluator) {
+    return new CommandBinder(
+            context,
+            Parameters.fromValues(parameters),
+            statement.command() instanceof Command.CreateView ? QueryEvaluator.NO_ROWS : evaluator)
         .bindCommand(statement.command());
   }
 
@@ -37,7 +56,9 @@ public final class Binder {
   public static StatementDescription describeStatement(
       ParsedStatement statement, BindContext context, List<@Nullable DataType> declaredTypes) {
     Parameters parameters = Parameters.fromTypes(declaredTypes, statement.parameterCount());
-    Statement bound = new CommandBinder(context, parameters).bindCommand(statement.command());
+    Statement bound =
+        new CommandBinder(context, parameters, QueryEvaluator.NO_ROWS)
+            .bindCommand(statement.command());
     List<DataType> types = parameters.getTypes();
     // A later use of a parameter may have decided the type of an earlier one in the select list.
     return types.equals(declaredTypes)

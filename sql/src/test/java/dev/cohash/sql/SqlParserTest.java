@@ -98,8 +98,7 @@ final class SqlParserTest {
         "SELECT random()",
         "SELECT sin(1)",
         "SELECT 1 << 2",
-        "SELECT mode() WITHIN GROUP (ORDER BY total) FROM orders",
-        "WITH RECURSIVE r AS (SELECT 1 UNION ALL SELECT * FROM r) SELECT * FROM r",
+        "WITH RECURSIVE r AS (SELECT * FROM s), s AS (SELECT 1) SELECT * FROM r",
       })
   void reportsUnsupportedSyntaxWithHint(String sql) {
     SqlException error = schema.catchError(sql);

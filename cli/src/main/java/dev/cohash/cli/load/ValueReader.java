@@ -37,7 +37,7 @@ final class ValueReader {
   @Nullable String readValue(Column column, @Nullable String field) {
     DataType type = column.type();
     String text =
-        field == null || type.kind().isText()
+        field == null || type.kind().isString()
             ? field
             : Strings.emptyToNull(CharMatcher.whitespace().trimFrom(field));
     if (text == null) {

@@ -173,6 +173,8 @@ public enum ScalarFunction {
    * timestamp for a date.
    */
   DATE_TRUNC,
+  /** (interval stride, source, origin) -> the type of both, timestamp or timestamptz. */
+  DATE_BIN,
   /**
    * (text field, date | timestamp | timestamptz | interval[, zone]) -> any number type. For
    * PostgreSQL's numeric result use {@code DateField.getResultType}; date_part is double precision.

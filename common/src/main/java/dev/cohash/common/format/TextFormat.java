@@ -10,17 +10,24 @@ import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.VectorBuilder;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** PostgreSQL's text input and output for every type. */
 public final class TextFormat {
   /** Returned by a fast path for a text that needs the general parser. */
   static final long NOT_CANONICAL = Long.MIN_VALUE;
+
+  private static final Pattern UUID_DIGITS =
+      Pattern.compile("\\p{XDigit}{4}(?:-?\\p{XDigit}{4}){7}");
 
   private TextFormat() {}
 
@@ -42,6 +49,7 @@ public final class TextFormat {
           case NUMERIC -> NumberText.parseNumeric(text);
           case REAL, DOUBLE -> NumberText.parseFloatingPoint(type, text);
           case TEXT, VARCHAR, CHAR -> text;
+          case UUID -> parseUuid(text);
           case DATE, TIMESTAMP, TIMESTAMPTZ ->
               new DateTimeParser(type, text, dateOrder).parseValue(zone);
           case INTERVAL -> IntervalText.parseInterval(text);
@@ -65,7 +73,7 @@ public final class TextFormat {
   public static String formatValue(DataType type, Object value, ZoneId zone) {
     return switch (type.kind()) {
       case BOOLEAN -> (Boolean) value ? "t" : "f";
-      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR -> value.toString();
+      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, UUID -> value.toString();
       case NUMERIC -> ((BigDecimal) value).toPlainString();
       case REAL, DOUBLE ->
           NumberText.formatFloatingPoint((Double) value, type.kind() == TypeKind.REAL);
@@ -113,6 +121,17 @@ public final class TextFormat {
       case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
       default -> throw createSyntaxError(DataType.BOOLEAN, text);
     };
+  }
+
+  /** Accepts either case, enclosing braces, and a hyphen after any group of four digits. */
+  private static String parseUuid(String text) {
+    String body =
+        text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
+    if (!UUID_DIGITS.matcher(body).matches()) {
+      throw createSyntaxError(DataType.UUID, text);
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(body.replace("-", "")));
+    return new UUID(bytes.getLong(), bytes.getLong()).toString();
   }
 
   private static String padText(String text, int length) {

@@ -37,7 +37,7 @@ public final class TypeLimits {
       case DATE -> MIN_DAY;
       case TIMESTAMP, TIMESTAMPTZ -> MIN_DAY * Interval.MICROS_PER_DAY;
       case NUMERIC -> -getMaxEncoded(type);
-      default -> -getMaxEncoded(type) - 1;
+      default -> type.equals(DataType.OID) ? 0 : -getMaxEncoded(type) - 1;
     };
   }
 
@@ -47,6 +47,7 @@ public final class TypeLimits {
       case BOOLEAN -> 1;
       case SMALLINT -> Short.MAX_VALUE;
       case INTEGER -> Integer.MAX_VALUE;
+      case BIGINT -> type.equals(DataType.OID) ? Integer.toUnsignedLong(-1) : Long.MAX_VALUE;
       case DATE -> MAX_DAY;
       case TIMESTAMP, TIMESTAMPTZ -> (MAX_TIMESTAMP_DAY + 1) * Interval.MICROS_PER_DAY - 1;
       default ->

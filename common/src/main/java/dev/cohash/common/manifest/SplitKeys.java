@@ -50,7 +50,7 @@ public final class SplitKeys {
       return false;
     }
     TypeKind kind = table.columns().get(table.primaryKey().getFirst()).type().kind();
-    return kind.isInteger() || kind == TypeKind.TEXT || kind == TypeKind.VARCHAR;
+    return kind.isInteger() || (kind.isText() && kind != TypeKind.CHAR);
   }
 
   public int getColumnIndex() {
@@ -81,7 +81,7 @@ public final class SplitKeys {
   public boolean isComparable(DataType type) {
     return getKeyType().kind().isInteger()
         ? type.kind().isInteger()
-        : type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR;
+        : type.kind().isText() && type.kind() != TypeKind.CHAR;
   }
 
   /** Returns {@code key IN (the split keys)}; {@code key} must have a comparable type. */

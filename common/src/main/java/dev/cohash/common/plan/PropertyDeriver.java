@@ -231,7 +231,7 @@ public final class PropertyDeriver {
   private static boolean isKeyColumn(Batch rows, int columnIndex) {
     TypeKind kind = rows.types().get(columnIndex).kind();
     Set<@Nullable Object> values = new HashSet<>();
-    return (kind.isInteger() || kind == TypeKind.TEXT || kind == TypeKind.VARCHAR)
+    return (kind.isInteger() || (kind.isText() && kind != TypeKind.CHAR))
         && IntStream.range(0, rows.rowCount())
             .allMatch(rowIndex -> values.add(rows.getValue(rowIndex, columnIndex)));
   }

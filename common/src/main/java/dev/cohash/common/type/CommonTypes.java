@@ -37,7 +37,7 @@ public final class CommonTypes {
               : DataType.createNumeric(
                   DataType.UNSPECIFIED, Math.max(left.scale(), right.scale())));
     }
-    if (left.kind().isText() && right.kind().isText()) {
+    if (left.kind().isString() && right.kind().isString()) {
       return Optional.of(DataType.TEXT);
     }
     if (left.kind().isTemporal() && right.kind().isTemporal()) {
@@ -61,7 +61,7 @@ public final class CommonTypes {
 
   /** Returns whether both types differ at most in a precision or length limit. */
   public static boolean isSameRepresentation(DataType left, DataType right) {
-    return (left.kind().isText() && right.kind().isText())
+    return (left.kind().isString() && right.kind().isString())
         || (left.kind() == right.kind() && left.scale() == right.scale());
   }
 
@@ -70,7 +70,7 @@ public final class CommonTypes {
    */
   public static boolean isLosslessCast(DataType source, DataType target) {
     if (source.kind().isText()) {
-      return target.kind().isText()
+      return target.kind().isString()
           && target.kind() != TypeKind.CHAR
           && target.precision() == DataType.UNSPECIFIED;
     }

@@ -29,6 +29,10 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   public static final DataType TIMESTAMP = createPlain(TypeKind.TIMESTAMP);
   public static final DataType TIMESTAMPTZ = createPlain(TypeKind.TIMESTAMPTZ);
   public static final DataType INTERVAL = createPlain(TypeKind.INTERVAL);
+  public static final DataType UUID = createPlain(TypeKind.UUID);
+
+  /** The id of a catalog object: a bigint whose precision is 32 unsigned bits. */
+  public static final DataType OID = new DataType(TypeKind.BIGINT, Integer.SIZE, 0, null);
 
   private static DataType createPlain(TypeKind kind) {
     return new DataType(kind, UNSPECIFIED, 0, null);
@@ -55,7 +59,7 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     return switch (kind) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
       case NUMERIC -> scale != UNSPECIFIED;
-      case REAL, DOUBLE, TEXT, VARCHAR, CHAR, INTERVAL, ARRAY -> false;
+      case REAL, DOUBLE, TEXT, VARCHAR, CHAR, INTERVAL, ARRAY, UUID -> false;
     };
   }
 
@@ -89,6 +93,9 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   public String toString() {
     if (elementType != null) {
       return elementType + "[]";
+    }
+    if (equals(OID)) {
+      return "oid";
     }
     if (precision == UNSPECIFIED) {
       return kind.getSqlName();

@@ -1,8 +1,7 @@
 package dev.cohash.common.type;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The PostgreSQL types by which clients know each {@link DataType}. */
@@ -22,8 +21,9 @@ public enum PgType {
   TIMESTAMP("timestamp", 1114, 1115, 8, DataType.TIMESTAMP),
   TIMESTAMPTZ("timestamptz", 1184, 1185, 8, DataType.TIMESTAMPTZ),
   INTERVAL("interval", 1186, 1187, 16, DataType.INTERVAL),
+  UUID("uuid", 2950, 2951, 16, DataType.UUID),
+  OID("oid", 26, 1028, 4, DataType.OID),
   // Catalog types, accepted from clients and represented by a type above.
-  OID("oid", 26, 1028, 4, DataType.BIGINT),
   NAME("name", 19, 1003, 64, DataType.TEXT),
   CHAR("char", 18, 1002, 1, DataType.TEXT);
 
@@ -66,10 +66,12 @@ public enum PgType {
 
   /** Returns the PostgreSQL type of {@code type}, or of its elements if it is an array. */
   public static PgType fromDataType(DataType type) {
-    TypeKind kind =
-        type.kind() == TypeKind.ARRAY ? requireNonNull(type.elementType()).kind() : type.kind();
+    DataType scalar = Objects.requireNonNullElse(type.elementType(), type);
+    if (scalar.equals(DataType.OID)) {
+      return OID;
+    }
     return Arrays.stream(values())
-        .filter(candidate -> candidate.dataType.kind() == kind)
+        .filter(candidate -> candidate.dataType.kind() == scalar.kind())
         .findFirst()
         .orElseThrow();
   }
@@ -80,7 +82,7 @@ public enum PgType {
 
   /** Returns {@code pg_attribute.atttypmod}: -1 for a type without modifiers. */
   public static int getTypeModifier(DataType type) {
-    if (type.precision() == DataType.UNSPECIFIED) {
+    if (type.precision() == DataType.UNSPECIFIED || type.equals(DataType.OID)) {
       return -1;
     }
     return VARLENA_HEADER_BYTES

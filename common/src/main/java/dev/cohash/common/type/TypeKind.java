@@ -38,7 +38,12 @@ public enum TypeKind {
   /** {@link Interval}; an {@code ObjectVector}. Not a column type. */
   INTERVAL("interval"),
   /** A {@code List} of boxed elements; an {@code ObjectVector}. Not a column type. */
-  ARRAY("array");
+  ARRAY("array"),
+  /**
+   * {@code String} in the output format, whose byte order is that of the values; a {@code
+   * TextVector}.
+   */
+  UUID("uuid");
 
   private final String sqlName;
 
@@ -62,7 +67,13 @@ public enum TypeKind {
     return isInteger() || isFloatingPoint() || this == NUMERIC;
   }
 
+  /** Returns whether values are {@code String}s in a {@code TextVector}. */
   public boolean isText() {
+    return isString() || this == UUID;
+  }
+
+  /** Returns whether this is one of SQL's character string types. */
+  public boolean isString() {
     return this == TEXT || this == VARCHAR || this == CHAR;
   }
 

@@ -7,6 +7,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.coordinator.dispatch.DispatchedQuery;
@@ -20,6 +22,7 @@ import dev.cohash.estimation.VersionStatus;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.StateRead;
 import dev.cohash.planner.Planner;
+import dev.cohash.sql.QueryEvaluator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,6 +101,36 @@ final class QueryRunner {
         AnswerMode.EXACT,
         100,
         deadlineNanos);
+  }
+
+  /**
+   * Returns the evaluator for the recursive queries of one statement. Their steps must be exact, so
+   * a query that has to be answered despite missing partitions cannot have a step that reads any.
+   */
+  QueryEvaluator createEvaluator(StateRead read, long receiptNanos, boolean isQuery) {
+    long deadlineNanos =
+        isQuery
+            ? getDeadlineNanos(receiptNanos)
+            : receiptNanos + settings.getMaxDeadline().toNanos();
+    return step -> {
+      StateRead pinned = pinVersion(read);
+      checkPlanning(deadlineNanos);
+      QueryPlan plan = planQuery(step, pinned.state(), deadlineNanos);
+      Catalog catalog = pinned.state().catalog();
+      if (isQuery
+          && settings.getAnswerMode() == AnswerMode.BEST_EFFORT
+          && Plans.containsMatch(
+              plan.root(),
+              node ->
+                  node instanceof PlanNode.Scan scan
+                      && !catalog.getTable(scan.tableId()).isReplicated())) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a recursive query of a partitioned table cannot be estimated",
+            "SET cohash.answer_mode = exact, or make the table DISTRIBUTED REPLICATED.");
+      }
+      return dispatchPlan(plan, pinned, AnswerMode.EXACT, 100, deadlineNanos).rows();
+    };
   }
 
   List<String> explainQuery(QueryPlan query, StateRead read, boolean analyze, long receiptNanos) {
@@ -185,7 +218,7 @@ final class QueryRunner {
           SqlState.INSUFFICIENT_RESOURCES,
           "the query could not be planned within the deadline of "
               + settings.getValue(Setting.DEADLINE),
-          "Increase cohash.deadline, or join fewer tables.");
+          "Increase cohash.deadline, join fewer tables, or end a recursive query in fewer steps.");
     }
   }
 

@@ -22,6 +22,7 @@ import dev.cohash.pgwire.StatementResult;
 import dev.cohash.sql.BindContext;
 import dev.cohash.sql.Binder;
 import dev.cohash.sql.ParsedStatement;
+import dev.cohash.sql.QueryEvaluator;
 import dev.cohash.sql.SqlParser;
 import dev.cohash.sql.Statement;
 import dev.cohash.sql.SystemTable;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -274,8 +276,16 @@ public final class Session implements ClientSession {
             Binder.describeStatement(parsed, createBindContext(parsed, receiptNanos), declaredTypes)
                 .statement();
       } else {
-        statement = bindStatement(parameters, receiptNanos);
-        portalBinding = new Binding(parameters, receiptNanos, statement);
+        AtomicBoolean isRecursive = new AtomicBoolean();
+        statement =
+            bindStatement(
+                parameters,
+                receiptNanos,
+                step -> {
+                  isRecursive.set(true);
+                  return QueryEvaluator.NO_ROWS.evaluateQuery(step);
+                });
+        portalBinding = isRecursive.get() ? null : new Binding(parameters, receiptNanos, statement);
       }
       Optional<List<ResultColumn>> columns = executor.describeResult(statement);
       describedColumns = columns.orElse(null);
@@ -287,6 +297,7 @@ public final class Session implements ClientSession {
       queryRunner.beginStatement(parsed.sql(), receiptNanos);
       activity.recordStatement(
           parsed.mayContainPassword() ? "(a statement about roles)" : parsed.sql());
+      StateRead read = readState(parsed, receiptNanos);
       Binding binding = portalBinding;
       portalBinding = null;
       Statement statement =
@@ -294,8 +305,11 @@ public final class Session implements ClientSession {
                   && binding.receiptNanos() == receiptNanos
                   && binding.parameters().equals(parameters)
               ? binding.statement()
-              : bindStatement(parameters, receiptNanos);
-      StateRead read = readState(parsed, receiptNanos);
+              : bindStatement(
+                  parameters,
+                  receiptNanos,
+                  queryRunner.createEvaluator(
+                      read, receiptNanos, parsed.category() == ParsedStatement.Category.QUERY));
       currentRead = null;
       if (describedColumns != null
           && !getTypeOids(describedColumns)
@@ -311,7 +325,8 @@ public final class Session implements ClientSession {
               () -> parsed.sql() + parameters, read, loginRole, receiptNanos, inStatementList));
     }
 
-    private Statement bindStatement(List<@Nullable Object> parameters, long receiptNanos) {
+    private Statement bindStatement(
+        List<@Nullable Object> parameters, long receiptNanos, QueryEvaluator evaluator) {
       List<Literal> literals =
           IntStream.range(0, parameters.size())
               .mapToObj(
@@ -319,7 +334,8 @@ public final class Session implements ClientSession {
                       new Literal(
                           getParameterTypes(receiptNanos).get(index), parameters.get(index)))
               .toList();
-      return Binder.bindStatement(parsed, createBindContext(parsed, receiptNanos), literals);
+      return Binder.bindStatement(
+          parsed, createBindContext(parsed, receiptNanos), literals, evaluator);
     }
   }
 

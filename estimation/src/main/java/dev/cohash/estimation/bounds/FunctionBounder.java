@@ -178,7 +178,7 @@ final class FunctionBounder {
       case EXP -> mapEnds(first, FunctionBounder::createExponential);
       case POWER -> boundPower(first);
       case AT_TIME_ZONE -> boundTemporalFunction(0);
-      case DATE_TRUNC -> boundTemporalFunction(1);
+      case DATE_TRUNC, DATE_BIN -> boundTemporalFunction(1);
       case EXTRACT -> isMonotonicField() ? boundTemporalFunction(1) : null;
       default -> null;
     };

@@ -80,7 +80,7 @@ public final class ValueEncoding {
     }
     return switch (type.kind()) {
       case BOOLEAN -> selectCase(value, ONE, selectCase(createNot(value), ZERO, NULL_DOUBLE));
-      case TEXT, VARCHAR, CHAR, ARRAY -> selectCase(createIsNull(value), NULL_DOUBLE, ZERO);
+      case TEXT, VARCHAR, CHAR, ARRAY, UUID -> selectCase(createIsNull(value), NULL_DOUBLE, ZERO);
       case DATE, TIMESTAMP, INTERVAL -> applyFunction(ScalarFunction.EXTRACT, EPOCH, value);
       case TIMESTAMPTZ -> applyFunction(ScalarFunction.EXTRACT, EPOCH, value, UTC);
       default -> createCast(value, DataType.DOUBLE);

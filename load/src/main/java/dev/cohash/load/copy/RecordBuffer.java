@@ -79,7 +79,7 @@ final class RecordBuffer {
       fieldEnds[rowCount * columnIndexes.size() + fieldCount] = isNull ? ~charCount : charCount;
       if (blank) {
         Column column = table.columns().get(columnIndexes.get(fieldCount));
-        hasInvalidBlankField |= isNull ? !column.nullable() : !column.type().kind().isText();
+        hasInvalidBlankField |= isNull ? !column.nullable() : !column.type().kind().isString();
       }
     }
     nonEmptyFieldCount += blank ? 0 : 1;

@@ -34,7 +34,7 @@ final class ErrorAnalysis {
 
   private static boolean isTotalCast(DataType source, DataType target) {
     return CommonTypes.isLosslessCast(source, target)
-        || target.kind().isText()
+        || target.kind().isString()
         || (source.kind().isTemporal() && target.kind().isTemporal())
         || (source.kind().isNumber() && target.kind() == TypeKind.DOUBLE);
   }

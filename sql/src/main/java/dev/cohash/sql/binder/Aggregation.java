@@ -17,8 +17,10 @@ import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.type.DataType;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,6 +41,9 @@ final class Aggregation {
 
   /** The variable that each grouped expression has after the aggregation. */
   private final Map<Expression, Variable> keys = new LinkedHashMap<>();
+
+  /** The argument of each {@code mode()}, by its result. */
+  private final Map<Variable, SortKey> modeOrders = new LinkedHashMap<>();
 
   /** Replacements for the placeholders of GROUPING, and for counts that an outer join may lose. */
   private final Map<Variable, Expression> replacements = new HashMap<>();
@@ -68,13 +73,22 @@ final class Aggregation {
     Set<Expression> grouped = Set.copyOf(keys.keySet());
     laterExpressions.forEach(expression -> addDependentKeys(expression, grouped));
     List<AggregateCall> aggregateCalls = new ArrayList<>();
-    calls.aggregates().forEach((call, output) -> aggregateCalls.add(convertCall(call, output)));
+    calls
+        .aggregates()
+        .forEach(
+            (function, output) -> {
+              switch (function) {
+                case SelectCalls.Aggregate call -> aggregateCalls.add(convertCall(call, output));
+                case SelectCalls.Mode mode ->
+                    modeOrders.put(
+                        output, projection.addSortKeys(List.of(mode.order())).getFirst());
+              }
+            });
     if (groupingSets.size() > 1) {
       return expandGroupingSets(grouped, aggregateCalls);
     }
     replaceGroupingMasks(grouped, createInteger(0));
-    return new PlanNode.Aggregate(
-        projection.buildPlan(), List.copyOf(keys.values()), List.copyOf(aggregateCalls));
+    return createAggregate(projection.buildPlan(), keys.values(), aggregateCalls);
   }
 
   /** Returns {@code expression} in terms of the outputs of {@link #buildPlan}. */
@@ -94,6 +108,14 @@ final class Aggregation {
       return subquery.replacePlan(Plans.substituteVariables(subquery.plan(), correlations));
     }
     return rewritten;
+  }
+
+  private PlanNode createAggregate(
+      PlanNode input, Collection<Variable> keyVariables, List<AggregateCall> aggregateCalls) {
+    return new ModeBuilder(context)
+        .joinModes(
+            new PlanNode.Aggregate(input, List.copyOf(keyVariables), List.copyOf(aggregateCalls)),
+            modeOrders);
   }
 
   private void addKey(Expression expression) {
@@ -155,6 +177,7 @@ final class Aggregation {
     keyVariables.add(setIndex);
     Set<Variable> arguments =
         Plans.getReferencedVariables(new PlanNode.Aggregate(input, List.of(), aggregateCalls));
+    modeOrders.values().forEach(order -> arguments.add(order.variable()));
     arguments.retainAll(new HashSet<>(input.getOutputs()));
     List<List<Expression>> projections = new ArrayList<>();
     for (Set<Expression> set : groupingSets) {
@@ -170,13 +193,13 @@ final class Aggregation {
       projections.add(List.copyOf(row));
     }
     PlanNode aggregate =
-        new PlanNode.Aggregate(
+        createAggregate(
             new PlanNode.Expand(
                 input,
                 Stream.concat(keyVariables.stream(), arguments.stream()).toList(),
                 List.copyOf(projections)),
-            List.copyOf(keyVariables),
-            List.copyOf(aggregateCalls));
+            keyVariables,
+            aggregateCalls);
     return addGrandTotals(aggregate, grouped, setIndex);
   }
 
@@ -197,7 +220,8 @@ final class Aggregation {
         .aggregates()
         .forEach(
             (call, output) -> {
-              if (call.function() == AggregateFunction.COUNT) {
+              if (call instanceof SelectCalls.Aggregate plain
+                  && plain.function() == AggregateFunction.COUNT) {
                 replacements.put(
                     output, Expressions.createCoalesce(output, Expressions.createBigint(0)));
               }

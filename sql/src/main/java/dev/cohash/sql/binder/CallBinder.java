@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a function call of any kind: scalar, aggregate, window or set-returning. */
 final class CallBinder {
@@ -143,6 +144,12 @@ final class CallBinder {
       inputs.add(filter);
     }
     SelectCalls calls = getAggregateOwner(inputs, "aggregate functions");
+    if (name.equals("mode")) {
+      if (!arguments.isEmpty() || order.size() != 1) {
+        throw ScalarFunctions.createUndefinedError(name, inputs);
+      }
+      return addMode(calls, order.getFirst(), filter);
+    }
     AggregateSink sink =
         (function, type, values) ->
             // Rounding makes a floating-point sum depend on the order of its terms.
@@ -212,6 +219,19 @@ final class CallBinder {
             _ ->
                 context.createAggregateVariable(
                     aggregate.function().name().toLowerCase(Locale.ROOT), type));
+  }
+
+  private Variable addMode(SelectCalls calls, SortExpression order, @Nullable Expression filter) {
+    Expression value = context.getCoercer().resolveUnknown(order.value());
+    Expression filtered =
+        filter == null
+            ? value
+            : Expressions.createCase(filter, value, Expressions.createNull(value.type()));
+    return calls
+        .aggregates()
+        .computeIfAbsent(
+            new SelectCalls.Mode(new SortExpression(filtered, order.descending(), false)),
+            _ -> context.createAggregateVariable("mode", filtered.type()));
   }
 
   /** Returns a text that is never NULL, and is equal for two rows only if they are not distinct. */

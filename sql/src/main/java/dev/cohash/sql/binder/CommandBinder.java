@@ -12,6 +12,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.sql.BindContext;
+import dev.cohash.sql.QueryEvaluator;
 import dev.cohash.sql.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedQuery;
@@ -23,8 +24,8 @@ import java.util.List;
 public final class CommandBinder {
   private final StatementContext context;
 
-  public CommandBinder(BindContext session, Parameters parameters) {
-    this.context = new StatementContext(session, parameters);
+  public CommandBinder(BindContext session, Parameters parameters, QueryEvaluator evaluator) {
+    this.context = new StatementContext(session, parameters, evaluator);
   }
 
   public Statement bindCommand(Command command) {

@@ -71,17 +71,21 @@ final class FromBinder {
 
   /** {@code preceding} holds the names that a LATERAL item may refer to. */
   private Source bindReference(TableReference reference, Namespace preceding) {
-    return switch (reference) {
-      case TableReference.Named named -> bindNamed(named.name());
-      case TableReference.Derived derived -> {
-        Scope scope = derived.lateral() ? outer.enterQuery(preceding, Clause.FROM, null) : outer;
-        yield projectQuery(new QueryBinder(context).bindQuery(derived.query(), scope));
-      }
-      case TableReference.Function function ->
-          bindFunction(function, function.call().name().name(), preceding);
-      case TableReference.Aliased aliased -> bindAliased(aliased, preceding);
-      case TableReference.Join join -> context.bindNested(() -> bindJoin(join, preceding));
-    };
+    Source source =
+        switch (reference) {
+          case TableReference.Named named -> bindNamed(named.name());
+          case TableReference.Derived derived -> {
+            Scope scope =
+                derived.lateral() ? outer.enterQuery(preceding, Clause.FROM, null) : outer;
+            yield projectQuery(new QueryBinder(context).bindQuery(derived.query(), scope));
+          }
+          case TableReference.Function function ->
+              bindFunction(function, function.call().name().name(), preceding);
+          case TableReference.Aliased aliased -> bindAliased(aliased, preceding);
+          case TableReference.Join join -> context.bindNested(() -> bindJoin(join, preceding));
+        };
+    context.recordFromItem(source.plan());
+    return source;
   }
 
   private Source bindAliased(TableReference.Aliased aliased, Namespace preceding) {

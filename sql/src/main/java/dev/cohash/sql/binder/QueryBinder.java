@@ -129,7 +129,7 @@ final class QueryBinder {
     };
   }
 
-  private Scope bindCommonTables(List<ParsedQuery.CommonTable> tables, Scope outer) {
+  Scope bindCommonTables(List<ParsedQuery.CommonTable> tables, Scope outer) {
     Scope scope = outer;
     Limits.RELATION_COUNT.checkCount(tables.size());
     Set<String> names = new HashSet<>();
@@ -148,21 +148,25 @@ final class QueryBinder {
                 table.name(),
                 () -> {
                   throw createUnsupportedError(
-                      "the recursive or forward reference to \"" + table.name() + "\"",
-                      "Use generate_series, or a fixed number of joins.");
+                      "this recursive or forward reference to \"" + table.name() + "\"",
+                      "A WITH query can read earlier ones, and itself in the last operand of its UNION.");
                 });
       }
     }
     for (ParsedQuery.CommonTable table : tables) {
-      Scope definitionScope = scope;
-      // Binding now reports the errors of a query that is never referenced.
-      Queue<BoundQuery> unused = new ArrayDeque<>(List.of(bindCommonTable(table, scope)));
-      scope =
-          scope.addCommonTable(
-              table.name(),
-              () -> unused.isEmpty() ? bindCommonTable(table, definitionScope) : unused.remove());
+      scope = scope.addCommonTable(table.name(), defineCommonTable(table, scope));
     }
     return scope;
+  }
+
+  private CommonTable defineCommonTable(ParsedQuery.CommonTable table, Scope scope) {
+    Optional<CommonTable> recursive = RecursiveTable.bindDefinition(context, table, scope);
+    if (recursive.isPresent()) {
+      return recursive.get();
+    }
+    // Binding now reports the errors of a query that is never referenced.
+    Queue<BoundQuery> unused = new ArrayDeque<>(List.of(bindCommonTable(table, scope)));
+    return () -> unused.isEmpty() ? bindCommonTable(table, scope) : unused.remove();
   }
 
   private BoundQuery bindCommonTable(ParsedQuery.CommonTable table, Scope scope) {

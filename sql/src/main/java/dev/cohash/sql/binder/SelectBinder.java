@@ -312,17 +312,12 @@ final class SelectBinder {
             SqlState.INVALID_COLUMN_REFERENCE,
             "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
       }
-      plan = keepFirstRows(plan, distinctKeys, sortKeys.subList(prefixLength, sortKeys.size()));
+      plan =
+          WindowBinder.keepFirstRows(
+              context, plan, distinctKeys, sortKeys.subList(prefixLength, sortKeys.size()));
     }
     return new BoundQuery(
         sortKeys.isEmpty() ? plan : new PlanNode.Sort(plan, sortKeys), outputs, sortKeys);
-  }
-
-  private PlanNode keepFirstRows(PlanNode input, List<Variable> keys, List<SortKey> order) {
-    Variable rowNumber = context.createVariable("row_number", DataType.BIGINT);
-    return new PlanNode.Filter(
-        WindowBinder.numberRows(input, keys, List.copyOf(order), rowNumber),
-        Expressions.createComparison(ScalarFunction.EQUAL, rowNumber, Expressions.createBigint(1)));
   }
 
   private ExpressionBinder createBinder(Clause clause) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SelectCalls(
     Map<String, WindowDefinition> namedWindows,
-    Map<Aggregate, Variable> aggregates,
+    Map<GroupFunction, Variable> aggregates,
     Map<List<Expression>, Variable> groupingMasks,
     Map<Window, Variable> windows,
     SetFunctionRows setFunctionRows) {
@@ -42,12 +42,18 @@ record SelectCalls(
     return inputs;
   }
 
+  sealed interface GroupFunction {}
+
+  /** The most frequent value, and among several the first in {@code order}. */
+  record Mode(SortExpression order) implements GroupFunction {}
+
   record Aggregate(
       AggregateFunction function,
       List<Expression> arguments,
       boolean distinct,
       @Nullable Expression filter,
-      List<SortExpression> orderBy) {}
+      List<SortExpression> orderBy)
+      implements GroupFunction {}
 
   record Window(
       WindowCall.Function function,

@@ -81,19 +81,7 @@ final class SetOperationBuilder {
   private BoundQuery joinInputs(PlanNode left, PlanNode right) {
     PlanNode probe = all ? numberCopies(left) : removeDuplicates(left);
     PlanNode build = all ? numberCopies(right) : right;
-    List<Variable> probeOutputs = probe.getOutputs();
-    List<Variable> buildOutputs = build.getOutputs();
-    Expression condition =
-        Expressions.createAnd(
-            IntStream.range(0, probeOutputs.size())
-                .mapToObj(
-                    index ->
-                        createCall(
-                            DataType.BOOLEAN,
-                            ScalarFunction.IS_NOT_DISTINCT,
-                            probeOutputs.get(index),
-                            buildOutputs.get(index)))
-                .toList());
+    Expression condition = createRowMatch(probe.getOutputs(), build.getOutputs());
     return new BoundQuery(
         new PlanNode.Join(
             operator == SetOperator.INTERSECT ? JoinType.SEMI : JoinType.ANTI,
@@ -102,6 +90,20 @@ final class SetOperationBuilder {
             List.of(),
             condition),
         Field.fromVariables(left.getOutputs()));
+  }
+
+  /** Returns {@code (left) IS NOT DISTINCT FROM (right)}. */
+  static Expression createRowMatch(List<Variable> left, List<Variable> right) {
+    return Expressions.createAnd(
+        IntStream.range(0, left.size())
+            .mapToObj(
+                index ->
+                    createCall(
+                        DataType.BOOLEAN,
+                        ScalarFunction.IS_NOT_DISTINCT,
+                        left.get(index),
+                        right.get(index)))
+            .toList());
   }
 
   private PlanNode numberCopies(PlanNode input) {

@@ -15,7 +15,9 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.sql.BindContext;
+import dev.cohash.sql.QueryEvaluator;
 import dev.cohash.sql.SystemTable;
 import dev.cohash.sql.function.FunctionContext;
 import dev.cohash.sql.function.Operators;
@@ -39,6 +41,8 @@ import java.util.function.Supplier;
 final class StatementContext {
   private final FunctionContext functionContext;
   private final Parameters parameters;
+  private final QueryEvaluator evaluator;
+  private final List<PlanNode> fromItems = new ArrayList<>();
   private final VariableAllocator variables = new VariableAllocator();
   private final Set<Variable> aggregateDependents = new HashSet<>();
   private final Map<String, Integer> dependencyColumnCounts = new TreeMap<>();
@@ -48,7 +52,8 @@ final class StatementContext {
   private int expressionCount;
   private int relationCount;
 
-  StatementContext(BindContext session, Parameters parameters) {
+  StatementContext(BindContext session, Parameters parameters, QueryEvaluator evaluator) {
+    this.evaluator = evaluator;
     SystemCatalog systemCatalog = new SystemCatalog(session);
     this.parameters = parameters;
     this.functionContext =
@@ -148,6 +153,20 @@ final class StatementContext {
 
   Map<String, Integer> getDependencyColumnCounts() {
     return dependencyColumnCounts;
+  }
+
+  void recordFromItem(PlanNode plan) {
+    fromItems.add(plan);
+  }
+
+  /** Returns the innermost item of a FROM clause that outputs {@code variable}. */
+  Optional<PlanNode> findFromItem(Variable variable) {
+    return fromItems.stream().filter(plan -> plan.getOutputs().contains(variable)).findFirst();
+  }
+
+  /** Runs {@code input} now, and returns the values of {@code outputs}. */
+  Batch evaluatePlan(PlanNode input, List<Variable> outputs) {
+    return evaluator.evaluateQuery(createQueryPlan(input, Field.fromVariables(outputs)));
   }
 
   void countExpression() {

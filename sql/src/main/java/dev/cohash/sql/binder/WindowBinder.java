@@ -351,4 +351,13 @@ final class WindowBinder {
         .filter(function -> function.name().toLowerCase(Locale.ROOT).equals(name))
         .findFirst();
   }
+
+  /** Keeps the first row in {@code order} for each value of {@code keys}. */
+  static PlanNode keepFirstRows(
+      StatementContext context, PlanNode input, List<Variable> keys, List<SortKey> order) {
+    Variable rowNumber = context.createVariable("row_number", DataType.BIGINT);
+    return new PlanNode.Filter(
+        numberRows(input, keys, List.copyOf(order), rowNumber),
+        Expressions.createComparison(ScalarFunction.EQUAL, rowNumber, Expressions.createBigint(1)));
+  }
 }

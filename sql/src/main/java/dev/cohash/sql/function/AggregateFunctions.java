@@ -11,7 +11,6 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Constants;
 import dev.cohash.sql.type.Types;
@@ -76,10 +75,7 @@ public final class AggregateFunctions {
   /** Lowers {@code name(arguments) WITHIN GROUP (ORDER BY value)}. */
   public Expression lowerOrderedSetAggregate(
       String name, List<Expression> arguments, Expression value, boolean descending) {
-    if (name.equals("mode")) {
-      throw Errors.createUnsupportedError(
-          "mode()", "Use GROUP BY value ORDER BY count(*) DESC LIMIT 1.");
-    }
+
     boolean continuous = name.equals("percentile_cont");
     boolean interpolable = value.type().kind().isNumber() || value.type().equals(DataType.INTERVAL);
     if (arguments.size() != 1 || (continuous && !interpolable)) {
@@ -175,7 +171,7 @@ public final class AggregateFunctions {
 
   private @Nullable Expression lowerStringAggregate(List<Expression> arguments) {
     if (arguments.size() != 2
-        || !arguments.stream().allMatch(argument -> argument.type().kind().isText())) {
+        || !arguments.stream().allMatch(argument -> argument.type().kind().isString())) {
       return null;
     }
     Object delimiter = Constants.requireConstant(arguments.getLast(), "a string_agg delimiter");

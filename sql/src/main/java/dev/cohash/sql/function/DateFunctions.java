@@ -88,6 +88,7 @@ final class DateFunctions {
                   arguments.getFirst()),
           TEXT,
           type);
+      table.addCall("date_bin", type, ScalarFunction.DATE_BIN, INTERVAL, type, type);
       table.addOverload("age", DateFunctions::computeAge, type, type);
       table.addOverload(
           "age",

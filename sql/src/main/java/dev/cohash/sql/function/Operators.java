@@ -86,7 +86,7 @@ public final class Operators {
     List<Expression> operands = resolveUnknownOperands(left, right);
     DataType leftType = operands.getFirst().type();
     DataType rightType = operands.getLast().type();
-    if (leftType.kind().isText() && rightType.kind().isText()) {
+    if (leftType.kind().isString() && rightType.kind().isString()) {
       return operands.stream()
           .map(operand -> removeComparedPadding(operand, leftType, rightType))
           .toList();
@@ -161,7 +161,7 @@ public final class Operators {
 
   private Optional<Expression> findPatternMatch(String symbol, List<Expression> operands) {
     ScalarFunction function = PATTERN_MATCHES.get(symbol);
-    if (function == null || !operands.stream().allMatch(item -> item.type().kind().isText())) {
+    if (function == null || !operands.stream().allMatch(item -> item.type().kind().isString())) {
       return Optional.empty();
     }
     List<Expression> arguments = new ArrayList<>(operands);
@@ -182,7 +182,7 @@ public final class Operators {
           coercer.unifyTypes("||", operands.stream().map(Operators::wrapElement).toList());
       return Optional.of(new Call(arrays.getFirst().type(), ScalarFunction.ARRAY_CONCAT, arrays));
     }
-    if (operands.stream().noneMatch(operand -> operand.type().kind().isText())) {
+    if (operands.stream().noneMatch(operand -> operand.type().kind().isString())) {
       return Optional.empty();
     }
     return Optional.of(

@@ -103,7 +103,7 @@ final class Overloads {
         List.of(
             Overloads::isExact,
             (argument, type) -> !isUnknown(argument) && isPreferred(type),
-            (argument, type) -> isUnknown(argument) && type.kind().isText(),
+            (argument, type) -> isUnknown(argument) && type.kind().isString(),
             (argument, type) -> isUnknown(argument) && type.kind() == TypeKind.DOUBLE);
     List<Signature> remaining = candidates;
     for (BiPredicate<Expression, DataType> criterion : criteria) {
@@ -140,7 +140,8 @@ final class Overloads {
 
   private static boolean isExact(Expression argument, DataType type) {
     TypeKind kind = argument.type().kind();
-    return !isUnknown(argument) && (kind == type.kind() || (kind.isText() && type.kind().isText()));
+    return !isUnknown(argument)
+        && (kind == type.kind() || (kind.isString() && type.kind().isString()));
   }
 
   private static boolean isPreferred(DataType type) {

@@ -117,7 +117,7 @@ final class InformationSchemaRows {
       case VARCHAR, CHAR -> row.setValue("character_maximum_length", precision);
       case DATE -> row.setValue("datetime_precision", 0);
       case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> row.setValue("datetime_precision", 6);
-      case BOOLEAN, TEXT, ARRAY -> row;
+      case BOOLEAN, TEXT, ARRAY, UUID -> row;
     };
   }
 

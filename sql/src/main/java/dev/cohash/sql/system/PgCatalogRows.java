@@ -123,7 +123,8 @@ final class PgCatalogRows {
         switch (kind) {
           case BOOLEAN -> "B";
           case INTERVAL -> "T";
-          default -> kind.isNumber() ? "N" : kind.isText() ? "S" : "D";
+          case UUID -> "U";
+          default -> kind.isNumber() ? "N" : kind.isString() ? "S" : "D";
         };
     return Stream.of(
         createNamedRow(type.getOid(), "typname", type.getTypeName())

@@ -98,7 +98,7 @@ public final class Coercer {
           describeType(type));
     }
     // Unlike the input function, an explicit cast truncates a string that is too long.
-    return isUnknown(expression) && type.kind().isText() && !PseudoTypes.isPseudoType(type)
+    return isUnknown(expression) && type.kind().isString() && !PseudoTypes.isPseudoType(type)
         ? convertValue(convertValue(expression, Types.removeModifiers(type)), type)
         : convertValue(expression, type);
   }
@@ -113,7 +113,7 @@ public final class Coercer {
               .formatted(column.name(), describeType(type), describeType(expression.type())),
           "You will need to rewrite or cast the expression.");
     }
-    if (type.kind().isText()
+    if (type.kind().isString()
         && type.precision() != DataType.UNSPECIFIED
         && !isUnknown(expression)
         && !expression.type().equals(type)) {
@@ -158,13 +158,13 @@ public final class Coercer {
         && !source.kind().isFloatingPoint()) {
       return Expressions.createCast(expression, Types.createNumeric(source.scale()));
     }
-    if (source.kind().isText() && PseudoTypes.isObjectReference(type)) {
+    if (source.kind().isString() && PseudoTypes.isObjectReference(type)) {
       return objectNames.createReference(expression, type);
     }
-    if (type.kind().isText() && PseudoTypes.isObjectReference(source)) {
+    if (type.kind().isString() && PseudoTypes.isObjectReference(source)) {
       return convertValue(objectNames.createName(expression), type);
     }
-    if (type.kind().isText() && source.equals(PseudoTypes.VECTOR)) {
+    if (type.kind().isString() && source.equals(PseudoTypes.VECTOR)) {
       return convertValue(
           createCall(DataType.TEXT, ScalarFunction.ARRAY_TO_STRING, expression, createText(" ")),
           type);
@@ -254,7 +254,7 @@ public final class Coercer {
           .map(DataType::createArray);
     }
     // Each kind of string converts implicitly to the others, so the first one stays.
-    return left.kind().isText() && right.kind().isText()
+    return left.kind().isString() && right.kind().isString()
         ? Optional.of(Types.removeModifiers(left))
         : CommonTypes.findCommonType(left, right);
   }

@@ -27,7 +27,6 @@ public final class Types {
           "timetz",
           "json",
           "jsonb",
-          "uuid",
           "bytea",
           "money",
           "xml",
@@ -101,18 +100,18 @@ public final class Types {
   }
 
   public static boolean canCast(TypeKind source, TypeKind target, CastContext context) {
-    if (source == target || (source.isText() && target.isText())) {
+    if (source == target || (source.isString() && target.isString())) {
       return true;
     }
     if ((source.isNumber() && target.isNumber()) || (source.isTemporal() && target.isTemporal())) {
       // TypeKind lists numbers and temporal kinds from the narrowest to the widest.
       return source.compareTo(target) < 0 || context != CastContext.IMPLICIT;
     }
-    if (target.isText()) {
+    if (target.isString()) {
       return context != CastContext.IMPLICIT;
     }
     return context == CastContext.EXPLICIT
-        && (source.isText()
+        && (source.isString()
             || Set.of(source, target).equals(Set.of(TypeKind.BOOLEAN, TypeKind.INTEGER)));
   }
 

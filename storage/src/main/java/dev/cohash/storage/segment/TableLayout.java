@@ -64,7 +64,8 @@ public record TableLayout(
           TypeKind.CHAR,
           TypeKind.DATE,
           TypeKind.TIMESTAMP,
-          TypeKind.TIMESTAMPTZ);
+          TypeKind.TIMESTAMPTZ,
+          TypeKind.UUID);
 
   /**
    * Chooses the layout of {@code table}. A table is sorted by its first date or timestamp column,

@@ -30,7 +30,7 @@ final class Casts {
   /** Returns {@code value} in the boxed class of {@code target}; the caller checks its range. */
   static Object castValue(Object value, DataType source, DataType target, ZoneId zone) {
     TypeKind kind = target.kind();
-    if (kind.isText()) {
+    if (kind.isString()) {
       String text =
           value instanceof String || value instanceof Boolean
               ? value.toString()

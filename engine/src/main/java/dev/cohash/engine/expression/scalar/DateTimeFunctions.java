@@ -61,6 +61,7 @@ public final class DateTimeFunctions {
                   .parseValue(arguments.getResultType().kind(), arguments.getZone(2))
               : Instant.EPOCH.plus(toMicros(arguments.getDouble(0)), ChronoUnit.MICROS);
       case DATE_TRUNC -> truncateValue(arguments);
+      case DATE_BIN -> findBinStart(arguments);
       case EXTRACT ->
           Casts.castValue(
               extractField(arguments), DataType.NUMERIC, arguments.getResultType(), ZoneOffset.UTC);
@@ -76,6 +77,26 @@ public final class DateTimeFunctions {
       }
       default -> throw arguments.createSignatureError();
     };
+  }
+
+  private static Object findBinStart(Arguments arguments) {
+    Interval stride = (Interval) arguments.getValue(0);
+    if (stride.months() != 0) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "timestamps cannot be binned into intervals containing months or years",
+          "Use date_trunc.");
+    }
+    long strideMicros = stride.getComparisonMicros().longValueExact();
+    if (strideMicros <= 0) {
+      throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
+    }
+    DataType type = arguments.getResultType();
+    long sourceMicros = LongEncoding.encodeValue(type, arguments.getValue(1));
+    long offsetMicros =
+        Math.subtractExact(sourceMicros, LongEncoding.encodeValue(type, arguments.getValue(2)));
+    return LongEncoding.decodeValue(
+        type, Math.subtractExact(sourceMicros, Math.floorMod(offsetMicros, strideMicros)));
   }
 
   static Object constructValue(Arguments arguments) {

@@ -131,7 +131,7 @@ public final class ScalarFunctions {
       case WIDTH_BUCKET -> NumberFunctions.findBucket(arguments);
       case LIKE, ILIKE, SIMILAR_TO, REGEXP_LIKE, REGEXP_REPLACE, REGEXP_MATCH, REGEXP_SUBSTRING ->
           PatternFunctions.applyFunction(arguments);
-      case TO_CHAR, TO_DATE, TO_TIMESTAMP, DATE_TRUNC, EXTRACT, AGE, AT_TIME_ZONE ->
+      case TO_CHAR, TO_DATE, TO_TIMESTAMP, DATE_TRUNC, DATE_BIN, EXTRACT, AGE, AT_TIME_ZONE ->
           DateTimeFunctions.applyFunction(arguments);
       case MAKE_DATE, MAKE_TIMESTAMP, MAKE_INTERVAL -> DateTimeFunctions.constructValue(arguments);
       case ARRAY_SUBSCRIPT, ARRAY_SLICE, ARRAY_LENGTH, CARDINALITY, ARRAY_SUM ->

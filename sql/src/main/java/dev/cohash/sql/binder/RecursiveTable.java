@@ -1,0 +1,258 @@
+package dev.cohash.sql.binder;
+
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A WITH query of the form {@code seed UNION [ALL] step}, whose step reads the query's own rows.
+ * Its first reference runs the seed, and then the step on the newest rows until there are none. The
+ * enclosing plan gets the result as constant rows.
+ *
+ * <p>If the query reads columns of enclosing queries, those are its {@code keys}. It then runs for
+ * all their values at once, and each row begins with its keys.
+ */
+final class RecursiveTable implements CommonTable {
+  private final StatementContext context;
+  private final PlanNode seed;
+  private final PlanNode step;
+
+  /** The empty node inside {@link #step} that stands for the newest rows. */
+  private final PlanNode workingTable;
+
+  private final boolean keepsDuplicates;
+  private final List<Variable> keys;
+  private final Supplier<Batch> rows = Suppliers.memoize(this::computeRows);
+
+  private RecursiveTable(
+      StatementContext context,
+      PlanNode seed,
+      PlanNode step,
+      PlanNode workingTable,
+      boolean keepsDuplicates) {
+    this.context = context;
+    this.seed = seed;
+    this.step = step;
+    this.workingTable = workingTable;
+    this.keepsDuplicates = keepsDuplicates;
+    keys = List.copyOf(Sets.union(Plans.getFreeVariables(seed), Plans.getFreeVariables(step)));
+  }
+
+  /** Returns empty unless {@code table} is a UNION whose last operand reads {@code table}. */
+  static Optional<CommonTable> bindDefinition(
+      StatementContext context, ParsedQuery.CommonTable table, Scope outer) {
+    ParsedQuery query = table.query();
+    if (!table.recursive()
+        || !(query.body() instanceof ParsedQuery.SetOperation union)
+        || union.operator() != ParsedQuery.SetOperator.UNION) {
+      return Optional.empty();
+    }
+    QueryBinder binder = new QueryBinder(context);
+    Scope scope = binder.bindCommonTables(query.commonTables(), outer);
+    List<ParsedQuery> seedOperands = union.operands().subList(0, union.operands().size() - 1);
+    BoundQuery seed =
+        binder.bindQuery(
+            ParsedQuery.fromBody(
+                new ParsedQuery.SetOperation(union.operator(), true, seedOperands)),
+            scope);
+    List<Variable> columns =
+        Field.renameFields(
+                seed.fields(), table.columnNames(), "WITH query \"" + table.name() + "\"")
+            .stream()
+            .map(field -> context.createVariable(field.name(), widenType(field.value().type())))
+            .toList();
+    PlanNode workingTable = Plans.createValues(columns, List.of());
+    AtomicInteger referenceCount = new AtomicInteger();
+    BoundQuery step =
+        binder.bindQuery(
+            union.operands().getLast(),
+            scope.addCommonTable(
+                table.name(),
+                () -> {
+                  referenceCount.incrementAndGet();
+                  return new BoundQuery(workingTable, Field.fromVariables(columns));
+                }));
+    if (referenceCount.get() == 0) {
+      return Optional.empty();
+    }
+    if (referenceCount.get() > 1 || !Plans.containsMatch(step.plan(), workingTable::equals)) {
+      throw createError(
+          SqlState.INVALID_RECURSION,
+          "recursive reference to query \"%s\" must not appear more than once, or within a subquery",
+          table.name());
+    }
+    if (!query.orderBy().isEmpty() || query.limit() != null || query.offset() != null) {
+      throw createUnsupportedError(
+          "ORDER BY, LIMIT or OFFSET in a recursive query", "Move it to the enclosing query.");
+    }
+    return Optional.of(
+        new RecursiveTable(
+            context,
+            convertOperand(context, seed, columns),
+            convertOperand(context, step, columns),
+            workingTable,
+            union.all()));
+  }
+
+  @Override
+  public BoundQuery bindReference() {
+    List<Variable> columns = copyVariables(workingTable.getOutputs());
+    return new BoundQuery(selectRowsOfKey(rows.get(), columns), Field.fromVariables(columns));
+  }
+
+  /** Later rows may have more digits or characters than those of the seed. */
+  private static DataType widenType(DataType type) {
+    TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
+    return kind == TypeKind.NUMERIC || kind == TypeKind.VARCHAR
+        ? Types.removeModifiers(type)
+        : type;
+  }
+
+  private static PlanNode convertOperand(
+      StatementContext context, BoundQuery operand, List<Variable> columns) {
+    if (operand.fields().size() != columns.size()) {
+      throw createError(
+          SqlState.SYNTAX_ERROR, "each UNION query must have the same number of columns");
+    }
+    List<Field> fields = new ArrayList<>();
+    for (Variable column : columns) {
+      Expression value = operand.fields().get(fields.size()).getPlainValue();
+      if (!Types.canCast(value.type(), column.type(), Types.CastContext.IMPLICIT)) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "column \"%s\" of a recursive query has type %s in the non-recursive term but type %s overall"
+                .formatted(
+                    column.name(),
+                    Types.describeType(column.type()),
+                    Types.describeType(value.type())),
+            "Cast the output of the non-recursive term to the correct type.");
+      }
+      fields.add(
+          new Field(
+              column.name(),
+              Expressions.createCast(
+                  context.getCoercer().convertValue(value, column.type()), column.type())));
+    }
+    return context.projectFields(operand.plan(), fields);
+  }
+
+  private Batch computeRows() {
+    PlanNode keyValues = listKeyValues();
+    List<DataType> types = prependKeys(seed.getOutputs()).stream().map(Variable::type).toList();
+    List<Batch> batches = new ArrayList<>();
+    long rowCount = 0;
+    long byteCount = 0;
+    PlanNode operand = seed;
+    while (true) {
+      List<Variable> outputs = prependKeys(operand.getOutputs());
+      PlanNode plan = FromBinder.createCrossJoin(keyValues, operand);
+      Batch newRows =
+          evaluatePlan(
+              keepsDuplicates
+                  ? plan
+                  : excludeRows(plan, outputs, Batch.concatenateBatches(types, batches)),
+              outputs);
+      if (newRows.rowCount() == 0) {
+        return Batch.concatenateBatches(types, batches);
+      }
+      rowCount += newRows.rowCount();
+      byteCount += newRows.toBytes().length;
+      Limits.RECURSIVE_ROW_COUNT.checkCount(rowCount);
+      Limits.RECURSIVE_BYTE_COUNT.checkCount(byteCount);
+      batches.add(newRows);
+      PlanNode input = selectRowsOfKey(newRows, workingTable.getOutputs());
+      operand = Plans.transformBottomUp(step, node -> node.equals(workingTable) ? input : node);
+    }
+  }
+
+  /** Returns a superset of the combinations of values that {@link #keys} take. */
+  private PlanNode listKeyValues() {
+    PlanNode combinations = FromBinder.SINGLE_ROW;
+    for (Map.Entry<PlanNode, Collection<Variable>> source :
+        Multimaps.index(keys, this::getKeySource).asMap().entrySet()) {
+      combinations =
+          FromBinder.createCrossJoin(
+              combinations,
+              new PlanNode.Aggregate(source.getKey(), List.copyOf(source.getValue()), List.of()));
+    }
+    return keys.isEmpty()
+        ? combinations
+        : new PlanNode.Values(keys, evaluatePlan(combinations, keys));
+  }
+
+  private PlanNode getKeySource(Variable key) {
+    return context
+        .findFromItem(key)
+        .filter(plan -> Plans.getFreeVariables(plan).isEmpty())
+        .orElseThrow(
+            () ->
+                createUnsupportedError(
+                    "a recursive query that reads the outer value \"" + key.name() + "\"",
+                    "It can read the columns of outer tables and of uncorrelated subqueries."));
+  }
+
+  private Batch evaluatePlan(PlanNode plan, List<Variable> outputs) {
+    Batch result =
+        context.evaluatePlan(
+            new PlanNode.Limit(plan, 0, Limits.RECURSIVE_ROW_COUNT.getMaximum() + 1L), outputs);
+    Limits.RECURSIVE_ROW_COUNT.checkCount(result.rowCount());
+    return result;
+  }
+
+  private PlanNode excludeRows(PlanNode input, List<Variable> outputs, Batch excludedRows) {
+    List<Variable> excluded = copyVariables(outputs);
+    return new PlanNode.Join(
+        JoinType.ANTI,
+        new PlanNode.Aggregate(input, outputs, List.of()),
+        new PlanNode.Values(excluded, excludedRows),
+        List.of(),
+        SetOperationBuilder.createRowMatch(outputs, excluded));
+  }
+
+  /**
+   * Returns, as {@code columns}, those of {@code keyedRows} that belong to the current outer row.
+   */
+  private PlanNode selectRowsOfKey(Batch keyedRows, List<Variable> columns) {
+    List<Variable> rowKeys = copyVariables(keys);
+    PlanNode values =
+        new PlanNode.Values(Stream.concat(rowKeys.stream(), columns.stream()).toList(), keyedRows);
+    return Plans.selectOutputs(
+        Plans.createFilter(values, SetOperationBuilder.createRowMatch(rowKeys, keys)), columns);
+  }
+
+  private List<Variable> prependKeys(List<Variable> columns) {
+    return Stream.concat(keys.stream(), columns.stream()).toList();
+  }
+
+  private List<Variable> copyVariables(List<Variable> variables) {
+    return variables.stream()
+        .map(variable -> context.createVariable(variable.name(), variable.type()))
+        .toList();
+  }
+}
