@@ -4,41 +4,62 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.plan.PartitionAttribute;
 import dev.cohash.estimation.bounds.Range;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
- * A size that is known for every sampling unit, and that a total is roughly proportional to.
- *
- * @param columnIndex the column whose sum it is, {@link #ROW_COUNT} or {@link #BUCKET_COUNT}
+ * A size that is known for every sampling unit, and that a total is roughly proportional to. It
+ * must be positive in every unit that can contribute, since a unit's variance is scaled by it.
  */
-public record Covariate(int tableId, int columnIndex) {
-  static final int ROW_COUNT = -1;
-  static final int BUCKET_COUNT = -2;
-
+public sealed interface Covariate {
   /** The only covariate that does not depend on the data. */
-  public static final Covariate BUCKETS = new Covariate(0, BUCKET_COUNT);
+  Covariate BUCKETS = new BucketCount();
 
-  public static Covariate createRowCount(int tableId) {
-    return new Covariate(tableId, ROW_COUNT);
-  }
-
-  public PartitionAttribute createAttribute(Variable output) {
-    return switch (columnIndex) {
-      case BUCKET_COUNT -> new PartitionAttribute.BucketCount(output);
-      case ROW_COUNT -> new PartitionAttribute.RowCount(output, tableId);
-      default -> new PartitionAttribute.ColumnSum(output, tableId, columnIndex);
-    };
-  }
+  /** Returns the attributes whose sum is the covariate of a unit. */
+  List<PartitionAttribute> createAttributes(Supplier<Variable> outputs);
 
   /** Returns what the given rows may add to the covariate. */
-  public Range getRange(PartitionSummary summary, Extent extent) {
-    if (columnIndex < 0) {
-      return columnIndex == BUCKET_COUNT
-          ? Range.ZERO
-          : new Range(0, (double) summary.getRowCount(tableId, extent));
+  Range getRange(PartitionSummary summary, Extent extent);
+
+  record BucketCount() implements Covariate {
+    @Override
+    public List<PartitionAttribute> createAttributes(Supplier<Variable> outputs) {
+      return List.of(new PartitionAttribute.BucketCount(outputs.get()));
     }
-    ColumnStatistics column = summary.getColumn(tableId, columnIndex);
-    double size = column.maxFamilyAbsoluteSum();
-    return new Range(
-        column.min() < 0 ? -size : 0, extent == Extent.TOTAL ? Math.max(size, column.sum()) : size);
+
+    @Override
+    public Range getRange(PartitionSummary summary, Extent extent) {
+      return Range.ZERO;
+    }
+  }
+
+  /** The sum of the row counts of some tables. */
+  record RowCount(List<Integer> tableIds) implements Covariate {
+    @Override
+    public List<PartitionAttribute> createAttributes(Supplier<Variable> outputs) {
+      return tableIds.stream()
+          .<PartitionAttribute>map(id -> new PartitionAttribute.RowCount(outputs.get(), id))
+          .toList();
+    }
+
+    @Override
+    public Range getRange(PartitionSummary summary, Extent extent) {
+      return new Range(
+          0, (double) tableIds.stream().mapToLong(id -> summary.getRowCount(id, extent)).sum());
+    }
+  }
+
+  record ColumnSum(int tableId, int columnIndex) implements Covariate {
+    @Override
+    public List<PartitionAttribute> createAttributes(Supplier<Variable> outputs) {
+      return List.of(new PartitionAttribute.ColumnSum(outputs.get(), tableId, columnIndex));
+    }
+
+    @Override
+    public Range getRange(PartitionSummary summary, Extent extent) {
+      ColumnStatistics column = summary.getColumn(tableId, columnIndex);
+      double size = column.maxFamilyAbsoluteSum();
+      return new Range(0, extent == Extent.TOTAL ? Math.max(size, column.sum()) : size);
+    }
   }
 }

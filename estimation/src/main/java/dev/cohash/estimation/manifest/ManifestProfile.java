@@ -34,7 +34,7 @@ public final class ManifestProfile {
    *
    * @param outliers the partitions that no sample of the others represents
    */
-  public record Distribution(double[] values, boolean isNonNegative, BitSet outliers) {}
+  public record Distribution(double[] values, BitSet outliers) {}
 
   private final List<PartitionEntry> partitions;
   private final Map<Integer, TableStatistics[]> tables = new ConcurrentHashMap<>();
@@ -84,25 +84,29 @@ public final class ManifestProfile {
   }
 
   private Distribution computeDistribution(Covariate covariate) {
-    int tableId = covariate.tableId();
-    int index = covariate.columnIndex();
     BitSet outliers = new BitSet();
-    double[] values;
-    if (index == Covariate.BUCKET_COUNT) {
-      values = collectValues(tableId, _ -> Buckets.COUNT);
-    } else if (index == Covariate.ROW_COUNT) {
-      values = collectValues(tableId, table -> (double) table.rowCount());
-      markOutliers(collectValues(tableId, table -> (double) table.maxFamilyRowCount()), outliers);
-    } else {
-      values = collectValues(tableId, table -> table.getColumn(index).sum());
-      markOutliers(
-          collectValues(tableId, table -> table.getColumn(index).maxFamilyAbsoluteSum()), outliers);
-      markOutliers(collectValues(tableId, table -> getMagnitude(table.getColumn(index))), outliers);
+    double[] values = new double[partitions.size()];
+    switch (covariate) {
+      case Covariate.BucketCount _ -> Arrays.fill(values, Buckets.COUNT);
+      case Covariate.RowCount(List<Integer> tableIds) -> {
+        for (int tableId : tableIds) {
+          double[] rowCounts = collectValues(tableId, table -> (double) table.rowCount());
+          Arrays.setAll(values, partition -> values[partition] + rowCounts[partition]);
+          markOutliers(
+              collectValues(tableId, table -> (double) table.maxFamilyRowCount()), outliers);
+        }
+      }
+      case Covariate.ColumnSum(int tableId, int index) -> {
+        TableStatistics[] statistics = getTables(tableId);
+        Arrays.setAll(values, partition -> statistics[partition].getColumn(index).sum());
+        markOutliers(
+            collectValues(tableId, table -> table.getColumn(index).maxFamilyAbsoluteSum()),
+            outliers);
+        markOutliers(
+            collectValues(tableId, table -> getMagnitude(table.getColumn(index))), outliers);
+      }
     }
-    return new Distribution(
-        values,
-        Arrays.stream(values).allMatch(value -> value >= 0 && Double.isFinite(value)),
-        outliers);
+    return new Distribution(values, outliers);
   }
 
   private static double getMagnitude(ColumnStatistics column) {

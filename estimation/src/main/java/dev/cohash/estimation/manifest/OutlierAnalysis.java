@@ -15,7 +15,7 @@ record OutlierAnalysis(PlanFacts facts, RowCountBounds rowCounts, ManifestProfil
 
   BitSet findOutliers(PlanNode plan, Collection<? extends Expression> arguments) {
     Set<Covariate> covariates = new HashSet<>();
-    rowCounts.findSizeTables(plan).forEach(id -> covariates.add(Covariate.createRowCount(id)));
+    covariates.add(new Covariate.RowCount(List.copyOf(rowCounts.findSizeTables(plan))));
     arguments.forEach(argument -> collectCovariates(argument, covariates));
     BitSet outliers = new BitSet();
     covariates.forEach(covariate -> outliers.or(profile.getDistribution(covariate).outliers()));
@@ -32,13 +32,14 @@ record OutlierAnalysis(PlanFacts facts, RowCountBounds rowCounts, ManifestProfil
               if (variable.type().kind().isNumber()
                   && !rowCounts.catalog().getTable(scan.tableId()).isReplicated()) {
                 covariates.add(
-                    new Covariate(scan.tableId(), PlanFacts.getColumnIndex(scan, variable)));
+                    new Covariate.ColumnSum(
+                        scan.tableId(), PlanFacts.getColumnIndex(scan, variable)));
               }
               yield List.of();
             }
             case PlanNode.Aggregate aggregate
                 when rowCounts.properties().getProperties(node).isPartitioned() -> {
-              covariates.add(Covariate.createRowCount(rowCounts.getGrainTable(aggregate.input())));
+              covariates.add(new Covariate.RowCount(rowCounts.findGrainTables(aggregate.input())));
               yield aggregate.calls().get(index - aggregate.keys().size()).arguments();
             }
             case PlanNode.Window window ->

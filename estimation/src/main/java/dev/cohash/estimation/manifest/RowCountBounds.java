@@ -14,10 +14,10 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Upper bounds of the row counts of a per-partition plan. */
 record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver properties) {
@@ -68,27 +68,36 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
     return Double.POSITIVE_INFINITY;
   }
 
-  /** Returns the partitioned table whose rows correspond best to those of {@code node}. */
-  int getGrainTable(PlanNode node) {
-    return switch (node) {
-      case PlanNode.Scan scan -> scan.tableId();
-      case PlanNode.Join join ->
-          getGrainTable(followsRightInput(join) ? join.right() : join.left());
-      case PlanNode.Aggregate aggregate ->
-          findKeyTable(aggregate.input(), aggregate.keys())
-              .orElseGet(() -> getGrainTable(aggregate.input()));
-      default ->
-          getGrainTable(
-              node.getInputs().stream().filter(this::isPartitioned).findFirst().orElseThrow());
-    };
+  /**
+   * Returns the partitioned tables whose rows, together, correspond best to those of {@code node}.
+   * A partition without rows in any of them has no rows of {@code node}.
+   */
+  List<Integer> findGrainTables(PlanNode node) {
+    if (node instanceof PlanNode.Scan scan) {
+      return List.of(scan.tableId());
+    }
+    if (node instanceof PlanNode.Aggregate aggregate) {
+      OptionalInt tableId = findKeyTable(aggregate.input(), aggregate.keys());
+      if (tableId.isPresent()) {
+        return List.of(tableId.getAsInt());
+      }
+    }
+    List<PlanNode> inputs =
+        node instanceof PlanNode.Join join ? findGrainInputs(join) : node.getInputs();
+    return inputs.stream()
+        .filter(this::isPartitioned)
+        .flatMap(input -> findGrainTables(input).stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /**
-   * Returns the tables whose root keys decide the row count of {@code node}: its grain table, and
+   * Returns the tables whose root keys decide the row count of {@code node}: its grain tables, and
    * both sides of each join that pairs many rows of a root key with many.
    */
   Set<Integer> findSizeTables(PlanNode node) {
-    Set<Integer> tableIds = new HashSet<>(Set.of(getGrainTable(node)));
+    Set<Integer> tableIds = new TreeSet<>(findGrainTables(node));
     collectPairedTables(node, tableIds);
     return tableIds;
   }
@@ -105,7 +114,7 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
   private void collectPairedTables(PlanNode node, Set<Integer> tableIds) {
     List<PlanNode> inputs = node.getInputs().stream().filter(this::isPartitioned).toList();
     if (node instanceof PlanNode.Join join && pairsRows(join)) {
-      inputs.forEach(input -> tableIds.add(getGrainTable(input)));
+      inputs.forEach(input -> tableIds.addAll(findGrainTables(input)));
     }
     inputs.forEach(input -> collectPairedTables(input, tableIds));
   }
@@ -183,12 +192,20 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
     return Math.max(1, matchCount);
   }
 
-  private boolean followsRightInput(PlanNode.Join join) {
-    return !isPartitioned(join.left())
-        || (!filtersLeft(join)
+  /** An input whose unmatched rows are preserved is always among the results. */
+  private List<PlanNode> findGrainInputs(PlanNode.Join join) {
+    if (join.type() == JoinType.FULL || !isPartitioned(join.left())) {
+      return join.getInputs();
+    }
+    boolean followsRight =
+        !filtersLeft(join)
             && isPartitioned(join.right())
             && !isRightUnique(join)
-            && isLeftUnique(join));
+            && isLeftUnique(join);
+    if (!followsRight) {
+      return List.of(join.left());
+    }
+    return join.type() == JoinType.INNER ? List.of(join.right()) : join.getInputs();
   }
 
   private static boolean filtersLeft(PlanNode.Join join) {

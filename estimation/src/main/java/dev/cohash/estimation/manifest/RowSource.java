@@ -148,19 +148,22 @@ public final class RowSource {
 
   /** Returns the row count that the number of rows of the plan follows most closely. */
   public Covariate getRowCovariate() {
-    return Covariate.createRowCount(rowCounts.getGrainTable(plan));
+    return new Covariate.RowCount(rowCounts.findGrainTables(plan));
   }
 
-  /** Returns the manifest sum of the column that {@code argument} is, or else the row count. */
+  /**
+   * Returns the manifest sum of the column that {@code argument} is, or else the row count. A sum
+   * with negative values may be zero in a unit that contributes, so it is not used.
+   */
   public Covariate getSumCovariate(Expression argument) {
     if (Expressions.stripLosslessCasts(facts.inlineProjections(argument))
             instanceof Variable variable
         && facts.getDefiningNode(variable) instanceof PlanNode.Scan scan
         && variable.type().kind().isNumber()
         && rowCounts.getMaxRepetitions(plan, scan, profile.getOverallSummary()) == 1) {
-      Covariate covariate = new Covariate(scan.tableId(), PlanFacts.getColumnIndex(scan, variable));
-      if (profile.getDistribution(covariate).isNonNegative()) {
-        return covariate;
+      ColumnStatistics column = getColumnStatistics(scan, variable, profile.getOverallSummary());
+      if (column.min() >= 0 && Double.isFinite(column.sum())) {
+        return new Covariate.ColumnSum(scan.tableId(), PlanFacts.getColumnIndex(scan, variable));
       }
     }
     return getRowCovariate();

@@ -25,6 +25,7 @@ import dev.cohash.common.plan.PartitionAttribute;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.bounds.DoubleExpressions;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ final class MomentColumns {
   private final Expression isOutlier;
   private final List<PartitionAttribute> attributes = new ArrayList<>();
   private final List<Assignment> assignments = new ArrayList<>();
-  private final Map<Covariate, Variable> covariates = new HashMap<>();
+  private final Map<Covariate, Expression> covariates = new HashMap<>();
 
   /** For each total, its value in a unit as a double; NULL in an outlier partition. */
   private final Map<Variable, Variable> scaledValues = new HashMap<>();
@@ -74,7 +75,7 @@ final class MomentColumns {
             addMoment(
                 "xy",
                 AggregateFunction.SUM,
-                createProduct(covariates.computeIfAbsent(size, this::addAttribute), value));
+                createProduct(covariates.computeIfAbsent(size, this::addAttributes), value));
     covariateProducts.computeIfAbsent(covariate, addProduct);
     if (design.isLinearized(call.output())) {
       covariateProducts.computeIfAbsent(design.rowCovariate(), addProduct);
@@ -128,10 +129,14 @@ final class MomentColumns {
     return new Call(DataType.BOOLEAN, ScalarFunction.IN, operands);
   }
 
-  private Variable addAttribute(Covariate covariate) {
-    Variable output = variables.createVariable("x", DataType.DOUBLE);
-    attributes.add(covariate.createAttribute(output));
-    return output;
+  private Expression addAttributes(Covariate covariate) {
+    List<PartitionAttribute> terms =
+        covariate.createAttributes(() -> variables.createVariable("x", DataType.DOUBLE));
+    attributes.addAll(terms);
+    return terms.stream()
+        .<Expression>map(PartitionAttribute::output)
+        .reduce(DoubleExpressions::createSum)
+        .orElseThrow();
   }
 
   private Variable addMoment(String name, AggregateFunction function, Expression term) {

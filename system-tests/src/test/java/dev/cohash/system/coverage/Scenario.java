@@ -44,6 +44,7 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
           "huge_order_join",
           "margin_percent",
           "rare_penalties",
+          "sparse_child_table",
           "sparse_rebates");
 
   /** Creates the warehouse in an empty directory. */
