@@ -1,5 +1,8 @@
 package dev.cohash.node.query;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Ints;
+import dev.cohash.node.query.QueryBackend.Replica;
 import dev.cohash.node.scheduler.StepQueue;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.query.PartialResult;
@@ -10,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One bucketed partition, or some small ones, whose result is kept and reported as a whole. */
 final class Chunk {
-  /** In order of execution. */
-  final int[] partitionIndexes;
+  /** What each step reads, by partition index, in order of execution. */
+  final ImmutableMap<Integer, Replica> replicas;
 
   /** Shrinks to those that were read, if time runs out. */
   PartitionSet partitions;
@@ -26,9 +29,9 @@ final class Chunk {
   @Nullable RemoteError error;
   volatile boolean isCanceled;
 
-  Chunk(int[] partitionIndexes) {
-    this.partitionIndexes = partitionIndexes;
-    partitions = PartitionSet.fromIndexes(partitionIndexes);
+  Chunk(ImmutableMap<Integer, Replica> replicas) {
+    this.replicas = replicas;
+    partitions = PartitionSet.fromIndexes(Ints.toArray(replicas.keySet()));
   }
 
   boolean isRunning() {

@@ -1,11 +1,11 @@
 package dev.cohash.node.query;
 
-import com.google.common.primitives.Ints;
+import com.google.common.collect.ImmutableMap;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.node.query.QueryBackend.Replica;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.load.PartitionContent;
 import dev.cohash.rpc.query.Assignment;
 import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.PartitionSet;
@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -203,12 +205,9 @@ final class LocalAttempt implements ResultSource {
   private void createChunks(PartitionSet partitions) {
     Task task = localTask.getTask();
     Optional<Replica> replicated =
-        tasks.findReplica(
-            task, PartitionEntry.REPLICATED_PARTITION_INDEX, task.replicatedContentId());
-    replicated.ifPresent(
-        replica -> localTask.retainReplica(PartitionEntry.REPLICATED_PARTITION_INDEX, replica));
+        tasks.acquireReplica(localTask, localTask.getReplicatedContent());
     BitSet absent = new BitSet();
-    List<Integer> members = new ArrayList<>();
+    Map<Integer, Replica> members = new LinkedHashMap<>();
     long chunkRowCount = 0;
     int[] indexes = partitions.toIndexes();
     // A random start keeps the same partitions from being last, and so late, in every query.
@@ -218,12 +217,11 @@ final class LocalAttempt implements ResultSource {
       Optional<Replica> replica =
           task.isReplicatedOnly() || replicated.isEmpty()
               ? replicated
-              : tasks.findReplica(task, partitionIndex, getContentId(partitionIndex));
+              : tasks.acquireReplica(localTask, getContent(partitionIndex));
       if (replica.isEmpty()) {
         absent.set(partitionIndex);
         continue;
       }
-      localTask.retainReplica(partitionIndex, replica.get());
       boolean isAlone = isolated.contains(partitionIndex) || replica.get().isBucketed();
       long weight = isAlone ? CHUNK_ROW_COUNT + 1 : replica.get().getRowCount();
       if (chunkRowCount + weight > CHUNK_ROW_COUNT) {
@@ -231,17 +229,17 @@ final class LocalAttempt implements ResultSource {
         members.clear();
         chunkRowCount = 0;
       }
-      members.add(partitionIndex);
+      members.put(partitionIndex, replica.get());
       chunkRowCount += weight;
     }
     addChunk(members);
     handleAbsentPartitions(PartitionSet.fromBits(absent));
   }
 
-  private void addChunk(List<Integer> members) {
+  private void addChunk(Map<Integer, Replica> members) {
     if (!members.isEmpty()) {
       executionCount += members.size();
-      subscribeToChunk(localTask.addChunk(Ints.toArray(members)));
+      subscribeToChunk(localTask.addChunk(ImmutableMap.copyOf(members)));
     }
   }
 
@@ -271,7 +269,8 @@ final class LocalAttempt implements ResultSource {
     }
   }
 
-  private long getContentId(int partitionIndex) {
-    return contentIds[Arrays.binarySearch(partitionIndexes, partitionIndex)];
+  private PartitionContent getContent(int partitionIndex) {
+    return new PartitionContent(
+        partitionIndex, contentIds[Arrays.binarySearch(partitionIndexes, partitionIndex)]);
   }
 }

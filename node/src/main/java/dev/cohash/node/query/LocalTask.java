@@ -3,6 +3,9 @@ package dev.cohash.node.query;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
@@ -14,6 +17,7 @@ import dev.cohash.node.scheduler.StepQueue;
 import dev.cohash.node.scheduler.Worker;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.load.PartitionContent;
 import dev.cohash.rpc.query.Assignment;
 import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.PartitionSet;
@@ -21,14 +25,12 @@ import dev.cohash.rpc.query.ResultMemory;
 import dev.cohash.rpc.query.Task;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks of one task on this node, which all attempts share. Confined to the event loop. */
@@ -46,7 +48,7 @@ final class LocalTask {
   private final Job job;
   private final ResultMemory resultMemory;
   private final List<Chunk> chunks = new ArrayList<>();
-  private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+  private final Map<PartitionContent, Replica> retainedReplicas = new HashMap<>();
   private @Nullable Preparation preparation;
   private int attemptCount;
   private long idleStartNanos;
@@ -84,12 +86,16 @@ final class LocalTask {
   }
 
   /** Keeps {@code replica} readable for as long as this task exists. */
-  void retainReplica(int partitionIndex, Replica replica) {
-    replicas.put(partitionIndex, replica);
+  void retainReplica(PartitionContent content, Replica replica) {
+    retainedReplicas.put(content, replica);
   }
 
-  Optional<Replica> findRetainedReplica(int partitionIndex) {
-    return Optional.ofNullable(replicas.get(partitionIndex));
+  Optional<Replica> findRetainedReplica(PartitionContent content) {
+    return Optional.ofNullable(retainedReplicas.get(content));
+  }
+
+  PartitionContent getReplicatedContent() {
+    return new PartitionContent(REPLICATED_PARTITION_INDEX, task.replicatedContentId());
   }
 
   /** Returns the queued, running and successful chunks. They may overlap. */
@@ -97,9 +103,9 @@ final class LocalTask {
     return chunks;
   }
 
-  /** Queues one bucketed partition or some small ones, whose replicas must be retained. */
-  Chunk addChunk(int[] partitionIndexes) {
-    Chunk chunk = new Chunk(partitionIndexes);
+  /** Queues one bucketed partition or some small ones. The replicated tables must be retained. */
+  Chunk addChunk(ImmutableMap<Integer, Replica> replicas) {
+    Chunk chunk = new Chunk(replicas);
     chunks.add(chunk);
     enqueueChunk(chunk);
     return chunk;
@@ -150,17 +156,13 @@ final class LocalTask {
       preparation = prepareTask();
     }
     PreparedTask prepared = preparation.prepared();
-    Map<Integer, Replica> chunkReplicas =
-        Arrays.stream(chunk.partitionIndexes)
-            .boxed()
-            .collect(Collectors.toMap(index -> index, this::getReplica));
     Function<Worker, CompletableFuture<byte[]>> launcher =
-        worker -> prepared.executeSteps(worker, chunkReplicas);
-    int firstIndex = chunk.partitionIndexes[0];
+        worker -> prepared.executeSteps(worker, chunk.replicas);
+    int[] partitionIndexes = Ints.toArray(chunk.replicas.keySet());
     StepQueue queue =
-        !task.isReplicatedOnly() && getReplica(firstIndex).isBucketed()
-            ? StepQueue.fromBuckets(firstIndex, task.policy().queryId(), launcher)
-            : StepQueue.fromPartitions(chunk.partitionIndexes, launcher);
+        !task.isReplicatedOnly() && chunk.replicas.values().asList().getFirst().isBucketed()
+            ? StepQueue.fromBuckets(partitionIndexes[0], task.policy().queryId(), launcher)
+            : StepQueue.fromPartitions(partitionIndexes, launcher);
     chunk.queue = queue;
     queue
         .getCompletion()
@@ -183,8 +185,8 @@ final class LocalTask {
 
   private Preparation prepareTask() {
     MemoryPool.Reservation memory = scheduler.openReservation(job);
-    return new Preparation(
-        backend.prepareTask(task, getReplica(REPLICATED_PARTITION_INDEX), memory), memory);
+    Replica replicated = findRetainedReplica(getReplicatedContent()).orElseThrow();
+    return new Preparation(backend.prepareTask(task, replicated, memory), memory);
   }
 
   private void releasePreparation() {
@@ -192,10 +194,6 @@ final class LocalTask {
       preparation.memory().close();
       preparation = null;
     }
-  }
-
-  private Replica getReplica(int partitionIndex) {
-    return requireNonNull(replicas.get(partitionIndex), "the replica is not retained");
   }
 
   private void handleCompletion(
@@ -229,7 +227,7 @@ final class LocalTask {
     if (!read.equals(chunk.partitions)) {
       chunk.partitions = read;
       addChunk(
-          Arrays.stream(chunk.partitionIndexes).filter(index -> !read.contains(index)).toArray());
+          ImmutableMap.copyOf(Maps.filterKeys(chunk.replicas, index -> !read.contains(index))));
       notifySubscribers(chunk);
     }
   }

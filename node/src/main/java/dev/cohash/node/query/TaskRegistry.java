@@ -3,8 +3,8 @@ package dev.cohash.node.query;
 import dev.cohash.node.query.QueryBackend.Replica;
 import dev.cohash.node.scheduler.CoreScheduler;
 import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.load.PartitionContent;
 import dev.cohash.rpc.query.Assignment;
-import dev.cohash.rpc.query.Task;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -43,18 +43,22 @@ final class TaskRegistry {
   }
 
   /**
-   * Returns a replica from the store, or else from an earlier task of the same query. A long query
-   * thus keeps its version after the store has dropped it.
+   * Returns {@code content} from the store, or else from a task of the same query, and makes {@code
+   * localTask} retain it. A long query thus keeps its version after the store has dropped it.
    */
-  Optional<Replica> findReplica(Task task, int partitionIndex, long contentId) {
-    return backend
-        .findReplica(partitionIndex, contentId)
-        .or(
-            () ->
-                tasks.values().stream()
-                    .filter(other -> other.getTask().policy().queryId() == task.policy().queryId())
-                    .flatMap(other -> other.findRetainedReplica(partitionIndex).stream())
-                    .findFirst());
+  Optional<Replica> acquireReplica(LocalTask localTask, PartitionContent content) {
+    long queryId = localTask.getTask().policy().queryId();
+    Optional<Replica> replica =
+        backend
+            .findReplica(content.partitionIndex(), content.contentId())
+            .or(
+                () ->
+                    tasks.values().stream()
+                        .filter(other -> other.getTask().policy().queryId() == queryId)
+                        .flatMap(other -> other.findRetainedReplica(content).stream())
+                        .findFirst());
+    replica.ifPresent(found -> localTask.retainReplica(content, found));
+    return replica;
   }
 
   private void expireTasks() {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 /** Attempts on two bucketed partitions, whose executions reserve memory. */
@@ -41,11 +42,11 @@ class LocalAttemptTest {
     long executionBytes;
     int resultBytes;
     int bucketCount;
-    boolean hasVersion = true;
+    IntPredicate hasPartition = _ -> true;
 
     @Override
     public Optional<Replica> findReplica(int partitionIndex, long contentId) {
-      return hasVersion ? Optional.of(this) : Optional.empty();
+      return hasPartition.test(partitionIndex) ? Optional.of(this) : Optional.empty();
     }
 
     @Override
@@ -126,9 +127,15 @@ class LocalAttemptTest {
   }
 
   private LocalAttempt startAttempt(long taskId, long queryId) {
+    return startAttempt(taskId, queryId, false, 1);
+  }
+
+  private LocalAttempt startAttempt(
+      long taskId, long queryId, boolean isReplicatedOnly, long contentId) {
     SchedulingPolicy policy = new SchedulingPolicy(queryId, "analyst", Goal.REQUIRE_EXACT, 1, 1);
-    Task task = new Task(taskId, new byte[0], 1, 1, false, policy);
-    Assignment assignment = new Assignment(task, ofSeconds(3).toNanos(), new long[] {1, 1}, null);
+    Task task = new Task(taskId, new byte[0], 1, 1, isReplicatedOnly, policy);
+    Assignment assignment =
+        new Assignment(task, ofSeconds(3).toNanos(), new long[] {contentId, contentId}, null);
     LocalAttempt attempt =
         new LocalAttempt(tasks, backend, simulation, PARTITIONS, assignment, () -> {});
     attempt.setRequired(PARTITIONS);
@@ -195,8 +202,24 @@ class LocalAttemptTest {
   @Test
   void queryKeepsAVersionThatTheStoreHasDropped() {
     runAttempt(1, 1).closeSource();
-    backend.hasVersion = false;
+    backend.hasPartition = _ -> false;
     assertComplete(runAttempt(2, 1));
     assertThat(runAttempt(3, 2).getProgress().unavailable()).isEqualTo(PARTITIONS);
+  }
+
+  @Test
+  void replicatedTablesOfAnotherRoundDoNotReplaceAnAbsentPartition() {
+    backend.hasPartition = partitionIndex -> partitionIndex != 0;
+    startAttempt(1, 1, true, 1);
+    assertThat(runAttempt(2, 1).getProgress().unavailable()).isEqualTo(PartitionSet.fromIndexes(0));
+  }
+
+  @Test
+  void retainedReplicaDoesNotReplaceAnotherContentId() {
+    runAttempt(1, 1);
+    backend.hasPartition = _ -> false;
+    LocalAttempt attempt = startAttempt(2, 1, false, 2);
+    simulation.runFor(ofSeconds(1));
+    assertThat(attempt.getProgress().unavailable()).isEqualTo(PARTITIONS);
   }
 }

@@ -55,13 +55,13 @@ final class ContinuousWorkload implements AutoCloseable {
           CREATE TABLE kinds (kind_id integer PRIMARY KEY) DISTRIBUTED REPLICATED;
           CREATE TABLE events (event_id bigint PRIMARY KEY, kind_id integer REFERENCES kinds (kind_id)) DISTRIBUTED BY (event_id)""");
     }
-    clients = List.of(startClient(this::loadUnlessPaused), startClient(this::checkCount));
+    clients = List.of(startClient(this::loadUnlessPaused), startClient(this::checkCounts));
   }
 
   /** Returns once further batches have been acknowledged and further exact answers checked. */
   void awaitProgress() throws ExecutionException {
     awaitCount(acknowledgedCount, acknowledgedCount.get() + 3);
-    awaitCount(exactCount, exactCount.get() + 3);
+    awaitCount(exactCount, exactCount.get() + 6);
   }
 
   /** Returns once no batch is in progress. */
@@ -152,11 +152,16 @@ final class ContinuousWorkload implements AutoCloseable {
             .collect(joining()));
   }
 
-  private void checkCount(Connection connection) throws SQLException {
+  /** The outer join has a second fragment, which reads only the replicated table. */
+  private void checkCounts(Connection connection) throws SQLException {
+    checkCount(connection, "SELECT count(*) FROM events JOIN kinds USING (kind_id)");
+    checkCount(connection, "SELECT count(event_id) FROM kinds LEFT JOIN events USING (kind_id)");
+  }
+
+  private void checkCount(Connection connection, String sql) throws SQLException {
     int acknowledgedBefore = acknowledgedCount.get();
     inexactCount.incrementAndGet();
-    Map<String, String> row =
-        queryRows(connection, "SELECT count(*) FROM events JOIN kinds USING (kind_id)").getFirst();
+    Map<String, String> row = queryRows(connection, sql).getFirst();
     if (row.get("_answer").equals("exact")) {
       int loadVersion = Integer.parseInt(row.get("_load_version"));
       assertThat(loadVersion).isBetween(acknowledgedBefore, acknowledgedCount.get() + 1);
