@@ -2,6 +2,7 @@ package dev.cohash.system.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.bench.retail.PricingQuery;
 import dev.cohash.bench.retail.RetailSpec;
 import dev.cohash.system.coverage.CoverageSweep.Result;
 import java.io.IOException;
@@ -83,6 +84,25 @@ final class CoverageSweepTest {
     assertThat(results)
         .allSatisfy(
             result -> assertThat(result.halfWidth()).as(result.queryName()).isLessThan(0.05));
+  }
+
+  /** No honest interval is narrower than the true error, which for two slopes is 5% and 8%. */
+  @Test
+  void pricingQueriesAreNarrowWhenOnePartitionIsMissing() throws IOException {
+    Scenario scenario =
+        Scenario.createRetail(new RetailSpec(SEED, 400_000, 0), 1, PricingQuery.listQueries());
+
+    List<Result> results = sweepScenario(scenario, 500, List.of(99.8));
+
+    assertThat(results)
+        .filteredOn(result -> result.halfWidth() >= 0.05)
+        .allSatisfy(
+            result -> {
+              assertThat(result.trueError()).isGreaterThan(0.045);
+              assertThat(result.halfWidth()).isLessThan(4 * result.trueError());
+            });
+    assertThat(SampleTally.findPercentile(results.stream().map(Result::widthRatio), 50))
+        .isLessThan(2);
   }
 
   private List<Result> sweepScenario(Scenario scenario, int partitionCount, List<Double> percents)

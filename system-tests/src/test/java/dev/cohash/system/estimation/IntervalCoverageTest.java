@@ -84,19 +84,6 @@ final class IntervalCoverageTest {
     assertThat(report.listFailures()).isEmpty();
   }
 
-  @Test
-  void isNarrowWhenFewPartitionsAreMissing() throws IOException {
-    try (InProcessWarehouse warehouse =
-        InProcessWarehouse.createRetail(directory, 500, new RetailSpec(SEED, 400_000, 0), 1)) {
-      drawSamples(warehouse, PricingQuery.listQueries(), List.of(99.8), 25);
-    }
-    for (PricingQuery query : PricingQuery.listQueries()) {
-      assertThat(report.getTally(query.name(), "99.8").getMedianHalfWidth())
-          .as(query.name())
-          .isLessThan(0.05);
-    }
-  }
-
   /**
    * The partitions with the most rows, or the most matching rows, are the ones that are missing.
    */

@@ -121,7 +121,7 @@ class AvailabilityTest {
   /** A node that resumes sends results for partitions that its hedges have also computed. */
   @Test
   void countsLateAndDuplicateResultsOnce() throws IOException, SQLException {
-    int exactCount = 0;
+
     for (int trial = 0; trial < 12; trial++) {
       List<String> pausedIds = List.of(nodeIds.get(trial));
       cluster.processes().signalProcesses(Signal.STOP, pausedIds);
@@ -129,10 +129,10 @@ class AvailabilityTest {
           CompletableFuture.runAsync(
               () -> cluster.resumeProcesses(pausedIds),
               CompletableFuture.delayedExecutor(trial * 40L, TimeUnit.MILLISECONDS));
-      exactCount += runCheckedQuery(SEGMENT_REVENUE).exact() ? 1 : 0;
+      LabeledAnswer answer = runCheckedQuery(SEGMENT_REVENUE);
       resumed.join();
+      assertThat(answer.exact()).as("trial %d", trial).isTrue();
     }
-    assertThat(exactCount).isPositive();
   }
 
   @Test
