@@ -115,7 +115,7 @@ final class BucketPolicy {
     return stored.merge(new RootKeys(added));
   }
 
-  private DistributionKeys getDistributionKeys() {
+  DistributionKeys getDistributionKeys() {
     return requireNonNull(distributionKeys.get());
   }
 }

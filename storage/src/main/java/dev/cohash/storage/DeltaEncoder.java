@@ -2,6 +2,7 @@ package dev.cohash.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.PartitionHash;
@@ -17,13 +18,14 @@ import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.TableLayout;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /**
  * Encodes one partition's share of a load batch. A large batch may give a partition any number of
@@ -37,6 +39,9 @@ import java.util.stream.Collectors;
  * <p>The rows keep their order and their parent keys; each replica sorts and joins them.
  */
 public final class DeltaEncoder {
+  /** The rows of one table whose parents are split keys, and the hashes of those keys. */
+  private record SplitChildren(BitSet rowIndexes, Set<Long> parentHashes) {}
+
   private final Catalog catalog;
   private final Map<Integer, TableLayout> layouts = new HashMap<>();
   private final Map<Integer, long[]> splitHashesByTableId = new HashMap<>();
@@ -89,7 +94,16 @@ public final class DeltaEncoder {
       Set<Integer> truncatedTableIds) {
     Map<Integer, Batch> addedRows = new TreeMap<>(rowsByTableId);
     addedRows.values().removeIf(rows -> rows.rowCount() == 0);
-    PartitionStatistics statistics = new DeltaFamilies(catalog, addedRows).computeStatistics();
+    Map<Integer, SplitChildren> splitChildren = new TreeMap<>();
+    addedRows.forEach(
+        (tableId, rows) -> splitChildren.put(tableId, findSplitChildren(tableId, rows)));
+    // An upserted row may predate the split, and then stays with its family.
+    Map<Integer, BitSet> spreadRows =
+        Maps.transformValues(
+            Maps.filterKeys(splitChildren, tableId -> !upsertedTableIds.contains(tableId)),
+            SplitChildren::rowIndexes);
+    PartitionStatistics statistics =
+        new DeltaFamilies(catalog, addedRows, spreadRows).computeStatistics();
     output.flushBuffer();
     bytes.reset();
     FileFormat.DELTA.writeHeader(output);
@@ -114,7 +128,7 @@ public final class DeltaEncoder {
     }
     run.finishRun();
     output.beginChecksum();
-    collectRootKeys(addedRows).writeKeys(output);
+    collectRootKeys(splitChildren).writeKeys(output);
     StatisticsCodec.writeStatistics(output, statistics);
     output.finishFrame(FrameKind.ATTRIBUTE);
     output.flushBuffer();
@@ -122,28 +136,33 @@ public final class DeltaEncoder {
   }
 
   /** Returns the keys of the roots of some rows, and the split keys of which they are children. */
-  private RootKeys collectRootKeys(Map<Integer, Batch> rowsByTableId) {
+  private RootKeys collectRootKeys(Map<Integer, SplitChildren> childrenByTableId) {
     RootKeys keys = RootKeys.EMPTY;
-    for (Map.Entry<Integer, Batch> entry : rowsByTableId.entrySet()) {
+    for (Map.Entry<Integer, SplitChildren> entry : childrenByTableId.entrySet()) {
       Table table = catalog.getTable(entry.getKey());
       Table root = catalog.getRootTable(table);
       if (root.distribution() instanceof Distribution.Hashed(List<Integer> columnIndexes)) {
-        RootKey key =
-            new RootKey(columnIndexes, findSplitParents(getLayout(table.id()), entry.getValue()));
+        RootKey key = new RootKey(columnIndexes, entry.getValue().parentHashes());
         keys = keys.merge(new RootKeys(Map.of(root.id(), key)));
       }
     }
     return keys;
   }
 
-  private Set<Long> findSplitParents(TableLayout layout, Batch rows) {
+  private SplitChildren findSplitChildren(int tableId, Batch rows) {
+    SplitChildren children = new SplitChildren(new BitSet(), new HashSet<>());
+    TableLayout layout = getLayout(tableId);
     long[] splitHashes = splitHashesByTableId.get(layout.parentTableId());
-    return splitHashes == null || splitHashes.length == 0
-        ? Set.of()
-        : Arrays.stream(PartitionHash.hashKeys(rows.selectColumns(layout.parentKey())))
-            .filter(hash -> Arrays.binarySearch(splitHashes, hash) >= 0)
-            .boxed()
-            .collect(Collectors.toSet());
+    if (splitHashes != null && splitHashes.length > 0) {
+      long[] hashes = PartitionHash.hashKeys(rows.selectColumns(layout.parentKey()));
+      for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
+        if (Arrays.binarySearch(splitHashes, hashes[rowIndex]) >= 0) {
+          children.rowIndexes().set(rowIndex);
+          children.parentHashes().add(hashes[rowIndex]);
+        }
+      }
+    }
+    return children;
   }
 
   private TableLayout getLayout(int tableId) {

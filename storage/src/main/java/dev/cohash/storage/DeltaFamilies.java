@@ -16,13 +16,15 @@ import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.segment.RunWriter.ColumnSource;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Computes the statistics of one delta. A row's family follows from its own columns if they include
- * the root key, else from its parent if that is in the delta, and is otherwise unknown.
+ * the root key, else from its parent if that is in the delta, and is otherwise unknown. A new child
+ * of a split key is hashed on its own key, and so starts a family.
  */
 final class DeltaFamilies {
   /** Each row's family, numbered below {@code familyCount}. */
@@ -30,9 +32,15 @@ final class DeltaFamilies {
 
   private final Catalog catalog;
   private final Map<Integer, Batch> rowsByTableId;
+  private final Map<Integer, BitSet> spreadRowsByTableId;
   private final Map<Integer, Families> familiesByTableId = new HashMap<>();
 
-  DeltaFamilies(Catalog catalog, Map<Integer, Batch> rowsByTableId) {
+  /** {@code spreadRowsByTableId} holds the row indexes of the new children of split keys. */
+  DeltaFamilies(
+      Catalog catalog,
+      Map<Integer, Batch> rowsByTableId,
+      Map<Integer, BitSet> spreadRowsByTableId) {
+    this.spreadRowsByTableId = spreadRowsByTableId;
     this.catalog = catalog;
     this.rowsByTableId = rowsByTableId;
   }
@@ -93,7 +101,7 @@ final class DeltaFamilies {
             .anyMatch(index -> table.columns().get(index).nullable());
   }
 
-  private static Families groupRows(Table table, Batch rows, List<Integer> rootKey) {
+  private Families groupRows(Table table, Batch rows, List<Integer> rootKey) {
     int[] families = new int[rows.rowCount()];
     int familyCount = UNKNOWN_FAMILY + 1;
     if (rootKey.isEmpty()) {
@@ -103,6 +111,8 @@ final class DeltaFamilies {
       keys.addKeys(selectColumns(rows, rootKey), 0, families.length, families, 0);
       familyCount += keys.getKeyCount();
     }
+    spreadRowsByTableId.getOrDefault(table.id(), new BitSet()).stream()
+        .forEach(rowIndex -> families[rowIndex] = KeySet.NULL_KEY);
     // Root rows with a NULL key share a hash; any other row with one is a family of its own.
     boolean isRoot = table.distribution() instanceof Distribution.Hashed;
     for (int rowIndex = 0; rowIndex < families.length; rowIndex++) {

@@ -2,34 +2,45 @@ package dev.cohash.storage;
 
 import static dev.cohash.storage.TableSnapshot.BLOCK_ROW_COUNT;
 
+import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.segment.TableLayout;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the statistics of a whole replica. A family is a root row, or a row without a parent,
- * with its descendants; the join index assigns every row to one.
+ * Computes the statistics of a whole replica. A family is a row whose own key selected the
+ * partition, with its descendants: a root row, a row without a parent, or a child that arrived
+ * after its parent was split. The join index assigns every row to one.
  */
 final class ReplicaFamilies {
-  /** Each ordinal's family, numbered below {@code familyCount}. */
-  private record Families(IntArray rowFamilies, int familyCount) {}
+  /**
+   * Each ordinal's family, numbered below {@code familyCount}.
+   *
+   * @param splitOrdinals the root rows of split keys
+   */
+  private record Families(IntArray rowFamilies, int familyCount, BitSet splitOrdinals) {}
 
   private ReplicaFamilies() {}
 
   static PartitionStatistics computeStatistics(PartitionSnapshot snapshot, Scratch scratch) {
     Map<Integer, Families> familiesByTableId = new HashMap<>();
     Map<Integer, TableStatistics> tables = new TreeMap<>();
+    RootKeys rootKeys = snapshot.getBucketPolicy().completeRootKeys(snapshot);
     for (TableLayout layout : snapshot.readLayouts()) {
       TableSnapshot table = snapshot.getTable(layout.tableId());
       Families families =
-          assignFamilies(table, familiesByTableId.get(layout.parentTableId()), scratch);
+          assignFamilies(
+              snapshot, layout, rootKeys, familiesByTableId.get(layout.parentTableId()), scratch);
       familiesByTableId.put(layout.tableId(), families);
       try (Scratch nested = scratch.openNested()) {
         tables.put(layout.tableId(), collectStatistics(table, layout, families, nested));
@@ -39,22 +50,68 @@ final class ReplicaFamilies {
   }
 
   private static Families assignFamilies(
-      TableSnapshot table, @Nullable Families parent, Scratch scratch) {
+      PartitionSnapshot snapshot,
+      TableLayout layout,
+      RootKeys rootKeys,
+      @Nullable Families parent,
+      Scratch scratch) {
+    TableSnapshot table = snapshot.getTable(layout.tableId());
     IntArray families = scratch.allocateInts(table.getOrdinalCount());
     int familyCount = parent == null ? StatisticsCollector.UNKNOWN_FAMILY + 1 : parent.familyCount;
+    int partitionCount = snapshot.getBucketPolicy().getDistributionKeys().partitionCount();
     ParentReader reader = new ParentReader();
+    KeyHashReader ownKeyReader =
+        new KeyHashReader(
+            table,
+            layout.types(),
+            layout.primaryKey().isEmpty()
+                ? IntStream.range(0, layout.types().size()).boxed().toList()
+                : layout.primaryKey());
+    int[] splitChildren = new int[Math.min(BLOCK_ROW_COUNT, families.getLength())];
     for (int start = 0; start < families.getLength(); start += BLOCK_ROW_COUNT) {
       int count = Math.min(BLOCK_ROW_COUNT, families.getLength() - start);
       int[] parentOrdinals = parent == null ? null : reader.readRange(table, start, count);
+      int splitChildCount = 0;
       for (int index = 0; index < count; index++) {
-        families.setValue(
-            start + index,
-            parent == null || parentOrdinals == null || parentOrdinals[index] < 0
-                ? familyCount++
-                : parent.rowFamilies.getValue(parentOrdinals[index]));
+        if (parent == null || parentOrdinals == null || parentOrdinals[index] < 0) {
+          families.setValue(start + index, familyCount++);
+        } else {
+          families.setValue(start + index, parent.rowFamilies.getValue(parentOrdinals[index]));
+          if (parent.splitOrdinals.get(parentOrdinals[index])) {
+            splitChildren[splitChildCount++] = start + index;
+          }
+        }
+      }
+      long[] hashes = ownKeyReader.readHashes(splitChildren, splitChildCount);
+      for (int index = 0; index < splitChildCount; index++) {
+        if (PartitionHash.getPartition(hashes[index], partitionCount)
+            == snapshot.getPartitionIndex()) {
+          families.setValue(splitChildren[index], familyCount++);
+        }
       }
     }
-    return new Families(families, familyCount);
+    return new Families(
+        families, familyCount, findSplitOrdinals(snapshot, layout.tableId(), rootKeys));
+  }
+
+  /** Returns none until the store has the distribution keys, and so the partition count. */
+  private static BitSet findSplitOrdinals(
+      PartitionSnapshot snapshot, int tableId, RootKeys rootKeys) {
+    BitSet ordinals = new BitSet();
+    Set<Long> splitHashes = rootKeys.getSplitHashes(tableId);
+    List<Integer> columnIndexes =
+        snapshot.getBucketPolicy().getDistributionKeys().columnIndexesByTableId().get(tableId);
+    if (columnIndexes != null && !splitHashes.isEmpty()) {
+      KeyHashReader.scanLiveRows(
+          snapshot.getTable(tableId),
+          columnIndexes,
+          (ordinal, hash) -> {
+            if (splitHashes.contains(hash)) {
+              ordinals.set(ordinal);
+            }
+          });
+    }
+    return ordinals;
   }
 
   private static TableStatistics collectStatistics(

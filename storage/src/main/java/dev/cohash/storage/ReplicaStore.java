@@ -109,8 +109,8 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
-   * Scans one version of a partition for its statistics, in which a family is one root row with its
-   * descendants. Empty if the store lacks that version.
+   * Scans one version of a partition for its statistics, with the families of {@link
+   * ReplicaFamilies}. Empty if the store lacks that version.
    */
   public Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId) {
     try (Scratch scratch = scratchFactory.get()) {

@@ -118,7 +118,13 @@ final class SnapshotAssertions {
                 : familiesByKey
                     .get(parentKey.referencedTableId())
                     .get(selectValues(row, parentKey.columnIndexes()));
-        family = family == null ? new Object() : family;
+        // A store without distribution keys measures a split key as one family.
+        boolean isSpread =
+            !isTight
+                && parentKey != null
+                && parentKey.referencedTableId() == TestSchema.CUSTOMERS
+                && model.hasSpreadChildren(row.get(parentKey.columnIndexes().getFirst()));
+        family = family == null || isSpread ? new Object() : family;
         familiesByKey.get(table.id()).put(selectValues(row, table.primaryKey()), family);
         families.computeIfAbsent(family, _ -> new ArrayList<>()).add(row);
       }

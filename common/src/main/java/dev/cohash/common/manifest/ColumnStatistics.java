@@ -6,7 +6,7 @@ package dev.cohash.common.manifest;
  *
  * @param min a lower bound of the non-NULL values; positive infinity if there is none
  * @param max an upper bound of the non-NULL values; negative infinity if there is none
- * @param maxFamilyAbsoluteSum an upper bound of the sum of absolute values under one root key
+ * @param maxFamilyAbsoluteSum an upper bound of the sum of absolute values in one family
  */
 public record ColumnStatistics(
     long nullCount, double min, double max, double sum, double maxFamilyAbsoluteSum) {

@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Describes one table in one partition.
+ * Describes one table in one partition. A <em>family</em> is the rows that one hash placed there:
+ * those under a regular root key, those that a split key had before its split, or those of one
+ * later child of a split key.
  *
- * @param maxFamilyRowCount an upper bound of the row count under one root key
+ * @param maxFamilyRowCount an upper bound of the row count of one family
  * @param columns by column index; columns added later, which hold only NULL, may be absent
  */
 public record TableStatistics(

@@ -2,7 +2,7 @@ package dev.cohash.estimation.manifest;
 
 /** The rows that a bound covers. */
 public enum Extent {
-  /** The rows under any one root key. */
+  /** The rows under any one regular root key, or in one family of a split key. */
   ROOT_KEY,
   /** The same, but the bound may be an estimate, from which nothing is proven. */
   ESTIMATED_ROOT_KEY,

@@ -7,6 +7,7 @@ import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PartitionKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
@@ -169,9 +170,10 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
    */
   private double getMaxMatches(PlanNode.Join join, boolean isLeft, PartitionSummary summary) {
     PlanNode input = isLeft ? join.left() : join.right();
-    double matchCount = getMaxRowCount(input, summary, Extent.ROOT_KEY);
+
     List<Variable> keys =
         join.keys().stream().map(isLeft ? JoinKey::left : JoinKey::right).toList();
+    double matchCount = getMaxRowCount(input, summary, getMatchExtent(input, keys));
     PlanNode node = input;
     while (node instanceof PlanNode.Filter || node instanceof PlanNode.Project) {
       node = node.getInputs().getFirst();
@@ -190,6 +192,14 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
       }
     }
     return Math.max(1, matchCount);
+  }
+
+  /** The rows with one value of a split key are many families. */
+  private Extent getMatchExtent(PlanNode input, List<Variable> keys) {
+    return manifest.splitRows().isEmpty()
+            || !(properties.getProperties(input).getLocality(keys) instanceof Locality.Spanning)
+        ? Extent.ROOT_KEY
+        : Extent.TOTAL;
   }
 
   /** An input whose unmatched rows are preserved is always among the results. */

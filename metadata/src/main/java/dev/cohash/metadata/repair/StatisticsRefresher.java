@@ -1,8 +1,5 @@
 package dev.cohash.metadata.repair;
 
-import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.catalog.Distribution;
-import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.metadata.state.Command;
@@ -18,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -137,7 +133,7 @@ final class StatisticsRefresher {
 
   private static Command createCommand(
       MetadataState state, Collection<MeasureFamilies.Measurement> measurements) {
-    Set<Integer> tableIds = findMeasurableTables(state.catalog());
+    Set<Integer> tableIds = FamilyRefresh.findMeasurableTables(state.catalog());
     Map<Integer, Long> sizes = new TreeMap<>();
     List<FamilyBounds> excesses = new ArrayList<>();
     for (MeasureFamilies.Measurement measurement : measurements) {
@@ -154,19 +150,5 @@ final class StatisticsRefresher {
       }
     }
     return new Command.RefreshFamilies(state.familyRefresh().version(), sizes, excesses);
-  }
-
-  /** A replica sees a root row as a family, which is right only if the root key is unique. */
-  private static Set<Integer> findMeasurableTables(Catalog catalog) {
-    Set<Integer> tableIds = new HashSet<>();
-    for (Table table : catalog.tables()) {
-      Table root = catalog.getRootTable(table);
-      if (root.distribution() instanceof Distribution.Hashed(List<Integer> columnIndexes)
-          && !root.primaryKey().isEmpty()
-          && columnIndexes.containsAll(root.primaryKey())) {
-        tableIds.add(table.id());
-      }
-    }
-    return tableIds;
   }
 }

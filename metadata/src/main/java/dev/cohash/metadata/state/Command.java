@@ -10,6 +10,7 @@ import dev.cohash.rpc.replication.FamilyBounds;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the replicated log. Each is safe to apply twice, or late, after a retry. */
@@ -68,8 +69,13 @@ public sealed interface Command {
 
   /** Tightens family bounds, unless another refresh came first. See {@link FamilyRefresh}. */
   record RefreshFamilies(
-      long expectedVersion, Map<Integer, Long> refreshedSizes, List<FamilyBounds> excesses)
-      implements Command {}
+      long expectedVersion, Map<Integer, Long> measuredSizes, List<FamilyBounds> excesses)
+      implements Command {
+    /** Format version 1 lacks {@code measuredSizes}. */
+    public RefreshFamilies {
+      measuredSizes = Objects.requireNonNullElse(measuredSizes, Map.of());
+    }
+  }
 
   /**
    * Commits a batch whose deltas apply to the surviving content of their partitions. Where none

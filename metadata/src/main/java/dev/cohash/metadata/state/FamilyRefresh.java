@@ -1,14 +1,20 @@
 package dev.cohash.metadata.state;
 
 import com.google.common.collect.ImmutableMap;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.rpc.replication.FamilyBounds;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -18,16 +24,24 @@ import java.util.TreeMap;
  * bound, the excess at one version may be subtracted at any later one.
  *
  * @param version the number of refreshes; an excess is valid only until the next
- * @param refreshedSizes by partition index, {@link #computeSize} as of its last refresh
+ * @param measuredSizes by partition index, {@link #computeSize} as of its last refresh
  */
-public record FamilyRefresh(long version, Map<Integer, Long> refreshedSizes) {
+public record FamilyRefresh(long version, Map<Integer, Long> measuredSizes) {
   static final FamilyRefresh NONE = new FamilyRefresh(0, Map.of());
 
   /** Growth by a constant factor keeps the cost of scanning proportional to that of loading. */
   private static final double MAX_GROWTH_FACTOR = 1.25;
 
+  /**
+   * Format version 1 lacks {@code measuredSizes}. It took a split key for one family, so all are
+   * due.
+   */
+  public FamilyRefresh {
+    measuredSizes = Objects.requireNonNullElse(measuredSizes, Map.of());
+  }
+
   public boolean isRefreshDue(int partitionIndex, PartitionEntry entry) {
-    return computeSize(entry) > MAX_GROWTH_FACTOR * refreshedSizes.getOrDefault(partitionIndex, 0L);
+    return computeSize(entry) > MAX_GROWTH_FACTOR * measuredSizes.getOrDefault(partitionIndex, 0L);
   }
 
   /** Returns the sum of the row bounds of the tables of a partition. */
@@ -51,6 +65,20 @@ public record FamilyRefresh(long version, Map<Integer, Long> refreshedSizes) {
         measured.tableId(),
         Math.max(0, table.maxFamilyRowCount() - measured.rowCount()),
         excessSums);
+  }
+
+  /** A replica sees a root row as a family, which is right only if the root key is unique. */
+  public static Set<Integer> findMeasurableTables(Catalog catalog) {
+    Set<Integer> tableIds = new HashSet<>();
+    for (Table table : catalog.tables()) {
+      Table root = catalog.getRootTable(table);
+      if (root.distribution() instanceof Distribution.Hashed(List<Integer> columnIndexes)
+          && !root.primaryKey().isEmpty()
+          && columnIndexes.containsAll(root.primaryKey())) {
+        tableIds.add(table.id());
+      }
+    }
+    return tableIds;
   }
 
   static PartitionEntry subtractExcess(PartitionEntry entry, FamilyBounds excess) {

@@ -300,7 +300,7 @@ final class StateEditor {
     List<PartitionEntry> entries = new ArrayList<>(manifest.partitions());
     List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
     Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
-    Map<Integer, Long> refreshedSizes = new TreeMap<>(familyRefresh.refreshedSizes());
+    Map<Integer, Long> measuredSizes = new TreeMap<>(familyRefresh.measuredSizes());
     visibleVersion = null;
     losses = new HashMap<>(losses);
     for (PartitionDelta delta : deltas) {
@@ -317,7 +317,7 @@ final class StateEditor {
         partitions.set(index, new PartitionPlacement(selectReplicas(delta), List.of()));
       }
       pendingDeltas.remove(index);
-      refreshedSizes.remove(index);
+      measuredSizes.remove(index);
     }
     manifest =
         new Manifest(manifest.loadVersion(), entries, manifest.replicated(), manifest.splitRows());
@@ -327,7 +327,7 @@ final class StateEditor {
     staging = new Staging(staging.lastStagingId(), staging.openStagingIds(), pendingDeltas);
     // An excess that was measured on the discarded rows must not be subtracted.
     familyRefresh =
-        new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(refreshedSizes));
+        new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(measuredSizes));
   }
 
   /** Roles that were created in this cluster prevail, since one of them may be restoring it. */
@@ -392,8 +392,8 @@ final class StateEditor {
       int index = excess.partitionIndex();
       entries.set(index, FamilyRefresh.subtractExcess(entries.get(index), excess));
     }
-    Map<Integer, Long> sizes = new TreeMap<>(familyRefresh.refreshedSizes());
-    sizes.putAll(command.refreshedSizes());
+    Map<Integer, Long> sizes = new TreeMap<>(familyRefresh.measuredSizes());
+    sizes.putAll(command.measuredSizes());
     familyRefresh = new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(sizes));
     manifest =
         new Manifest(

@@ -77,6 +77,17 @@ final class CoverageSweepTest {
   }
 
   @Test
+  void splitKeysDoNotWidenTheIntervalsOfPartlyReadPartitions() throws IOException {
+    List<Result> results =
+        sweepScenario(
+            Scenario.createRetail(new RetailSpec(SEED, 500_000, 2), 4, PricingQuery.listQueries())
+                .selectQueries("price_bands|promoted_orders"),
+            8,
+            List.of(50.0));
+    assertThat(results).hasSize(2).allMatch(result -> result.widthRatio() < 3);
+  }
+
+  @Test
   void aggregatesOfEstimatesAreNarrow() throws IOException {
     List<Result> results =
         sweepScenario(Scenario.readScript("aggregates_of_estimates", SEED), 400, List.of(99.7));

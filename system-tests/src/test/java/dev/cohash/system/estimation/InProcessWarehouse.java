@@ -13,11 +13,14 @@ import dev.cohash.bench.retail.RetailSpec;
 import dev.cohash.bench.retail.RetailTable;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.FragmentResult;
@@ -33,6 +36,7 @@ import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.QueryEnvironment;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.estimation.VersionStatus;
+import dev.cohash.metadata.state.FamilyRefresh;
 import dev.cohash.planner.Planner;
 import dev.cohash.sql.BindContext;
 import dev.cohash.sql.Binder;
@@ -56,6 +60,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -83,6 +88,7 @@ public final class InProcessWarehouse implements AutoCloseable {
   private final InProcessRouter router;
   private final Map<Integer, PartitionEntry> entries = new HashMap<>();
   private Manifest manifest;
+  private long refreshedVersion;
 
   /** {@code statements} are those that {@link #executeStatement} accepts. */
   public InProcessWarehouse(Path directory, int partitionCount, List<String> statements) {
@@ -198,6 +204,26 @@ public final class InProcessWarehouse implements AutoCloseable {
     manifest = createManifest(version);
   }
 
+  /** Replaces the sums of the batches' largest families by measured ones, as a cluster does. */
+  private synchronized void refreshFamilies() {
+    if (refreshedVersion == manifest.loadVersion()) {
+      return;
+    }
+    refreshedVersion = manifest.loadVersion();
+    store.setDistributionKeys(DistributionKeys.fromCatalog(getCatalog()));
+    Set<Integer> tableIds = FamilyRefresh.findMeasurableTables(getCatalog());
+    entries.replaceAll(
+        (partition, entry) -> {
+          Map<Integer, TableStatistics> statistics = new HashMap<>(entry.statistics().tables());
+          statistics.putAll(
+              Maps.filterKeys(
+                  store.measureStatistics(partition, entry.contentId()).orElseThrow().tables(),
+                  tableIds::contains));
+          return new PartitionEntry(entry.contentId(), new PartitionStatistics(statistics));
+        });
+    manifest = createManifest(refreshedVersion);
+  }
+
   /** Returns a random set of all but {@code percent} of the partitions. */
   public BitSet drawMissingPartitions(double percent, SplittableRandom random) {
     List<Integer> partitions =
@@ -230,6 +256,7 @@ public final class InProcessWarehouse implements AutoCloseable {
   }
 
   public RepeatedQuery prepareQuery(String sql) {
+    refreshFamilies();
     return new RepeatedQuery(((Statement.Query) bindStatement(sql)).plan());
   }
 

@@ -116,6 +116,26 @@ final class SplitKeyIntervalTest {
         .hasToString(warehouse.computeTruth(customers).getValue(0, "n"));
   }
 
+  /** The only nonzero value is that of a root row which every order of its split key repeats. */
+  @Test
+  void boundsARootColumnOverAllChildrenOfASplitKey(@TempDir Path accountDirectory) {
+    try (InProcessWarehouse accounts =
+        new InProcessWarehouse(
+            accountDirectory,
+            20,
+            List.of(
+                "CREATE TABLE accounts (account_id integer PRIMARY KEY, fee integer) DISTRIBUTED BY (account_id) WITH (split_threshold = 5)",
+                "INSERT INTO accounts SELECT i, CASE WHEN i = 0 THEN 1 ELSE 0 END FROM generate_series(0, 4000) i",
+                "CREATE TABLE orders (order_id integer PRIMARY KEY, account_id integer) COLOCATE WITH accounts (account_id)",
+                "INSERT INTO orders SELECT i, i % 2 * i FROM generate_series(1, 4000) i"))) {
+      LabeledAnswer answer =
+          accounts
+              .prepareQuery("SELECT sum(fee) AS fees FROM orders JOIN accounts USING (account_id)")
+              .runSample(50, new SplittableRandom(1));
+      assertThat(Long.parseLong(answer.table().getValue(0, "fees"))).isBetween(1800L, 2200L);
+    }
+  }
+
   @Test
   void firstRowsOfSplitKeysAreFoundBucketByBucket() {
     List<String> lines =

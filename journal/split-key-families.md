@@ -1,0 +1,29 @@
+# A split key is many families
+
+## Problem
+
+With a quarter of the buckets of large partitions, intervals were 24 times the true error ([estimator-rebuild.md](estimator-rebuild.md)), and I expected
+the cause named there: nothing tells whether the largest customer's bucket was read. But knowing that removes the allowance only for the quarter that was read.
+At 100 million lines in 8 partitions the ratio was 208, so the excess did not shrink with the data. The manifest showed why: each partition's largest
+family had 386,000 of 12.5 million lines. That was a split key. Its orders are hashed one by one, over all partitions and buckets, so they are never missing together,
+yet the allowance assumed that 13 such families were.
+
+## Change
+
+A family is now what one hash places. A delta counts each new child of a split key as a family. A replica does so for each child whose own key hashes
+to its partition; the others arrived before the split and are still missing together if the partition is. An upsert may replace one of those, so its delta counts the key as one family.
+
+One proof had relied on the old meaning: how often a join repeats a root row. With split keys that is now the partition's row count. Clusters that were loaded
+by the earlier release measure every partition once more, because the field that records the last measurement has a new name.
+
+The in-process warehouse had never applied the measurements with which a cluster corrects the sums of its batches' largest families. It now does, which makes its coverage tests stricter.
+
+## Result
+
+Pricing mix with two heavy keys, seed 5. The ratio is the median over the queries of half-width per true error.
+
+| Data and sample | Draws | Ratio before | After | Within ±5% before | After |
+|---|---:|---:|---:|---:|---:|
+| 100 million lines, a quarter of the buckets of 8 partitions | 6 | 208 | 10.7 | 3 of 59 | 25 of 57 |
+
+The second run omits `product_revenue` and `category_elasticity`, whose true errors exceed 5%.
