@@ -43,6 +43,23 @@ public final class JvmOptions {
           "-XX:TypeProfileLevel=0",
           "-XX:ReservedCodeCacheSize=64m");
 
+  /**
+   * Its pauses use one core, so it suits only a node with at most two. It needs the least memory.
+   */
+  private static final List<String> SERIAL_COLLECTOR_OPTIONS =
+      List.of(
+          "-XX:+UseSerialGC",
+          // After a full collection the young generation is 7 times the live data.
+          "-XX:NewSize=8m",
+          "-XX:NewRatio=3",
+          "-XX:MinHeapFreeRatio=95",
+          "-XX:MaxHeapFreeRatio=99",
+          // Smaller survivor spaces promote each query's state.
+          "-XX:SurvivorRatio=4");
+
+  private static final List<String> G1_COLLECTOR_OPTIONS =
+      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50");
+
   private JvmOptions() {}
 
   /** Prints the options for a role, {@code arguments[0]}, and a count, {@code arguments[1]}. */
@@ -74,11 +91,10 @@ public final class JvmOptions {
 
   /** A coordinator scans no segments, so it has no use for the Vector API. */
   private static List<String> getCoordinatorOptions(int coordinatorCount) {
-    return List.of(
-        "-XX:+UseG1GC",
-        "-XX:MaxGCPauseMillis=50",
-        "-Xms256m",
-        formatMaxHeap(4 * coordinatorCount, MIN_COORDINATOR_HEAP_MIB));
+    List<String> options = new ArrayList<>(G1_COLLECTOR_OPTIONS);
+    options.add("-Xms256m");
+    options.add(formatMaxHeap(4 * coordinatorCount, MIN_COORDINATOR_HEAP_MIB));
+    return options;
   }
 
   private static List<String> getNodeOptions(int nodeCount) {
@@ -86,21 +102,14 @@ public final class JvmOptions {
     List<String> options =
         new ArrayList<>(
             List.of(
-                "-XX:+UseSerialGC",
                 "-Xms16m",
                 formatMaxHeap(2 * nodeCount, MIN_NODE_HEAP_MIB),
-                // After a full collection the young generation is 7 times the live data.
-                "-XX:NewSize=8m",
-                "-XX:NewRatio=3",
-                "-XX:MinHeapFreeRatio=95",
-                "-XX:MaxHeapFreeRatio=99",
-                // Smaller survivor spaces promote each query's state.
-                "-XX:SurvivorRatio=4",
                 // The default causes a full collection during start-up.
                 "-XX:MetaspaceSize=96m",
                 "-XX:TrimNativeHeapInterval=30000",
                 "-XX:ActiveProcessorCount="
                     + Math.clamp(2L * coreCount / nodeCount, 2, Math.max(2, coreCount))));
+    options.addAll(coreCount > 2 * nodeCount ? G1_COLLECTOR_OPTIONS : SERIAL_COLLECTOR_OPTIONS);
     if (nodeCount > coreCount) {
       options.addAll(SHARED_CORE_COMPILER_OPTIONS);
     } else {
