@@ -14,6 +14,7 @@ import com.google.common.collect.Multisets;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.engine.fused.LoopTiering;
 import dev.cohash.storage.kernel.DecodingWorkload;
 import java.nio.file.Path;
 import java.util.List;
@@ -141,19 +142,31 @@ class RandomPlanTest {
     } catch (ReferenceExecutor.WorkLimitException _) {
       return false;
     }
-    String description = "seed %d: %s".formatted(seed, plan);
-    Multiset<List<@Nullable Object>> actual;
-    try {
+    checkRows(seed, plan, partitions, expected, false);
+    checkRows(seed, plan, partitions, expected, true);
+    return true;
+  }
 
+  private static void checkRows(
+      long seed,
+      PlanNode plan,
+      List<Integer> partitions,
+      Multiset<List<@Nullable Object>> expected,
+      boolean generatesLoops) {
+    String description = "seed %d, generatesLoops %b: %s".formatted(seed, generatesLoops, plan);
+    Multiset<List<@Nullable Object>> actual;
+    LoopTiering.setEager(generatesLoops);
+    try {
       actual = HashMultiset.create(executePlan(plan, partitions));
     } catch (RuntimeException e) {
       throw new AssertionError(description, e);
+    } finally {
+      LoopTiering.setEager(false);
     }
     assertThat(Iterables.limit(Multisets.difference(expected, actual), 3))
         .as("missing rows for %s", description)
         .isEmpty();
     assertThat(actual.size()).as("row count for %s", description).isEqualTo(expected.size());
-    return true;
   }
 
   private static List<List<@Nullable Object>> executePlan(PlanNode plan, List<Integer> partitions) {

@@ -8,6 +8,7 @@ import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.Projection;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -15,6 +16,7 @@ import java.util.function.Predicate;
 final class CallSet {
   private final List<Accumulator> accumulators = new ArrayList<>();
   private final List<ColumnSource> argumentSources = new ArrayList<>();
+  private final List<Integer> callIndexes = new ArrayList<>();
   private final Projection projection;
 
   /** Contains those of {@code calls} that are members; each has its state at the same index. */
@@ -29,20 +31,28 @@ final class CallSet {
         int offset = inputs.size();
         inputs.addAll(Accumulators.getInputs(calls.get(callIndex)));
         accumulators.add(states[callIndex]);
+        callIndexes.add(callIndex);
         argumentSources.add(argumentIndex -> evaluateInput(offset + argumentIndex));
       }
     }
     projection = ExpressionCompiler.compileProjection(inputs, layout);
   }
 
-  boolean isEmpty() {
-    return accumulators.isEmpty();
+  boolean hasCallsExcept(BitSet skippedCalls) {
+    for (int callIndex : callIndexes) {
+      if (!skippedCalls.get(callIndex)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  void addRows(GroupedRows rows, ColumnSource input) {
+  void addRows(GroupedRows rows, ColumnSource input, BitSet skippedCalls) {
     projection.bindRows(input, rows.rowCount());
-    for (int callIndex = 0; callIndex < accumulators.size(); callIndex++) {
-      accumulators.get(callIndex).addRows(rows, argumentSources.get(callIndex));
+    for (int index = 0; index < accumulators.size(); index++) {
+      if (!skippedCalls.get(callIndexes.get(index))) {
+        accumulators.get(index).addRows(rows, argumentSources.get(index));
+      }
     }
   }
 

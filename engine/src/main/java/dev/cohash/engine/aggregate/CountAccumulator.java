@@ -7,7 +7,7 @@ import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.kernel.Kernels;
 
 /** COUNT of rows, or of the non-NULL values of an argument. */
-final class CountAccumulator implements Accumulator {
+final class CountAccumulator implements AdditiveAccumulator {
   private final boolean hasArgument;
   private final ExecutionLimits limits;
   private final GroupSums counts;
@@ -36,6 +36,12 @@ final class CountAccumulator implements Accumulator {
       values[row] ^= 1;
     }
     counts.addValues(rows, values, 1);
+  }
+
+  @Override
+  public void addPartialResults(GroupedRows rows, LongVector results) {
+    totalRowCount += Kernels.getCurrent().sumLongs(results.values(), 0, rows.rowCount());
+    counts.addValues(rows, results.values(), results.max());
   }
 
   @Override

@@ -18,7 +18,7 @@ import java.math.BigDecimal;
  * unchecked while the input bounds prove that it cannot overflow, and a boxed remainder that takes
  * overflowing sums and boxed input.
  */
-final class ExactSumAccumulator implements Accumulator {
+final class ExactSumAccumulator implements AdditiveAccumulator {
   private static final double MAX_UNCHECKED_MAGNITUDE = 0x1p62;
 
   private final DataType inputType;
@@ -48,6 +48,11 @@ final class ExactSumAccumulator implements Accumulator {
   @Override
   public void addRows(GroupedRows rows, ColumnSource arguments) {
     addVector(rows, arguments.getColumn(0), inputType);
+  }
+
+  @Override
+  public void addPartialResults(GroupedRows rows, LongVector results) {
+    addVector(rows, results, inputType);
   }
 
   @Override

@@ -22,7 +22,7 @@ final class GroupSums {
     long[] output = getSums(rows.groupCount());
     int rowCount = rows.rowCount();
     if (rows.groupCount() == 1) {
-      output[0] += values == null ? rowCount : Kernels.getCurrent().sumLongs(values, rowCount);
+      output[0] += values == null ? rowCount : Kernels.getCurrent().sumLongs(values, 0, rowCount);
     } else if (rows.sums() != null) {
       rows.sums().addSum(values, maxMagnitude, output);
     } else {

@@ -5,6 +5,7 @@ import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
@@ -15,6 +16,7 @@ import dev.cohash.engine.group.GroupRuns;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 
@@ -31,6 +33,11 @@ final class GroupedCalls {
   private final int[] selectedGroups = new int[CHUNK_SIZE];
   private final ChunkSums sums = new ChunkSums();
   private int groupCount;
+
+  /**
+   * May exceed {@link #groupCount}, which counts only the groups that {@link #addRows} has seen.
+   */
+  private int usedGroupCount;
 
   GroupedCalls(
       List<AggregateCall> calls,
@@ -58,29 +65,43 @@ final class GroupedCalls {
     }
   }
 
-  /** Adds the current chunk of {@code input}, and may shrink that chunk. */
-  void addRows(GroupRuns groups, int rowCount, int totalGroupCount, Operator input) {
+  /**
+   * Adds the current chunk of {@code input} to all but {@code skippedCalls}, and may shrink that
+   * chunk.
+   */
+  void addRows(
+      GroupRuns groups, int rowCount, int totalGroupCount, Operator input, BitSet skippedCalls) {
     GroupedRows rows = new GroupedRows(groups::getRowGroups, rowCount, totalGroupCount, true, sums);
-    unfilteredCalls.addRows(rows, input);
+    unfilteredCalls.addRows(rows, input, skippedCalls);
     sums.completeSums(rows, groups);
     for (FilteredCalls filtered : filteredCalls) {
-      int selectedCount = filtered.filter().selectRows(input, rows.rowCount(), selection);
+      int selectedCount =
+          filtered.calls().hasCallsExcept(skippedCalls)
+              ? filtered.filter().selectRows(input, rows.rowCount(), selection)
+              : 0;
       if (selectedCount > 0) {
         selectedColumns.bindRows(input, selection, selectedCount);
         GroupedRows selectedRows = selectRows(rows, selectedCount).withSums(sums);
-        filtered.calls().addRows(selectedRows, selectedColumns);
+        filtered.calls().addRows(selectedRows, selectedColumns, skippedCalls);
         sums.completeSums(selectedRows, null);
       }
     }
-    if (rows.groupCount() > groupCount && !firstRowCalls.isEmpty()) {
+    if (rows.groupCount() > groupCount && firstRowCalls.hasCallsExcept(skippedCalls)) {
       int selectedCount =
           GroupRuns.selectFirstRows(rows.getGroups(), rows.rowCount(), groupCount, selection);
       if (selectedCount < rows.rowCount()) {
         input.retainRows(selection, selectedCount);
       }
-      firstRowCalls.addRows(selectRows(rows, selectedCount), input);
+      firstRowCalls.addRows(selectRows(rows, selectedCount), input, skippedCalls);
     }
     groupCount = rows.groupCount();
+    usedGroupCount = groupCount;
+  }
+
+  /** Adds the results of rows that were skipped for an {@link AdditiveAccumulator}'s call. */
+  void addPartialResults(int callIndex, GroupedRows rows, LongVector results) {
+    ((AdditiveAccumulator) accumulators[callIndex]).addPartialResults(rows, results);
+    usedGroupCount = rows.groupCount();
   }
 
   /** Appends to {@code columns} the results of each call for {@code resultCount} groups. */
@@ -92,9 +113,10 @@ final class GroupedCalls {
 
   void clearGroups() {
     for (Accumulator accumulator : accumulators) {
-      accumulator.clearGroups(groupCount);
+      accumulator.clearGroups(usedGroupCount);
     }
     groupCount = 0;
+    usedGroupCount = 0;
   }
 
   private GroupedRows selectRows(GroupedRows rows, int selectedCount) {

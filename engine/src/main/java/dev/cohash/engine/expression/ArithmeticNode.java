@@ -9,6 +9,10 @@ import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.format.TypeLimits;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.fused.Operation;
+import dev.cohash.engine.fused.Term;
+import dev.cohash.engine.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 
 /** Arithmetic on two long-encoded vectors. Their bounds replace per-row overflow checks. */
@@ -37,34 +41,68 @@ final class ArithmeticNode extends CallNode {
             rowCount);
   }
 
-  private @Nullable Vector combineValues(LongVector left, LongVector right, int rowCount) {
+  @Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    if (call.function() == ScalarFunction.DIVIDE || call.function() == ScalarFunction.MODULO) {
+      return null;
+    }
+    Formula left = findArgumentFormula(graph, 0);
+    Formula right = findArgumentFormula(graph, 1);
+    if (left == null || right == null) {
+      return null;
+    }
+    Kernels.Bounds bounds = findResultBounds(left.min(), left.max(), right.min(), right.max());
+    return bounds == null
+        ? null
+        : new Formula(
+            switch (call.function()) {
+              case ADD -> Term.applyOperation(Operation.ADD, left.value(), right.value());
+              case SUBTRACT -> Term.subtractTerms(left.value(), right.value());
+              default -> Term.applyOperation(Operation.MULTIPLY, left.value(), right.value());
+            },
+            Formula.mergeFlags(left.nullFlag(), right.nullFlag()),
+            bounds.min(),
+            bounds.max());
+  }
+
+  /** Returns null if operands within these bounds may overflow. */
+  private Kernels.@Nullable Bounds findResultBounds(
+      long leftMin, long leftMax, long rightMin, long rightMax) {
     long min;
     long max;
     switch (call.function()) {
       case ADD -> {
-        min = saturatedAdd(left.min(), right.min());
-        max = saturatedAdd(left.max(), right.max());
+        min = saturatedAdd(leftMin, rightMin);
+        max = saturatedAdd(leftMax, rightMax);
       }
       case SUBTRACT -> {
-        min = saturatedSubtract(left.min(), right.max());
-        max = saturatedSubtract(left.max(), right.min());
+        min = saturatedSubtract(leftMin, rightMax);
+        max = saturatedSubtract(leftMax, rightMin);
       }
       case MULTIPLY -> {
-        long lowLow = saturatedMultiply(left.min(), right.min());
-        long lowHigh = saturatedMultiply(left.min(), right.max());
-        long highLow = saturatedMultiply(left.max(), right.min());
-        long highHigh = saturatedMultiply(left.max(), right.max());
+        long lowLow = saturatedMultiply(leftMin, rightMin);
+        long lowHigh = saturatedMultiply(leftMin, rightMax);
+        long highLow = saturatedMultiply(leftMax, rightMin);
+        long highHigh = saturatedMultiply(leftMax, rightMax);
         min = Math.min(Math.min(lowLow, lowHigh), Math.min(highLow, highHigh));
         max = Math.max(Math.max(lowLow, lowHigh), Math.max(highLow, highHigh));
       }
       default -> {
-        max = Math.max(left.max(), saturatedSubtract(0, left.min()));
-        min = left.min() >= 0 && right.min() >= 0 ? 0 : -max;
+        max = Math.max(leftMax, saturatedSubtract(0, leftMin));
+        min = leftMin >= 0 && rightMin >= 0 ? 0 : -max;
       }
     }
     if (isSaturated(min, max)
         || min < TypeLimits.getMinEncoded(call.type())
         || max > TypeLimits.getMaxEncoded(call.type())) {
+      return null;
+    }
+    return new Kernels.Bounds(min, max);
+  }
+
+  private @Nullable Vector combineValues(LongVector left, LongVector right, int rowCount) {
+    Kernels.Bounds bounds = findResultBounds(left.min(), left.max(), right.min(), right.max());
+    if (bounds == null) {
       return null;
     }
     long[] result = buffers.getLongs(rowCount);
@@ -75,7 +113,10 @@ final class ArithmeticNode extends CallNode {
       default -> divideValues(left.values(), right.values(), result, rowCount);
     }
     return new LongVector(
-        result, buffers.mergeNulls(left.nulls(), right.nulls(), rowCount), min, max);
+        result,
+        buffers.mergeNulls(left.nulls(), right.nulls(), rowCount),
+        bounds.min(),
+        bounds.max());
   }
 
   private static void addValues(long[] left, long[] right, long[] result, int rowCount) {

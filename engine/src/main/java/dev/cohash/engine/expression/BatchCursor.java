@@ -1,6 +1,7 @@
 package dev.cohash.engine.expression;
 
 import dev.cohash.common.vector.Vector;
+import org.jspecify.annotations.Nullable;
 
 /** The batch that the nodes of one compiled expression graph are evaluating. */
 final class BatchCursor {
@@ -19,6 +20,10 @@ final class BatchCursor {
 
   Vector getColumn(int columnIndex) {
     return source.getColumn(columnIndex);
+  }
+
+  @Nullable Offsets findOffsets(int columnIndex) {
+    return source.findOffsets(columnIndex);
   }
 
   int getRowCount() {

@@ -2,16 +2,12 @@ package dev.cohash.engine.expression;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
-import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the result of a CASE from the vectors of its branches and each row's branch index. */
@@ -19,34 +15,13 @@ final class BranchBlender {
   private final DataType type;
   private final Buffers buffers = new Buffers();
 
-  /** One row per branch, if every result is a text literal: the branch index is then the code. */
-  private final @Nullable TextVector literalTexts;
-
-  BranchBlender(DataType type, List<Expression> results) {
+  BranchBlender(DataType type) {
     this.type = type;
-    if (type.kind().isText() && results.stream().allMatch(Literal.class::isInstance)) {
-      VectorBuilder builder = new VectorBuilder(type);
-      results.forEach(result -> builder.appendValue(((Literal) result).value()));
-      literalTexts = (TextVector) builder.build();
-    } else {
-      literalTexts = null;
-    }
-  }
-
-  boolean hasFixedDictionary() {
-    return literalTexts != null;
   }
 
   /** An element of {@code results} is null if no row selects that branch. */
   Vector blendResults(@Nullable Vector[] results, long[] branches, int rowCount) {
-    if (literalTexts != null) {
-      int[] codes = buffers.getInts(rowCount);
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        codes[rowIndex] = (int) branches[rowIndex];
-      }
-      return new TextVector(
-          codes, blendNulls(results, branches, rowCount), literalTexts.dictionary());
-    }
+
     boolean isPrimitive = rowCount > 0 && !type.kind().isText();
     for (Vector result : results) {
       isPrimitive &= !(result instanceof ObjectVector);

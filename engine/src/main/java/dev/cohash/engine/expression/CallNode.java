@@ -9,6 +9,7 @@ import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.expression.scalar.Arguments;
 import dev.cohash.engine.expression.scalar.ScalarFunctions;
 import dev.cohash.engine.expression.scalar.TextLimit;
+import dev.cohash.engine.fused.Formula;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,12 @@ class CallNode extends Node {
 
   final Vector evaluateArgument(int index) {
     return evaluateOperand(getOperand(index));
+  }
+
+  final @Nullable Formula findArgumentFormula(FormulaGraph graph, int index) {
+    return call.arguments().get(index).type().hasLongEncoding()
+        ? graph.findFormula(getOperand(index))
+        : null;
   }
 
   /** Returns the boxed result of one row; if the row fails, records the error and returns null. */

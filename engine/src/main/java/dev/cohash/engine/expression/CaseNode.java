@@ -5,6 +5,7 @@ import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.Formula;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +25,21 @@ final class CaseNode extends Node {
     super(factory.getCursor());
     List<Expression> arguments = call.arguments();
     conditions = new Node[arguments.size() / 2];
-    Expression[] resultExpressions = new Expression[conditions.length + 1];
-    Arrays.setAll(conditions, index -> factory.getNode(arguments.get(2 * index)));
-    Arrays.setAll(
-        resultExpressions, index -> arguments.get(Math.min(2 * index + 1, arguments.size() - 1)));
-    results = Arrays.stream(resultExpressions).map(factory::getNode).toArray(Node[]::new);
+    results = new Node[conditions.length + 1];
+    Arrays.setAll(conditions, branch -> factory.getNode(arguments.get(2 * branch)));
+    Arrays.setAll(results, branch -> factory.getNode(arguments.get(getResultIndex(call, branch))));
     selectedResults = new Vector[results.length];
-    blender = new BranchBlender(call.type(), List.of(resultExpressions));
+    blender = new BranchBlender(call.type());
+  }
+
+  /** Returns the index of a branch's result among the arguments. The last branch is ELSE. */
+  static int getResultIndex(Call call, int branch) {
+    return Math.min(2 * branch + 1, call.arguments().size() - 1);
   }
 
   @Override
   Vector computeVector(int rowCount) {
-    Node uniformResult = blender.hasFixedDictionary() ? null : findUniformResult();
+    Node uniformResult = findUniformResult();
     if (uniformResult != null) {
       return evaluateOperand(uniformResult);
     }
@@ -57,9 +61,23 @@ final class CaseNode extends Node {
       }
       remainingCount = advancedCount;
     }
-    return selectedBranchCount == 1 && !blender.hasFixedDictionary()
+    return selectedBranchCount == 1
         ? results[lastSelectedBranch].evaluateRows()
         : blender.blendResults(selectedResults, branches, rowCount);
+  }
+
+  @Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    Formula later = graph.findFormula(results[conditions.length]);
+    for (int branch = conditions.length - 1; branch >= 0 && later != null; branch--) {
+      Formula condition = graph.findFormula(conditions[branch]);
+      Formula result = graph.findFormula(results[branch]);
+      if (condition == null || result == null) {
+        return null;
+      }
+      later = Formula.selectFormula(condition.matchBoolean(true), result, later);
+    }
+    return later;
   }
 
   /** Returns the result that the bounds of the conditions select for every row, if there is one. */

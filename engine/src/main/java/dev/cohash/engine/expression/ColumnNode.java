@@ -1,6 +1,7 @@
 package dev.cohash.engine.expression;
 
 import dev.cohash.common.vector.Vector;
+import org.jspecify.annotations.Nullable;
 
 /** An input column. */
 final class ColumnNode extends Node {
@@ -14,5 +15,10 @@ final class ColumnNode extends Node {
   @Override
   Vector computeVector(int rowCount) {
     return cursor.getColumn(columnIndex);
+  }
+
+  @Override
+  @Nullable Offsets computeOffsets(int rowCount) {
+    return cursor.findOffsets(columnIndex);
   }
 }

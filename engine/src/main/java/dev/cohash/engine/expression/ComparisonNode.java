@@ -7,6 +7,10 @@ import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.fused.Operation;
+import dev.cohash.engine.fused.RowOperations;
+import dev.cohash.engine.fused.Term;
 import org.jspecify.annotations.Nullable;
 
 /** Compares two vectors of one encoding and scale. */
@@ -53,6 +57,23 @@ final class ComparisonNode extends CallNode {
     return new LongVector(result, nulls, 0, 1);
   }
 
+  @Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    Formula left = findArgumentFormula(graph, 0);
+    Formula right = findArgumentFormula(graph, 1);
+    if (left == null || right == null) {
+      return null;
+    }
+    Term flag =
+        ifLess == ifGreater
+            ? Term.applyOperation(Operation.IS_DIFFERENT, left.value(), right.value())
+            : ifLess != ifEqual
+                ? Term.applyOperation(Operation.IS_LESS, left.value(), right.value())
+                : Term.applyOperation(Operation.IS_LESS, right.value(), left.value());
+    return Formula.createBoolean(
+        flag, ifEqual == 1, Formula.mergeFlags(left.nullFlag(), right.nullFlag()));
+  }
+
   private void compareTexts(TextVector left, TextVector right, long[] result, int rowCount) {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       if (!left.isNull(rowIndex) && !right.isNull(rowIndex)) {
@@ -78,14 +99,14 @@ final class ComparisonNode extends CallNode {
   private static void testDifferent(
       long[] left, long[] right, long inversion, long[] result, int rowCount) {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      result[rowIndex] = LongKernels.isDifferent(left[rowIndex], right[rowIndex]) ^ inversion;
+      result[rowIndex] = RowOperations.isDifferent(left[rowIndex], right[rowIndex]) ^ inversion;
     }
   }
 
   private static void testLess(
       long[] left, long[] right, long inversion, long[] result, int rowCount) {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      result[rowIndex] = LongKernels.isLess(left[rowIndex], right[rowIndex]) ^ inversion;
+      result[rowIndex] = RowOperations.isLess(left[rowIndex], right[rowIndex]) ^ inversion;
     }
   }
 

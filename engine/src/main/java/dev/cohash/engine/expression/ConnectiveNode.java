@@ -3,6 +3,9 @@ package dev.cohash.engine.expression;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.fused.Operation;
+import dev.cohash.engine.fused.Term;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,27 @@ final class ConnectiveNode extends Node {
     return hasDecisions
         ? new LongVector(result, nulls, 0, 1)
         : new LongVector(result, null, neutralValue, neutralValue);
+  }
+
+  @Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    Term isDecided = Term.ZERO;
+    Term hasNull = null;
+    for (Node operand : operands) {
+      Formula input = graph.findFormula(operand);
+      if (input == null) {
+        return null;
+      }
+      isDecided =
+          Term.applyOperation(Operation.OR, isDecided, input.matchBoolean(decisiveValue == 1));
+      hasNull = Formula.mergeFlags(hasNull, input.nullFlag());
+    }
+    return Formula.createBoolean(
+        isDecided,
+        decisiveValue == 0,
+        hasNull == null
+            ? null
+            : Term.applyOperation(Operation.AND, hasNull, Formula.invertFlag(isDecided)));
   }
 
   /** Returns the values of {@code input}, with the neutral value for NULL and failed rows. */

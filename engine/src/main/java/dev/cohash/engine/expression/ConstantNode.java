@@ -1,8 +1,11 @@
 package dev.cohash.engine.expression;
 
 import dev.cohash.common.expression.Literal;
+import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.fused.Term;
 import org.jspecify.annotations.Nullable;
 
 /** A literal as a vector, filled once, for the kernels that have no form for a scalar operand. */
@@ -29,5 +32,18 @@ final class ConstantNode extends Node {
       filled = GatherKernels.gatherRows(singleRow, new int[filledCount], filledCount, buffers);
     }
     return filled;
+  }
+
+  @Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    Object value = literal.value();
+    if (value == null) {
+      return literal.type().hasLongEncoding() ? new Formula(Term.ZERO, Term.ONE, 0, 0) : null;
+    }
+    if (!LongEncoding.canEncode(literal.type(), value)) {
+      return null;
+    }
+    long encoded = LongEncoding.encodeValue(literal.type(), value);
+    return new Formula(Term.loadParameter(encoded), null, encoded, encoded);
   }
 }

@@ -6,11 +6,13 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles expressions over the columns in {@code layout} to vectorized evaluators. {@link
  * CallRewriter} normalizes an expression, {@link NodeFactory} makes a graph of {@link Node}s of it,
- * and {@link KernelSelector} chooses each node's loop. No code is generated.
+ * and {@link KernelSelector} chooses each node's loop. On large inputs, a {@link FusedNode}
+ * replaces those loops by a generated one.
  */
 public final class ExpressionCompiler {
   private ExpressionCompiler() {}
@@ -20,13 +22,24 @@ public final class ExpressionCompiler {
     NodeFactory factory = new NodeFactory(layout);
     Node[] roots = new Node[expressions.size()];
     for (int index = 0; index < roots.length; index++) {
-      roots[index] = factory.getNode(CallRewriter.rewriteExpression(expressions.get(index)));
+      roots[index] = factory.getFusedNode(CallRewriter.rewriteExpression(expressions.get(index)));
     }
     return new CompiledProjection(factory.getCursor(), roots);
   }
 
   public static RowPredicate compilePredicate(Expression condition, List<Variable> layout) {
-    return new CompiledPredicate(compileProjection(List.of(condition), layout), new Buffers());
+    NodeFactory factory = new NodeFactory(layout);
+    return new CompiledPredicate(
+        new FusedNode(
+            new TrueRowsNode(factory.getNode(CallRewriter.rewriteExpression(condition)))));
+  }
+
+  /** Compiles expressions for a consumer that generates its own loops from their formulas. */
+  public static FormulaGraph compileFormulas(List<Expression> expressions, List<Variable> layout) {
+    NodeFactory factory = new NodeFactory(layout);
+    return new FormulaGraph(
+        factory.getCursor(),
+        expressions.stream().map(CallRewriter::rewriteExpression).map(factory::getNode).toList());
   }
 
   private record CompiledProjection(BatchCursor cursor, Node[] roots) implements Projection {
@@ -39,18 +52,21 @@ public final class ExpressionCompiler {
     public Vector evaluateColumn(int expressionIndex) {
       return roots[expressionIndex].evaluateOrThrow();
     }
+
+    @Override
+    public @Nullable Offsets findOffsets(int expressionIndex) {
+      return roots[expressionIndex].findOffsets();
+    }
   }
 
-  private record CompiledPredicate(Projection projection, Buffers buffers) implements RowPredicate {
+  private record CompiledPredicate(Node root) implements RowPredicate {
     @Override
     public int selectRows(ColumnSource source, int rowCount, int[] selection) {
-      projection.bindRows(source, rowCount);
-      LongVector condition = (LongVector) projection.evaluateColumn(0);
-      if (condition.max() == 0) {
-        return 0;
-      }
-      long[] flags = LongKernels.findTrueRows(condition, rowCount, buffers);
-      return Kernels.getCurrent().selectRange(flags, 1, 1, rowCount, selection);
+      root.cursor.bindRows(source, rowCount);
+      LongVector flags = (LongVector) root.evaluateOrThrow();
+      return flags.max() == 0
+          ? 0
+          : Kernels.getCurrent().selectRange(flags.values(), 1, 1, rowCount, selection);
     }
   }
 }

@@ -18,13 +18,7 @@ final class GatherKernels {
   /** Reads {@code tableNulls}, which is null if no indexed row is NULL, for the table's flags. */
   static Vector gatherRows(
       Vector table, boolean @Nullable [] tableNulls, int[] indexes, int rowCount, Buffers buffers) {
-    boolean[] nulls = null;
-    if (tableNulls != null) {
-      nulls = buffers.getFlags(rowCount);
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        nulls[rowIndex] = tableNulls[indexes[rowIndex]];
-      }
-    }
+    boolean[] nulls = gatherNulls(tableNulls, indexes, rowCount, buffers);
     return switch (table) {
       case LongVector vector -> {
         long[] source = vector.values();
@@ -58,5 +52,17 @@ final class GatherKernels {
         yield new ObjectVector(values, nulls);
       }
     };
+  }
+
+  static boolean @Nullable [] gatherNulls(
+      boolean @Nullable [] tableNulls, int[] indexes, int rowCount, Buffers buffers) {
+    if (tableNulls == null) {
+      return null;
+    }
+    boolean[] nulls = buffers.getFlags(rowCount);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      nulls[rowIndex] = tableNulls[indexes[rowIndex]];
+    }
+    return nulls;
   }
 }

@@ -6,6 +6,10 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.fused.Operation;
+import dev.cohash.engine.fused.RowOperations;
+import dev.cohash.engine.fused.Term;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -78,6 +82,24 @@ final class InListNode extends CallNode {
     return new LongVector(result, getNulls(input, result, rowCount), 0, 1);
   }
 
+  @Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    Formula input =
+        hasNullCandidate || sortedLongs.length > MAX_PASS_COUNT
+            ? null
+            : findArgumentFormula(graph, 0);
+    if (input == null) {
+      return null;
+    }
+    Term isAbsent = Term.ONE;
+    for (long candidate : sortedLongs) {
+      Term differs =
+          Term.applyOperation(Operation.IS_DIFFERENT, input.value(), Term.loadParameter(candidate));
+      isAbsent = Term.applyOperation(Operation.AND, isAbsent, differs);
+    }
+    return Formula.createBoolean(isAbsent, true, input.nullFlag());
+  }
+
   private void addEncoding(Object value, LongStream.Builder longs) {
     if (operandType.hasLongEncoding()) {
       BigDecimal units = LongRange.toEncodedUnits(operandType, value);
@@ -90,7 +112,7 @@ final class InListNode extends CallNode {
 
   private static void markMatches(long[] values, long candidate, long[] result, int rowCount) {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      result[rowIndex] |= LongKernels.isDifferent(values[rowIndex], candidate) ^ 1;
+      result[rowIndex] |= RowOperations.isDifferent(values[rowIndex], candidate) ^ 1;
     }
   }
 

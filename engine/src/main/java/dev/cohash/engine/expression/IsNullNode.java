@@ -2,7 +2,10 @@ package dev.cohash.engine.expression;
 
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** IS NULL. */
 final class IsNullNode extends Node {
@@ -21,9 +24,13 @@ final class IsNullNode extends Node {
       Arrays.fill(result, 0, rowCount, 0);
       return new LongVector(result, null, 0, 0);
     }
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      result[rowIndex] = LongKernels.toBit(nulls[rowIndex]);
-    }
+    Kernels.getCurrent().widenFlags(nulls, rowCount, result);
     return new LongVector(result, null, 0, 1);
+  }
+
+  @Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    Formula input = graph.findFormula(operand);
+    return input == null ? null : Formula.createBoolean(input.getNullFlagOrZero(), false, null);
   }
 }

@@ -47,7 +47,10 @@ final class KernelSelector {
               factory.getCursor(),
               arguments.stream().map(factory::getNode).toList(),
               call.function() == ScalarFunction.OR ? 1 : 0);
-      case CASE -> new CaseNode(factory, call);
+      case CASE ->
+          TextCaseNode.acceptsCall(call)
+              ? new TextCaseNode(factory, call)
+              : new CaseNode(factory, call);
       case REQUIRE_SINGLE_ROW -> new SingleRowCheckNode(factory, call);
       case IS_NULL -> new IsNullNode(factory.getNode(arguments.getFirst()));
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->

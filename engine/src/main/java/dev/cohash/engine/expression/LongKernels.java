@@ -3,24 +3,9 @@ package dev.cohash.engine.expression;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.engine.column.LongValues;
 
-/**
- * Loops over longs. Booleans are computed from sign bits, because the JIT vectorizes arithmetic but
- * not conditionals.
- */
-public final class LongKernels {
+/** Loops over longs. */
+final class LongKernels {
   private LongKernels() {}
-
-  /** Returns 1 if {@code left < right} and 0 otherwise, even if their difference overflows. */
-  public static long isLess(long left, long right) {
-    long difference = left - right;
-    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
-  }
-
-  /** Returns 1 if the operands differ and 0 otherwise. */
-  static long isDifferent(long left, long right) {
-    long bits = left ^ right;
-    return (bits | -bits) >>> 63;
-  }
 
   /** The JIT compiles this form without a branch; it does not if the result is a long. */
   static int toBit(boolean flag) {

@@ -2,6 +2,7 @@ package dev.cohash.engine.expression;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.Formula;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ abstract class Node {
 
   private long batchNumber;
   private @Nullable Vector result;
+  private long offsetsBatchNumber;
+  private @Nullable Offsets offsets;
   private @Nullable SqlException @Nullable [] errors;
 
   Node(BatchCursor cursor) {
@@ -24,6 +27,28 @@ abstract class Node {
   }
 
   abstract Vector computeVector(int rowCount);
+
+  /** Computes the result of {@link #findOffsets}. */
+  @Nullable Offsets computeOffsets(int rowCount) {
+    return null;
+  }
+
+  /**
+   * Returns this node as a formula of the formulas of its operands, or null if it has no such form
+   * or if their bounds do not prove that no row fails.
+   */
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    return null;
+  }
+
+  /** Returns the values for the current batch as offsets, if that is no slower and no row fails. */
+  final @Nullable Offsets findOffsets() {
+    if (offsetsBatchNumber != cursor.getBatchNumber()) {
+      offsets = computeOffsets(cursor.getRowCount());
+      offsetsBatchNumber = cursor.getBatchNumber();
+    }
+    return offsets;
+  }
 
   /** Returns the values for the current batch. */
   final Vector evaluateRows() {

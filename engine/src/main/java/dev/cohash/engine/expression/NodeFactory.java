@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeFactory {
   private final BatchCursor cursor = new BatchCursor();
   private final Map<Expression, Node> nodes = new HashMap<>();
+  private final Map<Node, Node> fusedNodes = new HashMap<>();
   private final List<Variable> layout;
   private final int maxKeyCount;
 
@@ -47,6 +48,14 @@ final class NodeFactory {
       nodes.put(expression, node);
     }
     return node;
+  }
+
+  /** Like {@link #getNode}, for a consumer that cannot include the node in a loop of its own. */
+  Node getFusedNode(Expression expression) {
+    Node node = getNode(expression);
+    return expression instanceof Call && expression.type().hasLongEncoding()
+        ? fusedNodes.computeIfAbsent(node, FusedNode::new)
+        : node;
   }
 
   /** Returns the outermost subexpression that determines {@code call} and may have few values. */

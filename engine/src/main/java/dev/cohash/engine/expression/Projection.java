@@ -1,6 +1,7 @@
 package dev.cohash.engine.expression;
 
 import dev.cohash.common.vector.Vector;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates expressions over successive batches, reusing its buffers. Not thread-safe. */
 public interface Projection {
@@ -9,4 +10,7 @@ public interface Projection {
 
   /** Returns the values of one expression, computing them at most once per batch. */
   Vector evaluateColumn(int expressionIndex);
+
+  /** Returns the same values as offsets, or null unless that is possible and no slower. */
+  @Nullable Offsets findOffsets(int expressionIndex);
 }

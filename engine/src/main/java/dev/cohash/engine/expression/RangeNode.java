@@ -2,6 +2,10 @@ package dev.cohash.engine.expression;
 
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.fused.Operation;
+import dev.cohash.engine.fused.RowOperations;
+import dev.cohash.engine.fused.Term;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,24 @@ final class RangeNode extends Node {
     return new LongVector(result, input.nulls(), 0, 1);
   }
 
+  @Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    Formula input = graph.findFormula(operand);
+    if (input == null || input.max() - input.min() < 0) {
+      return null;
+    }
+    long low = Math.max(range.low(), input.min());
+    long high = Math.min(range.high(), input.max());
+    // An empty range moves next to the bounds, where no difference overflows.
+    Term isOutside =
+        Term.applyOperation(
+            Operation.IS_OUTSIDE,
+            input.value(),
+            Term.loadParameter(low > high ? input.min() + 1 : low),
+            Term.loadParameter(low > high ? input.min() : high));
+    return Formula.createBoolean(isOutside, !range.isNegated(), input.nullFlag());
+  }
+
   private static Vector fillResult(
       long[] result, boolean isTrue, boolean @Nullable [] nulls, int rowCount) {
     long value = isTrue ? 1 : 0;
@@ -50,8 +72,7 @@ final class RangeNode extends Node {
   private static void testNarrowValues(
       long[] values, long low, long high, long inversion, long[] result, int rowCount) {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      long value = values[rowIndex];
-      result[rowIndex] = (((value - low) | (high - value)) >>> 63) ^ inversion;
+      result[rowIndex] = RowOperations.isOutside(values[rowIndex], low, high) ^ inversion;
     }
   }
 
@@ -60,7 +81,7 @@ final class RangeNode extends Node {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       long value = values[rowIndex];
       result[rowIndex] =
-          (LongKernels.isLess(value, low) | LongKernels.isLess(high, value)) ^ inversion;
+          (RowOperations.isLess(value, low) | RowOperations.isLess(high, value)) ^ inversion;
     }
   }
 }

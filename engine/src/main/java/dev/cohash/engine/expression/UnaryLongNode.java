@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A call whose only variable argument is long-encoded, with a kernel that depends on bounds. */
 abstract class UnaryLongNode extends CallNode {
-  private final int argumentIndex;
+  final int argumentIndex;
 
   UnaryLongNode(NodeFactory factory, Call call) {
     super(factory, call);

@@ -84,7 +84,9 @@ public final class GroupTable {
    * Adds the absent keys of a chunk, and returns the groups of its rows, valid until the next call.
    */
   @CanIgnoreReturnValue
-  public GroupRuns insertKeys(ColumnSource keys, int rowCount) {
+  public GroupRuns insertKeys(ColumnSource keys, int chunkRowCount) {
+    // Without key columns every group stays 0, and one row suffices to create that group.
+    int rowCount = keyTypes.isEmpty() ? 1 : chunkRowCount;
     int[] slots = insertEncoder.buffers.slots();
     SlotPacker.Outcome outcome =
         index.usesSlots()

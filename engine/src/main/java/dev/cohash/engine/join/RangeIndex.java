@@ -8,8 +8,8 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.ExpressionCompiler;
-import dev.cohash.engine.expression.LongKernels;
 import dev.cohash.engine.expression.Projection;
+import dev.cohash.engine.fused.RowOperations;
 import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.sort.RowSorter;
 import dev.cohash.engine.sort.SortColumn;
@@ -139,7 +139,7 @@ final class RangeIndex {
       int first = start;
       for (int count = end - start; count > 0; count >>= 1) {
         int half = count >> 1;
-        first += (count - half) & ((int) LongKernels.isLess(value, sorted[first + half]) - 1);
+        first += (count - half) & ((int) RowOperations.isLess(value, sorted[first + half]) - 1);
       }
       return first;
     }

@@ -58,10 +58,11 @@ final class KernelWorkload {
     kernels.gatherInts(ints, indexes, rowCount, intOutput);
     kernels.gatherLongs(longTable, indexes, rowCount, longOutput);
     observer.observeResult(
-        kernels.sumLongs(longs, rowCount), intOutput, rowCount, longOutput, rowCount);
+        kernels.sumLongs(longs, 1, rowCount), intOutput, rowCount, longOutput, rowCount);
     Kernels.Bounds bounds = kernels.computeBounds(longs, rowCount);
     kernels.widenFlags(flags, rowCount, longOutput);
-    observer.observeResult(bounds.min(), intOutput, 0, longOutput, rowCount);
+    kernels.replaceFlagged(indexes, flags, -2, rowCount, intOutput);
+    observer.observeResult(bounds.min(), intOutput, rowCount, longOutput, rowCount);
     kernels.widenInts(indexes, min, rowCount, longOutput);
     kernels.computeOffsets(longs, nulls, min, max, -1, rowCount, intOutput);
     kernels.packField(longs, nulls, min, 9, 1 << 8, 0xF, rowCount, longOutput);

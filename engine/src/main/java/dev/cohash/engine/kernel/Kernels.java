@@ -43,8 +43,11 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
 
   void gatherLongs(long[] values, int[] indexes, int rowCount, long[] output);
 
-  /** Returns the sum, which may wrap around. */
-  long sumLongs(long[] values, int rowCount);
+  /** Copies {@code values}, with {@code replacement} in the flagged rows. */
+  void replaceFlagged(int[] values, boolean[] flags, int replacement, int rowCount, int[] output);
+
+  /** Returns the sum of the rows {@code [start, end)}, which may wrap around. */
+  long sumLongs(long[] values, int start, int end);
 
   Bounds computeBounds(long[] values, int rowCount);
 

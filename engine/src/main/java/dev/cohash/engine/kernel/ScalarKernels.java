@@ -99,11 +99,24 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
-  public long sumLongs(long[] values, int rowCount) {
-    return sumLongs(values, 0, rowCount);
+  public void replaceFlagged(
+      int[] values, boolean[] flags, int replacement, int rowCount, int[] output) {
+    replaceFlagged(values, flags, replacement, 0, rowCount, output);
   }
 
-  static long sumLongs(long[] values, int start, int end) {
+  static void replaceFlagged(
+      int[] values, boolean[] flags, int replacement, int start, int end, int[] output) {
+    for (int row = start; row < end; row++) {
+      output[row] = values[row] ^ ((values[row] ^ replacement) & -readFlag(flags, row));
+    }
+  }
+
+  @Override
+  public long sumLongs(long[] values, int start, int end) {
+    return sumRange(values, start, end);
+  }
+
+  static long sumRange(long[] values, int start, int end) {
     long sum = 0;
     for (int row = start; row < end; row++) {
       sum += values[row];

@@ -174,13 +174,25 @@ final class SimdKernels implements Kernels {
   }
 
   @Override
-  public long sumLongs(long[] values, int rowCount) {
-    LongVector sums = LongVector.zero(LONGS);
+  public void replaceFlagged(
+      int[] values, boolean[] flags, int replacement, int rowCount, int[] output) {
     int row = 0;
-    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      IntVector.fromArray(INTS, values, row)
+          .blend(replacement, VectorMask.fromArray(INTS, flags, row))
+          .intoArray(output, row);
+    }
+    ScalarKernels.replaceFlagged(values, flags, replacement, row, rowCount, output);
+  }
+
+  @Override
+  public long sumLongs(long[] values, int start, int end) {
+    LongVector sums = LongVector.zero(LONGS);
+    int row = start;
+    for (; row <= end - LONGS.length(); row += LONGS.length()) {
       sums = sums.add(LongVector.fromArray(LONGS, values, row));
     }
-    return sums.reduceLanes(ADD) + ScalarKernels.sumLongs(values, row, rowCount);
+    return sums.reduceLanes(ADD) + ScalarKernels.sumRange(values, row, end);
   }
 
   @Override
@@ -231,10 +243,8 @@ final class SimdKernels implements Kernels {
       LongVector offsets = LongVector.fromArray(LONGS, values, row).sub(min);
       storeInts(offsets.blend(outlierOffset, offsets.compare(UGT, max - min)), output, row);
     }
-    for (int nullRow = 0; nulls != null && nullRow < row; nullRow += INTS.length()) {
-      IntVector.fromArray(INTS, output, nullRow)
-          .blend(outlierOffset, VectorMask.fromArray(INTS, nulls, nullRow))
-          .intoArray(output, nullRow);
+    if (nulls != null) {
+      replaceFlagged(output, nulls, outlierOffset, row, output);
     }
     ScalarKernels.computeOffsets(values, nulls, min, max, outlierOffset, row, rowCount, output);
   }

@@ -14,15 +14,9 @@ public final class ProjectOperator implements Operator {
   private final Operator input;
   private final Projection projection;
 
-  /** The input column that each output repeats, or -1. */
-  private final int[] inputColumnIndexes;
-
   public ProjectOperator(Operator input, List<Variable> layout, List<Expression> expressions) {
     this.input = input;
-    inputColumnIndexes =
-        expressions.stream()
-            .mapToInt(item -> item instanceof Variable variable ? layout.indexOf(variable) : -1)
-            .toArray();
+
     projection = ExpressionCompiler.compileProjection(expressions, layout);
   }
 
@@ -45,8 +39,7 @@ public final class ProjectOperator implements Operator {
 
   @Override
   public @Nullable Offsets findOffsets(int columnIndex) {
-    int inputIndex = inputColumnIndexes[columnIndex];
-    return inputIndex < 0 ? null : input.findOffsets(inputIndex);
+    return projection.findOffsets(columnIndex);
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.fused.LoopTiering;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -28,7 +29,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpressionCompilerTest {
   private static final int SEED_COUNT = Integer.getInteger("seedCount", 4000);
@@ -36,15 +40,22 @@ class ExpressionCompilerTest {
   private static final Variable LEFT = new Variable(1, "left", DataType.BIGINT);
   private static final Variable RIGHT = new Variable(2, "right", DataType.BIGINT);
 
+  @AfterEach
+  void restoreTiering() {
+    LoopTiering.setEager(false);
+  }
+
   /** Compares each row's value or failure, the bounds and the selection with the reference. */
-  @Test
-  void matchesScalarReferenceOnRandomExpressions() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchesScalarReferenceOnRandomExpressions(boolean generatesLoops) {
+    LoopTiering.setEager(generatesLoops);
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Random random = new Random(seed);
       RandomExpressions generator = new RandomExpressions(random);
       Expression expression = generator.createExpression(generator.chooseType(), 1 + seed % 4);
       NodeFactory factory = new NodeFactory(LAYOUT);
-      Node root = factory.getNode(CallRewriter.rewriteExpression(expression));
+      Node root = factory.getFusedNode(CallRewriter.rewriteExpression(expression));
       RowPredicate predicate = ExpressionCompiler.compilePredicate(expression, LAYOUT);
       Map<Integer, Vector> columns = new HashMap<>();
       for (int rowCount : new int[] {3, 0, 1, 70, 70, 150, 9}) {

@@ -1,0 +1,55 @@
+package dev.cohash.engine.fused;
+
+import static dev.cohash.engine.fused.Term.applyOperation;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A long-encoded SQL value as terms. A NULL row has any {@code value}, and every other row one in
+ * {@code [min, max]}.
+ *
+ * @param nullFlag is 1 for a NULL row and otherwise 0; null if no row is NULL
+ */
+public record Formula(Term value, @Nullable Term nullFlag, long min, long max) {
+  public static Formula createBoolean(Term flag, boolean isInverted, @Nullable Term nullFlag) {
+    return new Formula(isInverted ? invertFlag(flag) : flag, nullFlag, 0, 1);
+  }
+
+  public static Formula selectFormula(Term flag, Formula ifSet, Formula ifClear) {
+    return new Formula(
+        applyOperation(Operation.SELECT_VALUE, flag, ifSet.value, ifClear.value),
+        ifSet.nullFlag == null && ifClear.nullFlag == null
+            ? null
+            : applyOperation(
+                Operation.SELECT_VALUE,
+                flag,
+                ifSet.getNullFlagOrZero(),
+                ifClear.getNullFlagOrZero()),
+        Math.min(ifSet.min, ifClear.min),
+        Math.max(ifSet.max, ifClear.max));
+  }
+
+  /** Returns the disjunction of two flags, of which a null one is never set. */
+  public static @Nullable Term mergeFlags(@Nullable Term left, @Nullable Term right) {
+    if (left == null || right == null) {
+      return left == null ? right : left;
+    }
+    return applyOperation(Operation.OR, left, right);
+  }
+
+  public static Term invertFlag(Term flag) {
+    return flag.operation == Operation.INVERT_FLAG
+        ? flag.operands.getFirst()
+        : applyOperation(Operation.INVERT_FLAG, flag);
+  }
+
+  public Term getNullFlagOrZero() {
+    return nullFlag == null ? Term.ZERO : nullFlag;
+  }
+
+  /** Returns the flag of the rows in which this boolean is {@code expected}, and so not NULL. */
+  public Term matchBoolean(boolean expected) {
+    Term flag = expected ? value : invertFlag(value);
+    return nullFlag == null ? flag : applyOperation(Operation.AND, flag, invertFlag(nullFlag));
+  }
+}
