@@ -29,7 +29,8 @@ public record OptimizedFragment(
     byte[] mergeFragment,
     Map<Integer, Table> tablesById,
     List<Batch> inputs,
-    int minUnitsPerPartition) {
+    int minUnitsPerPartition,
+    List<Integer> rangeKeyIndexes) {
 
   static OptimizedFragment optimizeFragment(Fragment fragment) {
     Map<Integer, Table> tablesById = new HashMap<>();
@@ -44,7 +45,8 @@ public record OptimizedFragment(
             Fragment.class),
         tablesById,
         fragment.inputs(),
-        fragment.minUnitsPerPartition());
+        fragment.minUnitsPerPartition(),
+        fragment.rangeKeyIndexes());
   }
 
   private static byte[] rewritePlan(
@@ -74,7 +76,13 @@ public record OptimizedFragment(
         .map(
             rows ->
                 new OptimizedFragment(
-                    rows, null, mergeFragment, tablesById, inputs, minUnitsPerPartition));
+                    rows,
+                    null,
+                    mergeFragment,
+                    tablesById,
+                    inputs,
+                    minUnitsPerPartition,
+                    rangeKeyIndexes));
   }
 
   /** Returns the first argument of {@link Engine#mergeResults}. */

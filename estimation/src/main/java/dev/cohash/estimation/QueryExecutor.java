@@ -11,6 +11,7 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.query.ResultLostException;
 import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -89,6 +90,16 @@ public final class QueryExecutor {
             environment.runner(),
             environment.executionContext(),
             environment.deadlineNanos());
+    while (true) {
+      try {
+        return runRounds(scheduler);
+      } catch (ResultLostException _) {
+        // The next pass reads the replacement. Closing the query ends this loop with an error.
+      }
+    }
+  }
+
+  private Answer runRounds(RoundScheduler scheduler) {
     Stage stage = scheduler.runRounds();
     List<RoundResult> rounds = scheduler.getRounds();
     BoundedPlan result = stage.computeEstimates();

@@ -16,17 +16,19 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the batches that the {@link PlanNode.Input} nodes of {@code plan} read
  * @param minUnitsPerPartition a node cuts what it reads of a bucketed partition into at least about
  *     this many sampling units
+ * @param rangeKeyIndexes some keys of the Aggregate that {@code mergePlan} is. A large result stays
+ *     on its node, split by their hash; without any, every result is sent to the coordinator.
  */
 public record Fragment(
     PlanNode plan,
     @Nullable PlanNode mergePlan,
     List<Table> tables,
     List<Batch> inputs,
-    int minUnitsPerPartition) {
-
+    int minUnitsPerPartition,
+    List<Integer> rangeKeyIndexes) {
   /** Creates a fragment whose result needs no particular number of units. */
   public Fragment(
       PlanNode plan, @Nullable PlanNode mergePlan, List<Table> tables, List<Batch> inputs) {
-    this(plan, mergePlan, tables, inputs, 1);
+    this(plan, mergePlan, tables, inputs, 1, List.of());
   }
 }

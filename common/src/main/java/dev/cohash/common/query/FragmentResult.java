@@ -5,6 +5,7 @@ import dev.cohash.common.vector.Batch;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the data nodes returned for one fragment.
@@ -14,13 +15,24 @@ import java.util.Map;
  * @param units the disjoint units that {@code partialResults} count, those without rows included
  * @param missingPartitions every partition with an uncounted bucket, by the reason for its absence
  * @param executionCount partition executions requested, including hedges and retries
+ * @param heldRows if not null, it has all the rows, and {@code partialResults} is empty
  */
 public record FragmentResult(
     List<Batch> partialResults,
     List<SamplingUnit> units,
     Map<MissingReason, BitSet> missingPartitions,
     int executionCount,
-    int hedgeCount) {
+    int hedgeCount,
+    @Nullable HeldRows heldRows) {
+  /** Creates a result whose rows have all been sent. */
+  public FragmentResult(
+      List<Batch> partialResults,
+      List<SamplingUnit> units,
+      Map<MissingReason, BitSet> missingPartitions,
+      int executionCount,
+      int hedgeCount) {
+    this(partialResults, units, missingPartitions, executionCount, hedgeCount, null);
+  }
 
   /** Creates a result in which each of {@code completePartitions} is one unit. */
   public FragmentResult(

@@ -98,7 +98,18 @@ final class BatchCodec {
 
   static long getDecodedByteCount(byte[] bytes) {
     ByteBuffer header = new BatchCodec(ByteBuffer.wrap(bytes)).buffer;
-    return header.getInt() == PACKED_BATCH ? header.getLong() : bytes.length;
+    int form = header.getInt();
+    return form == PACKED_BATCH || form == SplitBatches.SPLIT_BATCH
+        ? header.getLong()
+        : bytes.length;
+  }
+
+  static long countDecodedBytes(Batch batch) {
+    long byteCount = 0;
+    for (Vector column : batch.columns()) {
+      byteCount += countDecodedBytes(column, batch.rowCount());
+    }
+    return byteCount;
   }
 
   /** Counts text once per row, as a copy of the rows needs it. */

@@ -142,23 +142,34 @@ public final class VectorBuilder {
   /** Appends the rows of {@code source} at {@code rowIndexes[start, end)}. */
   public void appendSelectedRows(Vector source, int[] rowIndexes, int start, int end) {
     reserveRows(end - start);
+    int offset = rowCount - start;
     if (source instanceof LongVector vector && encoding == Encoding.LONG) {
       long[] sourceValues = vector.values();
-      boolean[] sourceNulls = vector.nulls();
-      int offset = rowCount - start;
       for (int position = start; position < end; position++) {
         longs[offset + position] = sourceValues[rowIndexes[position]];
       }
-      for (int position = start; sourceNulls != null && position < end; position++) {
-        if (sourceNulls[rowIndexes[position]]) {
-          openNulls()[offset + position] = true;
-        }
-      }
+      copySelectedNulls(source.nulls(), rowIndexes, start, end);
       commitLongs(end - start);
-      return;
+    } else if (source instanceof DoubleVector vector) {
+      double[] sourceValues = vector.values();
+      for (int position = start; position < end; position++) {
+        doubles[offset + position] = sourceValues[rowIndexes[position]];
+      }
+      copySelectedNulls(source.nulls(), rowIndexes, start, end);
+      rowCount += end - start;
+    } else {
+      for (int position = start; position < end; position++) {
+        appendRow(source, rowIndexes[position]);
+      }
     }
-    for (int position = start; position < end; position++) {
-      appendRow(source, rowIndexes[position]);
+  }
+
+  private void copySelectedNulls(
+      boolean @Nullable [] sourceNulls, int[] rowIndexes, int start, int end) {
+    for (int position = start; sourceNulls != null && position < end; position++) {
+      if (sourceNulls[rowIndexes[position]]) {
+        openNulls()[rowCount + position - start] = true;
+      }
     }
   }
 

@@ -9,32 +9,46 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.query.ResultLostException;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.RangePlan;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.PartitionSet;
+import dev.cohash.rpc.query.RangeRequest;
 import dev.cohash.rpc.query.SchedulingPolicy;
 import dev.cohash.rpc.query.SchedulingPolicy.Goal;
 import dev.cohash.rpc.query.Task;
+import dev.cohash.rpc.query.Usage;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link FragmentRunner} of one query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4;
+
+  private record Round(Fragment fragment, byte[] encodedFragment, long deadlineNanos) {}
 
   private final EventLoop eventLoop;
   private final Executor decoder;
@@ -79,33 +93,36 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
       return CompletableFuture.failedFuture(
           new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message));
     }
-    boolean isReplicatedOnly = !readsPartitions(fragment.plan());
+    return runRound(
+        new Round(fragment, encoded, deadlineNanos), List.of(), UnaryOperator.identity());
+  }
+
+  private CompletableFuture<FragmentResult> runRound(
+      Round round, List<PartialResult> earlierResults, UnaryOperator<Outcome> addEarlier) {
+    boolean isReplicatedOnly = !readsPartitions(round.fragment().plan());
+    QueryRounds.TaskFactory tasks =
+        createTaskFactory(round.fragment(), round.encodedFragment(), isReplicatedOnly);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    EarlyMerger merger =
-        new EarlyMerger(rows -> Engine.mergeResults(fragment, rows, context), decoder);
-    Goal goal = chooseGoal(fragment);
     eventLoop.execute(
         () ->
             rounds.addRound(
-                (taskId, queryId, sampleShare) ->
-                    new Task(
-                        taskId,
-                        encoded,
-                        manifest.loadVersion(),
-                        manifest.replicated().contentId(),
-                        isReplicatedOnly,
-                        new SchedulingPolicy(
-                            queryId,
-                            demand.user(),
-                            goal,
-                            sampleShare,
-                            fragment.minUnitsPerPartition())),
-                isReplicatedOnly,
-                deadlineNanos,
-                fragment.mergePlan() == null ? _ -> {} : merger::observeResults,
-                outcome));
+                tasks, isReplicatedOnly, round.deadlineNanos(), earlierResults, outcome));
     return outcome.thenApplyAsync(
-        finished -> decodeOutcome(finished, merger, isReplicatedOnly, deadlineNanos), decoder);
+        finished -> decodeOutcome(round, addEarlier.apply(finished), isReplicatedOnly), decoder);
+  }
+
+  private QueryRounds.TaskFactory createTaskFactory(
+      Fragment fragment, byte[] encodedPlan, boolean isReplicatedOnly) {
+    Goal goal = chooseGoal(fragment);
+    return (taskId, queryId, sampleShare) ->
+        new Task(
+            taskId,
+            encodedPlan,
+            manifest.loadVersion(),
+            manifest.replicated().contentId(),
+            isReplicatedOnly,
+            new SchedulingPolicy(
+                queryId, demand.user(), goal, sampleShare, fragment.minUnitsPerPartition()));
   }
 
   /** Only the aggregates of a fragment can be extrapolated from a sample. */
@@ -119,25 +136,40 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         : Goal.PREFER_EXACT;
   }
 
-  private FragmentResult decodeOutcome(
-      Outcome outcome, EarlyMerger merger, boolean isReplicatedOnly, long deadlineNanos) {
-    // The decoded rows stay charged until the query is closed.
+  private FragmentResult decodeOutcome(Round round, Outcome outcome, boolean isReplicatedOnly) {
+    List<Batch> rows =
+        decodeRows(
+            outcome.results().stream()
+                .map(PartialResult::rows)
+                .filter(bytes -> bytes.length > 0)
+                .toList());
+    Usage usage = outcome.usage();
+    if (isReplicatedOnly) {
+      return new FragmentResult(
+          rows,
+          outcome.included().toBits(),
+          collectMissing(outcome),
+          usage.executionCount(),
+          usage.hedgeCount());
+    }
+    MergeLayout layout = outcome.layout();
+    return new FragmentResult(
+        layout == null ? rows : List.of(),
+        outcome.results().stream().flatMap(result -> result.listAllUnits().stream()).toList(),
+        collectMissing(outcome),
+        usage.executionCount(),
+        usage.hedgeCount(),
+        layout == null ? null : new RoundRanges(round, outcome, layout, rows));
+  }
+
+  /** The decoded rows stay charged until the query is closed. */
+  private List<Batch> decodeRows(List<byte[]> encodedRows) {
     context
         .memory()
         .reserveAllocatedBytes(
-            outcome.results().stream().mapToLong(PartialResult::getByteCount).sum(),
+            encodedRows.stream().mapToLong(Batch::getDecodedByteCount).sum(),
             new ExecutionLimits(context.cancellation(), context.memory())::checkCancellation);
-    if (isReplicatedOnly) {
-      return new FragmentResult(
-          merger.collectRows(outcome.results()),
-          outcome.included().toBits(),
-          collectMissing(outcome, outcome.results()),
-          outcome.usage().executionCount(),
-          outcome.usage().hedgeCount());
-    }
-    return merger.hasMerges() && !demand.requiresExact()
-        ? mergeUntil(demand.budget().getGraceEndNanos(deadlineNanos), outcome, merger)
-        : createResult(outcome, outcome.results(), merger.collectRows(outcome.results()));
+    return encodedRows.stream().map(Batch::fromBytes).toList();
   }
 
   @Override
@@ -173,42 +205,12 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         || node.getInputs().stream().anyMatch(DispatchedQuery::readsPartitions);
   }
 
-  /** Returns all rows, merged; or at {@code deadlineNanos}, those that are merged by then. */
-  private FragmentResult mergeUntil(long deadlineNanos, Outcome outcome, EarlyMerger merger) {
-    CompletableFuture<Batch> allRows = merger.startFinalMerge(outcome.results());
-    boolean isOnTime =
-        allRows
-            .thenApply(_ -> true)
-            .completeOnTimeout(false, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
-            .join();
-    EarlyMerger.Merge part =
-        isOnTime ? null : merger.findLargestFinished(outcome.results()).orElse(null);
-    if (part != null) {
-      PartitionSet included = PartitionSet.collectUnion(part.results(), PartialResult::partitions);
-      if (included.getCount()
-          >= TreeDispatch.MIN_INCLUDED_FRACTION * manifest.partitions().size()) {
-        return createResult(outcome, part.results(), List.of(part.rows().join()));
-      }
-    }
-    return createResult(outcome, outcome.results(), List.of(allRows.join()));
-  }
-
-  private static FragmentResult createResult(
-      Outcome outcome, List<PartialResult> counted, List<Batch> rows) {
-    return new FragmentResult(
-        rows,
-        counted.stream().flatMap(result -> result.listAllUnits().stream()).toList(),
-        collectMissing(outcome, counted),
-        outcome.usage().executionCount(),
-        outcome.usage().hedgeCount());
-  }
-
-  /** What the results of {@code outcome} lack, or have outside {@code counted}, is late. */
-  private static Map<MissingReason, BitSet> collectMissing(
-      Outcome outcome, List<PartialResult> counted) {
+  /** What the results of {@code outcome} lack of their partitions is late. */
+  private static Map<MissingReason, BitSet> collectMissing(Outcome outcome) {
+    List<PartialResult> counted = outcome.results();
     PartitionSet cutOff = PartitionSet.collectUnion(counted, PartialResult::cutOff);
     PartitionSet late =
-        PartitionSet.collectUnion(outcome.results(), PartialResult::partitions)
+        PartitionSet.collectUnion(counted, PartialResult::partitions)
             .minus(PartitionSet.collectUnion(counted, PartialResult::findCompletePartitions))
             .minus(cutOff);
     Map<MissingReason, PartitionSet> missing = new HashMap<>(outcome.missing());
@@ -218,5 +220,79 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     Map<MissingReason, BitSet> missingBits = new EnumMap<>(MissingReason.class);
     missing.forEach((reason, partitions) -> missingBits.put(reason, partitions.toBits()));
     return missingBits;
+  }
+
+  /** The rows of a round with held results. Those that were sent go back to the range owners. */
+  private final class RoundRanges implements HeldRows {
+    private final Round round;
+    private final Outcome outcome;
+    private final MergeLayout layout;
+
+    /** One for each range, or none. */
+    private final List<byte[]> sentPieces;
+
+    private @Nullable CompletableFuture<FragmentResult> replacement;
+
+    RoundRanges(Round round, Outcome outcome, MergeLayout layout, List<Batch> sentRows) {
+      this.round = round;
+      this.outcome = outcome;
+      this.layout = layout;
+      sentPieces =
+          sentRows.isEmpty()
+              ? List.of()
+              : SplitBatches.encodePieces(
+                  Engine.mergeResults(round.fragment(), sentRows, context),
+                  round.fragment().rangeKeyIndexes(),
+                  layout.getRangeCount());
+    }
+
+    @Override
+    public int getRangeCount() {
+      return layout.getRangeCount();
+    }
+
+    @Override
+    public long getByteCount() {
+      return layout.getByteCount();
+    }
+
+    @Override
+    public CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int rangeCount) {
+      RangePlan plan = RangePlan.createPlan(round.fragment(), ownerFragment);
+      byte[] ownerPlan = plan.toBytes();
+      QueryRounds.TaskFactory tasks =
+          createTaskFactory(round.fragment(), plan.removeOwnerFragment().toBytes(), false);
+      IntFunction<RangeRequest.Owner> owners =
+          index ->
+              new RangeRequest.Owner(
+                  ownerPlan, sentPieces.isEmpty() ? List.of() : List.of(sentPieces.get(index)));
+      return Futures.composeOn(
+              eventLoop, () -> rounds.mergeRanges(tasks, layout, rangeCount, owners))
+          .thenApplyAsync(this::decodeRanges, decoder);
+    }
+
+    private List<Batch> decodeRanges(RangeDispatch.Result result) {
+      if (result.lostHolders().isEmpty()) {
+        return decodeRows(result.rows());
+      }
+      repeatRound(result.lostHolders());
+      throw new ResultLostException("the results on %s are lost".formatted(result.lostHolders()));
+    }
+
+    private synchronized void repeatRound(Set<Address> lostHolders) {
+      if (replacement == null) {
+        List<PartialResult> remaining =
+            outcome.results().stream()
+                .map(result -> result.removeHolders(lostHolders))
+                .filter(result -> !result.partitions().isEmpty())
+                .toList();
+        replacement = runRound(round, remaining, repeated -> repeated.addEarlier(outcome));
+      }
+    }
+
+    @Override
+    public synchronized Optional<CompletableFuture<FragmentResult>> findReplacement() {
+      return Optional.ofNullable(replacement);
+    }
   }
 }

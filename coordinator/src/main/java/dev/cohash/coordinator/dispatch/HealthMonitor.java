@@ -76,11 +76,18 @@ public final class HealthMonitor implements NodeHealth {
 
   /** Returns the members that may aggregate {@code cell} now; none if all are silent. */
   List<Address> findAggregators(Cell cell, Duration timeout) {
+    return findAggregators(cell, timeout, Set.of());
+  }
+
+  /** The same, with {@code avoided} only as the last resort. */
+  List<Address> findAggregators(Cell cell, Duration timeout, Set<Address> avoided) {
     List<Address> preferred = new ArrayList<>();
     List<Address> others = new ArrayList<>();
     for (Address member : cell.aggregatorOrder()) {
       if (detector.getStatus(member, timeout) == PeerStatus.RESPONSIVE) {
-        (isPreferred(member, cell) && !detector.hasRecoveredWithin(member, RECOVERY_PERIOD)
+        (isPreferred(member, cell)
+                    && !detector.hasRecoveredWithin(member, RECOVERY_PERIOD)
+                    && !avoided.contains(member)
                 ? preferred
                 : others)
             .add(member);

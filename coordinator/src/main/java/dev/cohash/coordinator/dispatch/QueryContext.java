@@ -1,15 +1,22 @@
 package dev.cohash.coordinator.dispatch;
 
 import dev.cohash.metadata.ClusterState;
+import dev.cohash.rpc.Address;
 import dev.cohash.rpc.query.Requester;
+import java.util.Set;
 
-/** What the fragments of one query share. Confined to the event loop. */
+/**
+ * What the fragments of one query share. Confined to the event loop.
+ *
+ * @param lostHolders the nodes whose held results could not be merged
+ */
 record QueryContext(
     Requester requester,
     HealthMonitor health,
     AdmissionController admission,
     ClusterState state,
-    Topology topology) {
+    Topology topology,
+    Set<Address> lostHolders) {
   int getPartitionCount() {
     return state.manifest().partitions().size();
   }

@@ -2,12 +2,15 @@ package dev.cohash.coordinator.dispatch;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.query.RoundBudget;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
 import dev.cohash.metadata.ClusterState;
+import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.PartitionSet;
+import dev.cohash.rpc.query.RangeRequest;
 import dev.cohash.rpc.query.Requester;
 import dev.cohash.rpc.query.SchedulingPolicy;
 import dev.cohash.rpc.query.Task;
@@ -15,10 +18,12 @@ import dev.cohash.rpc.query.Usage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +55,9 @@ final class QueryRounds implements AdmissionController.Query {
 
   private final long queryId;
   private final List<Round> rounds = new ArrayList<>();
+  private final List<CompletableFuture<?>> rangeMerges = new ArrayList<>();
+  private final Set<Address> lostHolders = new HashSet<>();
+  private @Nullable ResultLeases leases;
   private @Nullable PlannedSample sample;
   private @Nullable SqlException failure;
   private BitSet preferredPartitions = new BitSet();
@@ -80,18 +88,19 @@ final class QueryRounds implements AdmissionController.Query {
     allowsExtraPartitions = true;
   }
 
+  /** The round requests only the partitions that {@code earlierResults} lack. */
   void addRound(
       TaskFactory taskFactory,
       boolean isReplicatedOnly,
       long deadlineNanos,
-      Consumer<List<PartialResult>> largeResultListener,
+      List<PartialResult> earlierResults,
       CompletableFuture<Outcome> future) {
     if (failure != null) {
       future.completeExceptionally(failure);
       return;
     }
     long endNanos = deadlineNanos + Math.min(0, demand.budget().deadlineNanos() - deadlineNanos);
-    Round round = new Round(taskFactory, isReplicatedOnly, endNanos, largeResultListener, future);
+    Round round = new Round(taskFactory, isReplicatedOnly, endNanos, earlierResults, future);
     rounds.add(round);
     round.scheduleCheck(endNanos);
     round.startIfAdmitted();
@@ -101,11 +110,37 @@ final class QueryRounds implements AdmissionController.Query {
     }
   }
 
+  /** Merges {@code rangeCount} ranges of a finished round; see {@link RangeDispatch}. */
+  CompletableFuture<RangeDispatch.Result> mergeRanges(
+      TaskFactory taskFactory,
+      MergeLayout layout,
+      int rangeCount,
+      IntFunction<RangeRequest.Owner> owners) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    Task task = taskFactory.createTask(requester.getRandom().nextLong(), queryId, 1);
+    RoundBudget budget = new RoundBudget(eventLoop.getTimeNanos(), demand.budget().deadlineNanos());
+    CompletableFuture<RangeDispatch.Result> merge =
+        new RangeDispatch(requester, layout, task, budget, owners).startDispatch(rangeCount);
+    rangeMerges.removeIf(CompletableFuture::isDone);
+    rangeMerges.add(merge);
+    return merge.thenApply(
+        result -> {
+          lostHolders.addAll(result.lostHolders());
+          return result;
+        });
+  }
+
   /** Stops the work on the nodes, and fails running and later rounds with {@code exception}. */
   void failQuery(SqlException exception) {
     if (failure == null) {
       failure = exception;
       List.copyOf(rounds).forEach(Round::finishRound);
+      rangeMerges.forEach(merge -> merge.completeExceptionally(exception));
+      if (leases != null) {
+        leases.releaseResults();
+      }
       admission.removeQuery(this);
     }
   }
@@ -143,7 +178,8 @@ final class QueryRounds implements AdmissionController.Query {
   }
 
   private QueryContext createContext() {
-    return new QueryContext(requester, health, admission, state, health.getTopology(state));
+    return new QueryContext(
+        requester, health, admission, state, health.getTopology(state), lostHolders);
   }
 
   /** Ends a dispatch when it finishes or fails, or at its deadline. */
@@ -151,7 +187,7 @@ final class QueryRounds implements AdmissionController.Query {
     private final TaskFactory taskFactory;
     private final boolean isReplicatedOnly;
     private final long endNanos;
-    private final Consumer<List<PartialResult>> largeResultListener;
+    private final List<PartialResult> earlierResults;
     private final CompletableFuture<Outcome> future;
     private @Nullable Dispatch dispatch;
     private EventLoop.Timer timer = () -> {};
@@ -160,12 +196,12 @@ final class QueryRounds implements AdmissionController.Query {
         TaskFactory taskFactory,
         boolean isReplicatedOnly,
         long endNanos,
-        Consumer<List<PartialResult>> largeResultListener,
+        List<PartialResult> earlierResults,
         CompletableFuture<Outcome> future) {
       this.taskFactory = taskFactory;
       this.isReplicatedOnly = isReplicatedOnly;
       this.endNanos = endNanos;
-      this.largeResultListener = largeResultListener;
+      this.earlierResults = earlierResults;
       this.future = future;
     }
 
@@ -181,15 +217,14 @@ final class QueryRounds implements AdmissionController.Query {
             createTask(SchedulingPolicy.SAMPLE_FRACTION * partitionCount / sample.getSize());
         // The nodes judge by its deadline whether an exact task can still finish.
         long deadlineNanos = demand.requiresExact() ? getLatestEndNanos() : endNanos;
-        dispatch =
+        TreeDispatch tree =
             new TreeDispatch(
-                context,
-                sample,
-                task,
-                deadlineNanos,
-                demand,
-                largeResultListener,
-                this::checkRound);
+                context, sample, task, deadlineNanos, demand, earlierResults, this::checkRound);
+        if (leases == null) {
+          leases = new ResultLeases(context, queryId);
+        }
+        leases.addRound(tree::getResults);
+        dispatch = tree;
       } else {
         return;
       }
@@ -248,7 +283,8 @@ final class QueryRounds implements AdmissionController.Query {
                   List.of(),
                   PartitionSet.EMPTY,
                   Map.of(MissingReason.LATE, PartitionSet.createRange(partitionCount)),
-                  Usage.NONE);
+                  Usage.NONE,
+                  null);
       RemoteError error = dispatch == null ? null : dispatch.getError();
       if (failure != null) {
         future.completeExceptionally(failure);

@@ -39,7 +39,7 @@ final class ReplicatedDispatch implements Dispatch {
             task,
             deadlineNanos - query.getTimeNanos(),
             new long[] {task.replicatedContentId()},
-            new CellLayout(nodes, new int[][] {replicaIndexes}, new int[0]));
+            new CellLayout(nodes, new int[][] {replicaIndexes}, new int[0], List.of()));
     aggregation = new CellAggregation(query.requester(), ONLY_PARTITION, assignment, listener);
   }
 
@@ -66,7 +66,8 @@ final class ReplicatedDispatch implements Dispatch {
     MissingReason reason = aggregation.isFinished() ? MissingReason.DOWN : MissingReason.LATE;
     aggregation.closeSource();
     return results.isEmpty()
-        ? new Outcome(results, PartitionSet.EMPTY, Map.of(reason, allPartitions), progress.usage())
-        : new Outcome(results, allPartitions, Map.of(), progress.usage());
+        ? new Outcome(
+            results, PartitionSet.EMPTY, Map.of(reason, allPartitions), progress.usage(), null)
+        : new Outcome(results, allPartitions, Map.of(), progress.usage(), null);
   }
 }

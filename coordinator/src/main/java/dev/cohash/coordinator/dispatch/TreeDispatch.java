@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +59,7 @@ final class TreeDispatch implements Dispatch {
       Task task,
       long deadlineNanos,
       Demand demand,
-      Consumer<List<PartialResult>> largeResultListener,
+      List<PartialResult> earlierResults,
       Runnable listener) {
     this.query = query;
     this.sample = sample;
@@ -77,15 +76,13 @@ final class TreeDispatch implements Dispatch {
             partitionIndex -> query.state().manifest().getEntry(partitionIndex).contentId(),
             () -> {
               startAttempts();
-              reportLargeResults(largeResultListener);
               listener.run();
             });
+    group.addResults(earlierResults);
   }
 
-  private void reportLargeResults(Consumer<List<PartialResult>> largeResultListener) {
-    if (group.getResultBytes() >= EarlyMerger.MIN_RESULT_BYTES && !isFinished()) {
-      largeResultListener.accept(group.getResults());
-    }
+  List<PartialResult> getResults() {
+    return group.getResults();
   }
 
   @Override
@@ -141,7 +138,14 @@ final class TreeDispatch implements Dispatch {
             MissingReason.LATE,
             group.getPending().minus(down).minus(cutOff));
     group.closeGroup();
-    return new Outcome(group.getResults(), group.getIncluded(), missing, group.getUsage());
+    List<PartialResult> results = group.getResults();
+    boolean hasHeldResults = results.stream().anyMatch(result -> !result.held().isEmpty());
+    return new Outcome(
+        results,
+        group.getIncluded(),
+        missing,
+        group.getUsage(),
+        hasHeldResults ? new MergeLayout(query.topology(), results) : null);
   }
 
   private int getIncludedCount() {
@@ -290,7 +294,8 @@ final class TreeDispatch implements Dispatch {
         silentAttempts.stream()
             .filter(attempt -> group.getPeerStatus(attempt.getPeer()) == PeerStatus.LATE)
             .count();
-    List<Address> aggregators = query.health().findAggregators(cell, group.getDownTimeout());
+    List<Address> aggregators =
+        query.health().findAggregators(cell, group.getDownTimeout(), query.lostHolders());
     if (aggregators.isEmpty()) {
       cell.addresses().forEach(detector::probePeer);
       return !cell.addresses().stream()
@@ -313,6 +318,10 @@ final class TreeDispatch implements Dispatch {
         IntStream.range(0, cell.members().size())
             .filter(
                 index -> group.getPeerStatus(cell.addresses().get(index)) != PeerStatus.RESPONSIVE)
-            .toArray());
+            .toArray(),
+        query.lostHolders().stream()
+            .map(cell.addresses()::indexOf)
+            .filter(index -> index >= 0)
+            .toList());
   }
 }

@@ -65,7 +65,8 @@ class FullDepthSimulationTest {
         isAggregate ? new PlanNode.Aggregate(plan, List.of(), List.of()) : null,
         List.of(),
         List.of(Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(bucketNanos)))),
-        MIN_UNIT_COUNT);
+        MIN_UNIT_COUNT,
+        List.of());
   }
 
   private SimulatedQuery submitQuery(String user, Fragment fragment, Duration deadline) {

@@ -5,10 +5,13 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.RangePlan;
 import dev.cohash.node.query.QueryBackend;
 import dev.cohash.node.scheduler.Step;
 import dev.cohash.node.scheduler.Worker;
 import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.query.Task;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +52,11 @@ final class SimulatedBackend implements QueryBackend {
 
   /** Results are padded to this size, as if every partition had the same large set of groups. */
   int resultByteCount;
+
+  /** If not null, results have these groups instead of one row per step. */
+  @Nullable SimulatedGroups groups;
+
+  long rangeNanos = 1_000_000;
 
   /** The time at which this node applies the version that queries read. */
   long applyTimeNanos;
@@ -104,11 +112,26 @@ final class SimulatedBackend implements QueryBackend {
   public CompletableFuture<byte[]> mergeResults(
       Task task, List<byte[]> results, BooleanSupplier cancellation) {
     CompletableFuture<byte[]> future = new CompletableFuture<>();
-    Batch merged = Batch.concatenateBatches(TYPES, results.stream().map(Batch::fromBytes).toList());
+    List<Batch> batches = results.stream().map(Batch::fromBytes).toList();
+    Batch merged = Batch.concatenateBatches(batches.getFirst().types(), batches);
     eventLoop.scheduleTask(
         Duration.ofNanos(mergeNanos.applyAsLong(task)),
         () -> future.complete(encodeResult(merged)));
     return future;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> mergeRange(Worker worker, RangeMerge merge) {
+    worker.startUnit();
+    ExecutionContext context = ExecutionContext.createSerial(() -> false, Long.MAX_VALUE);
+    return Futures.createDelay(eventLoop, Duration.ofNanos(rangeNanos))
+        .thenCompose(_ -> worker.finishStep())
+        .thenApplyAsync(
+            _ ->
+                RangePlan.fromBytes(merge.plan())
+                    .mergeRange(merge.range(), merge.results(), merge.mergedParts(), context)
+                    .toBytes(),
+            eventLoop);
   }
 
   @Override
@@ -122,6 +145,9 @@ final class SimulatedBackend implements QueryBackend {
   }
 
   private byte[] encodeResult(Batch rows) {
+    if (groups != null) {
+      return groups.encodeRows(rows);
+    }
     byte[] bytes = rows.toBytes();
     return Arrays.copyOf(bytes, Math.max(bytes.length, resultByteCount));
   }
@@ -143,7 +169,9 @@ final class SimulatedBackend implements QueryBackend {
 
     void startStep(@Nullable Step step) {
       if (step == null) {
-        result.complete(encodeResult(Batch.fromRows(TYPES, rows)));
+        result.complete(
+            encodeResult(
+                groups == null ? Batch.fromRows(TYPES, rows) : SimulatedGroups.createRows(rows)));
       } else {
         executedStepCount++;
         runStep(step, runawaySteps.contains(step) ? Long.MAX_VALUE : stepNanos.applyAsLong(task));

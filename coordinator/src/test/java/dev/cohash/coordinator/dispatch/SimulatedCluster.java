@@ -175,14 +175,23 @@ final class SimulatedCluster {
       DispatchedQuery runner, Fragment fragment, long endNanos, long deadlineNanos) {
     SimulatedQuery query =
         new SimulatedQuery(
-            runner.runFragment(fragment, endNanos), simulation.getTimeNanos(), deadlineNanos);
+            fragment == SimulatedGroups.FRAGMENT
+                ? SimulatedGroups.runFragment(runner, endNanos)
+                : runner.runFragment(fragment, endNanos),
+            simulation.getTimeNanos(),
+            deadlineNanos);
     activeQueries.add(query);
     query.future.whenComplete(
-        (result, _) -> {
+        (result, failure) -> {
           query.endNanos = simulation.getTimeNanos();
           activeQueries.remove(query);
           if (result != null && fragment != REPLICATED_FRAGMENT) {
             pendingChecks.add(() -> query.checkExactlyOnce(partitionCount));
+          } else if (failure != null && failure.getCause() instanceof AssertionError error) {
+            pendingChecks.add(
+                () -> {
+                  throw error;
+                });
           }
         });
     return query;
@@ -204,6 +213,22 @@ final class SimulatedCluster {
         fragment,
         budget.getRoundEndNanos(nowNanos, 0),
         budget.getExtendedEndNanos());
+  }
+
+  /** Submits a large grouping, which is canceled after {@code groupingTimeout}. */
+  SimulatedQuery submitGrouping(boolean isExact, Duration groupingTimeout) {
+    long nowNanos = simulation.getTimeNanos();
+    QueryBudget budget = new QueryBudget(nowNanos, nowNanos + groupingTimeout.toNanos());
+    DispatchedQuery runner =
+        isExact
+            ? dispatcher.openExactQuery(state, "analyst", budget.deadlineNanos())
+            : dispatcher.openQuery(state, "analyst", 100, budget.deadlineNanos());
+    simulation.scheduleTask(groupingTimeout, runner::close);
+    return submitOnlyRound(
+        runner,
+        SimulatedGroups.FRAGMENT,
+        budget.getRoundEndNanos(nowNanos, 0),
+        budget.deadlineNanos());
   }
 
   /** Closes {@code runner} when the round ends. */

@@ -10,7 +10,7 @@ import java.util.Set;
 
 /**
  * Removes unused variables. Streaming operators never read a column that nobody requests, so this
- * matters where rows are buffered: in hash tables, sorts and windows.
+ * matters where rows are buffered or sent: in hash tables, sorts, windows and gathers.
  */
 public final class ColumnPruner {
   private ColumnPruner() {}
@@ -32,7 +32,7 @@ public final class ColumnPruner {
       case PlanNode.Join join ->
           join.replaceInputs(
               List.of(pruneNode(join.left(), usedBelow), pruneExactly(join.right(), usedBelow)));
-      case PlanNode.Sort _, PlanNode.Window _ ->
+      case PlanNode.Sort _, PlanNode.Window _, PlanNode.Gather _ ->
           Plans.mapInputs(narrowed, input -> pruneExactly(input, usedBelow));
       default -> Plans.mapInputs(narrowed, input -> pruneNode(input, usedBelow));
     };
@@ -65,7 +65,7 @@ public final class ColumnPruner {
               aggregate.calls().stream()
                   .filter(
                       call ->
-                          call.function() != AggregateFunction.ANY_VALUE
+                          call.function() == AggregateFunction.SINGLE_VALUE
                               || used.contains(call.output()))
                   .toList());
       default -> node;

@@ -5,11 +5,13 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ final class DeduplicatingRunner implements FragmentRunner {
   private record Run(
       List<PlanNode> plans,
       List<Batch> inputs,
+      List<Integer> rangeKeyIndexes,
       long deadlineNanos,
       CompletableFuture<FragmentResult> result) {}
 
@@ -46,7 +49,13 @@ final class DeduplicatingRunner implements FragmentRunner {
         Stream.concat(Stream.of(fragment.plan()), Stream.ofNullable(fragment.mergePlan()))
             .map(Plans::renumberVariables)
             .toList();
-    Run request = new Run(plans, fragment.inputs(), deadlineNanos, new CompletableFuture<>());
+    Run request =
+        new Run(
+            plans,
+            fragment.inputs(),
+            fragment.rangeKeyIndexes(),
+            deadlineNanos,
+            new CompletableFuture<>());
     Run run = registerRun(request);
     @SuppressWarnings("ReferenceEquality") // An equal request may have been registered earlier.
     boolean isFirst = run == request;
@@ -64,13 +73,26 @@ final class DeduplicatingRunner implements FragmentRunner {
                           ? run.result().complete(result)
                           : run.result().completeExceptionally(error));
     }
-    return isFirst ? run.result() : run.result().thenApply(DeduplicatingRunner::clearCounters);
+    return isFirst
+        ? run.result()
+        : run.result()
+            .thenApply(DeduplicatingRunner::clearCounters)
+            .thenCompose(DeduplicatingRunner::followReplacements);
+  }
+
+  private static CompletableFuture<FragmentResult> followReplacements(FragmentResult result) {
+    return Optional.ofNullable(result.heldRows())
+        .flatMap(HeldRows::findReplacement)
+        .map(replacement -> replacement.thenCompose(DeduplicatingRunner::followReplacements))
+        .orElseGet(() -> CompletableFuture.completedFuture(result));
   }
 
   /** Returns the earlier run that equals {@code request}, or else adds and returns that. */
   private synchronized Run registerRun(Run request) {
     for (Run run : runs) {
-      if (run.plans().equals(request.plans()) && haveEqualRows(run.inputs(), request.inputs())) {
+      if (run.plans().equals(request.plans())
+          && run.rangeKeyIndexes().equals(request.rangeKeyIndexes())
+          && haveEqualRows(run.inputs(), request.inputs())) {
         return run;
       }
     }
@@ -87,6 +109,11 @@ final class DeduplicatingRunner implements FragmentRunner {
 
   private static FragmentResult clearCounters(FragmentResult result) {
     return new FragmentResult(
-        result.partialResults(), result.units(), result.missingPartitions(), 0, 0);
+        result.partialResults(),
+        result.units(),
+        result.missingPartitions(),
+        0,
+        0,
+        result.heldRows());
   }
 }

@@ -92,7 +92,12 @@ final class GroupGather implements GatherTask {
             undivided.inputs(),
             design == null
                 ? 1
-                : MomentDesign.getMinUnitsPerPartition(scope.catalog().partitionCount()));
+                : MomentDesign.getMinUnitsPerPartition(scope.catalog().partitionCount()),
+            RangeKeys.chooseIndexes(
+                aggregate,
+                (PlanNode.Aggregate) decomposition.getFragmentPlan(),
+                source,
+                scope.query()));
   }
 
   @Override

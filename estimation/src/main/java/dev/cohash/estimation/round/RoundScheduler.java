@@ -17,6 +17,7 @@ import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.QueryBudget;
+import dev.cohash.common.query.ResultLostException;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
@@ -55,6 +56,7 @@ public final class RoundScheduler {
   private final QueryScope scope;
   private final FragmentRunner runner;
   private final ExecutionContext execution;
+  private final StageExecutor executor;
   private final QueryBudget budget;
   private final List<RoundResult> rounds = new CopyOnWriteArrayList<>();
 
@@ -66,11 +68,16 @@ public final class RoundScheduler {
     this.scope = scope;
     this.runner = new DeduplicatingRunner(runner);
     this.execution = execution;
+    executor = new StageExecutor(scope, execution);
     budget = QueryBudget.fromDeadline(deadlineNanos);
   }
 
-  /** Runs every round, and returns the final plan. */
+  /**
+   * Runs every round, and returns the final plan. After a {@link ResultLostException}, another call
+   * reuses the rounds that are not affected.
+   */
   public Stage runRounds() {
+    rounds.clear();
     return runStage(scope.query(), 0);
   }
 
@@ -91,7 +98,7 @@ public final class RoundScheduler {
         sources,
         results.stream().allMatch(SiteResult::isExact),
         scope,
-        node -> Engine.executePlan(node, List.of(), execution));
+        executor::executePlan);
   }
 
   private SiteResult runSite(GatherSite site, int laterRoundCount, boolean isAloneInStage) {
@@ -130,7 +137,7 @@ public final class RoundScheduler {
     long deadlineNanos = budget.getRoundEndNanos(startNanos, laterRoundCount);
     FragmentResult result = awaitResult(runner.runFragment(task.getFragment(), deadlineNanos));
     checkIncludedPartitions(site, result);
-    Batch rows = Engine.mergeResults(task.getFragment(), result.partialResults(), execution);
+    PlanNode rows = executor.readResult(task.getFragment(), result);
     Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
     rounds.add(
         new RoundResult(
@@ -138,14 +145,10 @@ public final class RoundScheduler {
             site.isPartitioned(),
             result,
             elapsedTime,
-            rows.rowCount(),
+            rows instanceof PlanNode.Values values ? values.rows().rowCount() : 0,
             rowSample.map(RowSample::skippedDataShare).orElse(0.0)));
 
-    Source relation =
-        task.interpretResult(
-            result,
-            new PlanNode.Values(task.getFragment().plan().getOutputs(), rows),
-            this::runReplicatedQuery);
+    Source relation = task.interpretResult(result, rows, this::runReplicatedQuery);
     if (stages.stream().allMatch(Stage::isExact)) {
       return new SiteResult(
           relation,
@@ -266,7 +269,7 @@ public final class RoundScheduler {
     return futures.stream().map(CompletableFuture::join).toList();
   }
 
-  private static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
+  static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
     try {
       return future.get();
     } catch (InterruptedException interruption) {

@@ -80,7 +80,7 @@ final class RowGather implements GatherTask {
         seen.addUnseenRows(new UnseenRowEstimator(sample, context).describeRows(outputs, rowCount));
   }
 
-  private static PlanNode keepFirstRows(PlanNode.Limit limit, PlanNode rows) {
+  static PlanNode keepFirstRows(PlanNode.Limit limit, PlanNode rows) {
     return new PlanNode.Limit(
         limit.input() instanceof PlanNode.Sort sort ? new PlanNode.Sort(rows, sort.keys()) : rows,
         0,

@@ -10,10 +10,12 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.engine.PreparedFragment;
+import dev.cohash.engine.RangePlan;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.node.scheduler.Worker;
@@ -98,7 +100,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     return new EngineTask(
         task,
         getSnapshot(replicated),
-        ExecutionContext.createSerial(EngineBackend::passCheckpoint, memory));
+        ExecutionContext.createSerial(() -> passCheckpoint(CURRENT_WORKER.get()), memory));
   }
 
   @Override
@@ -109,14 +111,37 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
         () -> {
           try (MemoryPool.Reservation memory = getMemoryPool().openReservation()) {
             new ExecutionLimits(cancellation, memory).reserveBytes(byteCount);
-            return Engine.combineResults(
-                    fragments.getUnchecked(task).decodeMergeFragment(),
+            OptimizedFragment fragment = fragments.getUnchecked(task);
+            Batch merged =
+                Engine.combineResults(
+                    fragment.decodeMergeFragment(),
                     results.stream().map(Batch::fromBytes).toList(),
-                    ExecutionContext.createSerial(cancellation, memory))
-                .toPackedBytes();
+                    ExecutionContext.createSerial(cancellation, memory));
+            return SplitBatches.encodeRows(merged, fragment.rangeKeyIndexes());
           }
         },
         byteCount < MAX_SMALL_MERGE_BYTES ? smallMergeWorker : mergeWorkers);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> mergeRange(Worker worker, RangeMerge merge) {
+    return submitComputation(
+        () -> {
+          try (MemoryPool.Reservation memory = getMemoryPool().openReservation()) {
+            ExecutionContext context =
+                ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
+            worker.startUnit();
+            RangePlan plan = RangePlan.fromBytes(merge.plan());
+            Batch rows =
+                plan.mergeRange(merge.range(), merge.results(), merge.mergedParts(), context);
+            if (merge.replicated() != null) {
+              rows = plan.finishRange(rows, getSnapshot(merge.replicated()), context);
+            }
+            worker.finishStep().join();
+            return rows.toPackedBytes();
+          }
+        },
+        workers);
   }
 
   @Override
@@ -135,8 +160,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   }
 
   /** Waits while another worker has the core; returns whether the execution is canceled. */
-  private static boolean passCheckpoint() {
-    Worker worker = CURRENT_WORKER.get();
+  private static boolean passCheckpoint(Worker worker) {
     worker.passCheckpoint().join();
     return worker.isCanceled();
   }
@@ -162,11 +186,12 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   }
 
   private final class EngineTask implements PreparedTask {
+    private final Supplier<OptimizedFragment> fragment;
     private final Supplier<PreparedFragment> prepared;
     private final Supplier<PreparedFragment> deferred;
 
     EngineTask(Task task, PartitionSnapshot replicated, ExecutionContext context) {
-      Supplier<OptimizedFragment> fragment = Suppliers.memoize(() -> fragments.getUnchecked(task));
+      fragment = Suppliers.memoize(() -> fragments.getUnchecked(task));
       prepared =
           Suppliers.memoize(() -> Engine.prepareFragment(fragment.get(), replicated, context));
       deferred =
@@ -181,16 +206,17 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> executeSteps(Worker worker, Map<Integer, Replica> replicas) {
-      Supplier<PreparedFragment> fragment =
+      Supplier<PreparedFragment> plan =
           replicas.size() <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared;
       UnitSource source =
           new ScheduledUnitSource(
               worker, partitionIndex -> getSnapshot(requireNonNull(replicas.get(partitionIndex))));
       return submitComputation(
           () ->
-              ScopedValue.where(CURRENT_WORKER, worker)
-                  .call(() -> store.readSnapshots(() -> fragment.get().execute(source)))
-                  .toPackedBytes(),
+              SplitBatches.encodeRows(
+                  ScopedValue.where(CURRENT_WORKER, worker)
+                      .call(() -> store.readSnapshots(() -> plan.get().execute(source))),
+                  fragment.get().rangeKeyIndexes()),
           workers);
     }
   }

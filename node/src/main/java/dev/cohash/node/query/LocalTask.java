@@ -9,6 +9,7 @@ import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
+import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.node.query.QueryBackend.PreparedTask;
 import dev.cohash.node.query.QueryBackend.Replica;
 import dev.cohash.node.scheduler.CoreScheduler;
@@ -45,6 +46,7 @@ final class LocalTask {
   private final QueryBackend backend;
   private final CoreScheduler scheduler;
   private final EventLoop eventLoop;
+  private final ResultCombiner combiner;
   private final Job job;
   private final ResultMemory resultMemory;
   private final List<Chunk> chunks = new ArrayList<>();
@@ -54,7 +56,12 @@ final class LocalTask {
   private long idleStartNanos;
 
   LocalTask(
-      Assignment assignment, QueryBackend backend, CoreScheduler scheduler, EventLoop eventLoop) {
+      Assignment assignment,
+      QueryBackend backend,
+      CoreScheduler scheduler,
+      EventLoop eventLoop,
+      ResultCombiner combiner) {
+    this.combiner = combiner;
     this.backend = backend;
     this.scheduler = scheduler;
     this.eventLoop = eventLoop;
@@ -234,18 +241,17 @@ final class LocalTask {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void mergeResults(Chunk chunk, List<PartialResult> results) {
-    if (results.size() == 1) {
+    if (results.size() == 1 && !SplitBatches.isSplit(results.getFirst().rows())) {
       finishChunk(chunk, results.getFirst());
       return;
     }
     scheduleChunks();
-    List<byte[]> rows = results.stream().map(PartialResult::rows).toList();
-    scheduler
-        .chargeCore(task.policy().user(), backend.mergeResults(task, rows, () -> chunk.isCanceled))
+    combiner
+        .combineResults(task, results, () -> chunk.isCanceled)
         .whenCompleteAsync(
-            (mergedRows, failure) -> {
+            (result, failure) -> {
               if (failure == null) {
-                finishChunk(chunk, PartialResult.combineResults(results, mergedRows));
+                finishChunk(chunk, result);
               } else {
                 failChunk(chunk, RemoteError.fromThrowable(failure));
               }

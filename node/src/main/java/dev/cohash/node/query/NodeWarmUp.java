@@ -137,7 +137,8 @@ public final class NodeWarmUp implements AutoCloseable {
       Requester requester =
           new Requester(client, new FailureDetector(client, () -> true), new SplittableRandom());
       NodeInfo member = new NodeInfo(0, Address.LOOPBACK_HOST, server.getLocalAddress().port());
-      CellLayout layout = new CellLayout(List.of(member), new int[][] {{0}, {0}}, new int[] {0});
+      CellLayout layout =
+          new CellLayout(List.of(member), new int[][] {{0}, {0}}, new int[] {0}, List.of());
       for (int index = 0; index < fragments.size(); index++) {
         Task task =
             new Task(
@@ -153,7 +154,9 @@ public final class NodeWarmUp implements AutoCloseable {
             new Assignment(task, FRAGMENT_TIMEOUT.toNanos(), contentIds, layout);
         client.getEventLoop().execute(() -> run.startAggregation(requester, assignment));
         byte[] rows = run.rows.get(FRAGMENT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-        backend.mergeResults(task, Collections.nCopies(2, rows), () -> false).get();
+        if (rows.length > 0) {
+          backend.mergeResults(task, Collections.nCopies(2, rows), () -> false).get();
+        }
       }
     }
   }

@@ -14,12 +14,10 @@ import dev.cohash.rpc.query.Poll;
 import dev.cohash.rpc.query.Progress;
 import dev.cohash.rpc.query.Report;
 import dev.cohash.rpc.query.ResultSource;
+import dev.cohash.rpc.query.Task;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +44,8 @@ final class PollResponder {
 
   private final Transport transport;
   private final Address requester;
-  private final BiFunction<List<byte[]>, BooleanSupplier, CompletableFuture<byte[]>> merger;
+  private final ResultCombiner combiner;
+  private final Task task;
   private final Runnable closeListener;
   private final ResultSource source;
 
@@ -71,11 +70,12 @@ final class PollResponder {
       Address requester,
       Poll firstPoll,
       Function<Runnable, ResultSource> sourceFactory,
-      BiFunction<List<byte[]>, BooleanSupplier, CompletableFuture<byte[]>> merger,
+      ResultCombiner combiner,
       Runnable closeListener) {
     this.transport = transport;
     this.requester = requester;
-    this.merger = merger;
+    this.combiner = combiner;
+    task = requireNonNull(firstPoll.assignment()).task();
     this.closeListener = closeListener;
     poll = firstPoll;
     long timeoutNanos = requireNonNull(firstPoll.assignment()).timeoutNanos();
@@ -186,28 +186,36 @@ final class PollResponder {
   private void startMerge(List<PartialResult> inputs) {
     isMerging = true;
     PartitionSet partitions = PartitionSet.collectUnion(inputs, PartialResult::partitions);
-    merger
-        .apply(inputs.stream().map(PartialResult::rows).toList(), () -> isClosed)
+    combiner
+        .combineResults(task, inputs, () -> isClosed)
         .whenCompleteAsync(
-            (rows, failure) -> {
+            (result, failure) -> {
               isMerging = false;
               if (failure != null) {
                 mergeError = RemoteError.fromThrowable(failure);
               } else if (poll.partitions().containsAll(partitions)) {
-                merged = PartialResult.combineResults(inputs, rows);
+                merged = result;
               }
               reportIfReady();
             },
             transport.getEventLoop());
   }
 
+  /** Returns an error if {@code rows} do not fit into a message. */
+  static @Nullable RemoteError checkRowBytes(byte[] rows) {
+    return rows.length <= MAX_ROW_BYTES
+        ? null
+        : new RemoteError(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a partial result of %d bytes exceeds the limit of %d bytes"
+                .formatted(rows.length, MAX_ROW_BYTES),
+            null);
+  }
+
   private void sendReport(@Nullable PartialResult result) {
     RemoteError error = mergeError != null ? mergeError : source.getError();
-    if (result != null && result.rows().length > MAX_ROW_BYTES) {
-      String message =
-          "a partial result of %d bytes exceeds the limit of %d bytes"
-              .formatted(result.rows().length, MAX_ROW_BYTES);
-      error = new RemoteError(SqlState.PROGRAM_LIMIT_EXCEEDED, message, null);
+    if (error == null && result != null) {
+      error = checkRowBytes(result.rows());
     }
     Progress progress = source.getProgress();
     isAnswered = true;

@@ -1,6 +1,7 @@
 package dev.cohash.node.query;
 
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.vector.HashRange;
 import dev.cohash.node.scheduler.Worker;
 import dev.cohash.rpc.query.Task;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The storage, engine and threads behind a {@link QueryService}. No method blocks. */
 public interface QueryBackend {
@@ -29,6 +31,20 @@ public interface QueryBackend {
     CompletableFuture<byte[]> executeSteps(Worker worker, Map<Integer, Replica> replicas);
   }
 
+  /**
+   * The inputs of one merge of a hash range.
+   *
+   * @param results encoded results of the fragment, which may have rows of other ranges
+   * @param mergedParts what other nodes have merged of the range
+   * @param replicated null unless this node owns the range, and so runs the rest of {@code plan}
+   */
+  record RangeMerge(
+      byte[] plan,
+      HashRange range,
+      List<byte[]> results,
+      List<byte[]> mergedParts,
+      @Nullable Replica replicated) {}
+
   /** Returns nothing if this node lacks that content id. */
   Optional<Replica> findReplica(int partitionIndex, long contentId);
 
@@ -41,6 +57,9 @@ public interface QueryBackend {
   /** Merges encoded results of disjoint sets of buckets. */
   CompletableFuture<byte[]> mergeResults(
       Task task, List<byte[]> results, BooleanSupplier cancellation);
+
+  /** Executes {@code merge} as the only step of {@code worker}, and returns its encoded result. */
+  CompletableFuture<byte[]> mergeRange(Worker worker, RangeMerge merge);
 
   /** Returns how many executions can use a core each. */
   int getCoreCount();

@@ -10,17 +10,21 @@ import dev.cohash.rpc.membership.FailureDetector;
 import dev.cohash.rpc.query.Assignment;
 import dev.cohash.rpc.query.CellAggregation;
 import dev.cohash.rpc.query.DelayInjection;
+import dev.cohash.rpc.query.PartialResult;
 import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.Poll;
 import dev.cohash.rpc.query.Progress;
 import dev.cohash.rpc.query.Report;
 import dev.cohash.rpc.query.Requester;
 import dev.cohash.rpc.query.ResultSource;
+import dev.cohash.rpc.query.Task;
 import dev.cohash.rpc.query.Usage;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +37,7 @@ public final class QueryService {
 
   private final Transport transport;
   private final QueryBackend backend;
-  private final CoreScheduler scheduler;
+  private final MergeService merges;
   private final TaskRegistry tasks;
   private final Requester requester;
   private final Map<Long, PollResponder> responders = new HashMap<>();
@@ -44,14 +48,16 @@ public final class QueryService {
       Transport transport, QueryBackend backend, RandomGenerator random, boolean faultInjection) {
     this.transport = transport;
     this.backend = backend;
-    scheduler =
+    CoreScheduler scheduler =
         new CoreScheduler(
             backend.getCoreCount(), backend.getMemoryPool(), transport.getEventLoop());
-    TaskRegistry registry = new TaskRegistry(backend, scheduler, transport.getEventLoop());
+    TaskRegistry registry =
+        new TaskRegistry(backend, scheduler, transport.getEventLoop(), this::combineResults);
     tasks = registry;
     FailureDetector detector =
         new FailureDetector(transport, () -> registry.getOpenedTaskCount() >= WARMUP_TASK_COUNT);
     requester = new Requester(transport, detector, random);
+    merges = new MergeService(requester, backend, scheduler, tasks);
     transport.registerMessageHandler(Poll.class, this::handlePoll);
     transport.registerRequestHandler(
         DelayInjection.class,
@@ -65,6 +71,11 @@ public final class QueryService {
           delayMillisByPartition = request.delayMillisByPartition();
           return CompletableFuture.completedFuture(new Acknowledgement());
         });
+  }
+
+  private CompletableFuture<PartialResult> combineResults(
+      Task task, List<PartialResult> results, BooleanSupplier cancellation) {
+    return merges.combineResults(task, results, cancellation);
   }
 
   private void handlePoll(Address sender, Poll poll) {
@@ -86,10 +97,7 @@ public final class QueryService {
               sender,
               poll,
               listener -> createSource(poll.partitions(), assignment, listener),
-              (results, cancellation) ->
-                  scheduler.chargeCore(
-                      assignment.task().policy().user(),
-                      backend.mergeResults(assignment.task(), results, cancellation)),
+              merges,
               () -> responders.remove(poll.attemptId()));
       responders.put(poll.attemptId(), responder);
       responder.handlePoll(poll);

@@ -17,10 +17,13 @@ final class TaskRegistry {
   private final QueryBackend backend;
   private final CoreScheduler scheduler;
   private final EventLoop eventLoop;
+  private final ResultCombiner combiner;
   private final Map<Long, LocalTask> tasks = new LinkedHashMap<>();
   private long openedTaskCount;
 
-  TaskRegistry(QueryBackend backend, CoreScheduler scheduler, EventLoop eventLoop) {
+  TaskRegistry(
+      QueryBackend backend, CoreScheduler scheduler, EventLoop eventLoop, ResultCombiner combiner) {
+    this.combiner = combiner;
     this.backend = backend;
     this.scheduler = scheduler;
     this.eventLoop = eventLoop;
@@ -34,7 +37,7 @@ final class TaskRegistry {
         assignment.task().id(),
         _ -> {
           openedTaskCount++;
-          return new LocalTask(assignment, backend, scheduler, eventLoop);
+          return new LocalTask(assignment, backend, scheduler, eventLoop, combiner);
         });
   }
 
@@ -47,18 +50,21 @@ final class TaskRegistry {
    * localTask} retain it. A long query thus keeps its version after the store has dropped it.
    */
   Optional<Replica> acquireReplica(LocalTask localTask, PartitionContent content) {
-    long queryId = localTask.getTask().policy().queryId();
-    Optional<Replica> replica =
-        backend
-            .findReplica(content.partitionIndex(), content.contentId())
-            .or(
-                () ->
-                    tasks.values().stream()
-                        .filter(other -> other.getTask().policy().queryId() == queryId)
-                        .flatMap(other -> other.findRetainedReplica(content).stream())
-                        .findFirst());
+    Optional<Replica> replica = findReplica(localTask.getTask().policy().queryId(), content);
     replica.ifPresent(found -> localTask.retainReplica(content, found));
     return replica;
+  }
+
+  /** As {@link #acquireReplica}, but the caller retains the result. */
+  Optional<Replica> findReplica(long queryId, PartitionContent content) {
+    return backend
+        .findReplica(content.partitionIndex(), content.contentId())
+        .or(
+            () ->
+                tasks.values().stream()
+                    .filter(other -> other.getTask().policy().queryId() == queryId)
+                    .flatMap(other -> other.findRetainedReplica(content).stream())
+                    .findFirst());
   }
 
   private void expireTasks() {

@@ -34,7 +34,13 @@ class LocalAttemptTest {
   private final Simulation simulation = new Simulation(1);
   private final FakeBackend backend = new FakeBackend();
   private final TaskRegistry tasks =
-      new TaskRegistry(backend, new CoreScheduler(4, backend.pool, simulation), simulation);
+      new TaskRegistry(
+          backend,
+          new CoreScheduler(4, backend.pool, simulation),
+          simulation,
+          (_, results, _) ->
+              CompletableFuture.completedFuture(
+                  PartialResult.combineResults(results, backend.createRows())));
 
   /** Each bucket takes a millisecond. */
   private final class FakeBackend implements QueryBackend, QueryBackend.Replica {
@@ -103,6 +109,11 @@ class LocalAttemptTest {
     public CompletableFuture<byte[]> mergeResults(
         Task task, List<byte[]> results, BooleanSupplier cancellation) {
       return CompletableFuture.completedFuture(createRows());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> mergeRange(Worker worker, RangeMerge merge) {
+      throw new UnsupportedOperationException("no result is held");
     }
 
     @Override

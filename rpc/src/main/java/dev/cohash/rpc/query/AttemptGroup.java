@@ -85,6 +85,11 @@ public final class AttemptGroup {
     trimAttempts();
   }
 
+  /** Adds results of an earlier task with the same fragment, before any attempt starts. */
+  public void addResults(List<PartialResult> earlierResults) {
+    earlierResults.forEach(results::addResult);
+  }
+
   /** Returns the required partitions that have no result. */
   public PartitionSet getPending() {
     return required.minus(results.getIncluded());

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class CellAggregation implements ResultSource {
   private static final long MIN_STRAGGLER_DELAY_NANOS = Duration.ofMillis(150).toNanos();
 
+  private static final int LATE_RANK = 2;
+
   private final Requester requester;
   private final FailureDetector detector;
   private final EventLoop eventLoop;
@@ -310,6 +312,9 @@ public final class CellAggregation implements ResultSource {
       return candidates;
     }
     int[] ranks = members.stream().mapToInt(this::rankMember).toArray();
+    layout
+        .avoidedMemberIndexes()
+        .forEach(index -> ranks[index] = Math.max(ranks[index], LATE_RANK));
     Map<Address, PartitionSet> asked = new LinkedHashMap<>();
     for (Attempt attempt : group.getAllAttempts()) {
       PartitionSet covered = attempt.getPartitions().plus(attempt.getProgress().unavailable());
@@ -340,7 +345,7 @@ public final class CellAggregation implements ResultSource {
   private int rankMember(Address member) {
     return switch (group.getPeerStatus(member)) {
       case RESPONSIVE -> detector.isWarm(member) ? 0 : 1;
-      case LATE -> 2;
+      case LATE -> LATE_RANK;
       case SUSPECTED -> {
         detector.probePeer(member);
         yield Integer.MAX_VALUE;

@@ -9,6 +9,10 @@ import java.util.List;
  * @param replicaIndexes for each partition of the poll in ascending order, the indexes into {@code
  *     members} of its replicas, in order of preference
  * @param silentMemberIndexes members that the coordinator found unresponsive, to probe at once
+ * @param avoidedMemberIndexes members that have lost a result of this query, to ask last
  */
 public record CellLayout(
-    List<NodeInfo> members, int[][] replicaIndexes, int[] silentMemberIndexes) {}
+    List<NodeInfo> members,
+    int[][] replicaIndexes,
+    int[] silentMemberIndexes,
+    List<Integer> avoidedMemberIndexes) {}

@@ -3,21 +3,32 @@ package dev.cohash.rpc.query;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.rpc.Address;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The result of a fragment over all or some buckets of {@code partitions}, each bucket counted at
- * most once. It cannot be split.
+ * most once. Only its held results can be split off.
  *
  * @param units the counted units of the bucketed partitions; any other partition is counted whole
  * @param cutOff the partitions that lack a bucket which was abandoned while it ran
- * @param rows an encoded batch
+ * @param rows an encoded batch for the partitions outside {@code held}; empty if there are none
  */
 public record PartialResult(
-    PartitionSet partitions, List<SamplingUnit> units, PartitionSet cutOff, byte[] rows) {
+    PartitionSet partitions,
+    List<SamplingUnit> units,
+    PartitionSet cutOff,
+    byte[] rows,
+    List<HeldResult> held) {
+  public PartialResult(
+      PartitionSet partitions, List<SamplingUnit> units, PartitionSet cutOff, byte[] rows) {
+    this(partitions, units, cutOff, rows, List.of());
+  }
+
   /** Creates the result of partitions that are not bucketed. */
   public PartialResult(PartitionSet partitions, byte[] rows) {
     this(partitions, List.of(), PartitionSet.EMPTY, rows);
@@ -29,12 +40,40 @@ public record PartialResult(
         PartitionSet.collectUnion(results, PartialResult::partitions),
         results.stream().flatMap(result -> result.units.stream()).toList(),
         PartitionSet.collectUnion(results, PartialResult::cutOff),
-        mergedRows);
+        mergedRows,
+        results.stream().flatMap(result -> result.held.stream()).toList());
   }
 
-  /** Returns the memory that the rows need once they are decoded. */
+  /** Returns this result after {@code holder} has stored its rows under {@code id}. */
+  public PartialResult replaceRows(Address holder, long id, long byteCount) {
+    List<HeldResult> allHeld = new ArrayList<>(held);
+    allHeld.add(
+        new HeldResult(
+            holder,
+            id,
+            partitions.minus(PartitionSet.collectUnion(held, HeldResult::partitions)),
+            byteCount));
+    return new PartialResult(partitions, units, cutOff, new byte[0], allHeld);
+  }
+
+  /** Returns this result without the partitions whose rows are on {@code holders}. */
+  public PartialResult removeHolders(Set<Address> holders) {
+    PartitionSet remaining =
+        partitions.minus(
+            PartitionSet.collectUnion(
+                held,
+                part -> holders.contains(part.holder()) ? part.partitions() : PartitionSet.EMPTY));
+    return new PartialResult(
+        remaining,
+        units.stream().filter(unit -> remaining.contains(unit.partitionIndex())).toList(),
+        cutOff.intersectWith(remaining),
+        rows,
+        held.stream().filter(part -> !holders.contains(part.holder())).toList());
+  }
+
+  /** Returns the memory that {@link #rows} needs once it is decoded. */
   public long getByteCount() {
-    return Batch.getDecodedByteCount(rows);
+    return rows.length == 0 ? 0 : Batch.getDecodedByteCount(rows);
   }
 
   /** Returns every counted unit, with one for each partition that is not bucketed. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The state that all attempts started by one process share. Confined to the event loop. */
 public final class Requester {
@@ -15,12 +16,18 @@ public final class Requester {
   private final RandomGenerator random;
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final Map<Long, Consumer<Report>> reportHandlers = new HashMap<>();
+  private final Map<Long, Consumer<RangeResponse>> rangeHandlers = new HashMap<>();
 
   public Requester(Transport transport, FailureDetector detector, RandomGenerator random) {
     this.transport = transport;
     this.detector = detector;
     this.random = random;
-    transport.registerMessageHandler(Report.class, this::routeReport);
+    transport.registerMessageHandler(
+        Report.class,
+        (sender, report) -> routeMessage(sender, report, reportHandlers.get(report.attemptId())));
+    transport.registerMessageHandler(
+        RangeResponse.class,
+        (sender, response) -> routeMessage(sender, response, rangeHandlers.get(response.id())));
   }
 
   public Transport getTransport() {
@@ -47,11 +54,18 @@ public final class Requester {
     reportHandlers.remove(attemptId);
   }
 
-  private void routeReport(Address sender, Report report) {
+  void addRangeHandler(long requestId, Consumer<RangeResponse> handler) {
+    rangeHandlers.put(requestId, handler);
+  }
+
+  void removeRangeHandler(long requestId) {
+    rangeHandlers.remove(requestId);
+  }
+
+  private <M> void routeMessage(Address sender, M message, @Nullable Consumer<M> handler) {
     detector.recordMessage(sender);
-    Consumer<Report> handler = reportHandlers.get(report.attemptId());
     if (handler != null) {
-      handler.accept(report);
+      handler.accept(message);
     }
   }
 }

@@ -1,0 +1,59 @@
+package dev.cohash.common.vector;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** One of {@code count} equal ranges of the 64-bit hashes; {@code count} is a power of two. */
+public record HashRange(int index, int count) {
+  public HashRange {
+    checkArgument(
+        Integer.bitCount(count) == 1 && index >= 0 && index < count,
+        "index is %s and count is %s",
+        index,
+        count);
+  }
+
+  /** Returns whether equal values of {@code type} are known to have equal hashes. */
+  public static boolean canHash(DataType type) {
+    return type.kind() != TypeKind.INTERVAL && type.kind() != TypeKind.ARRAY;
+  }
+
+  /** Returns, for each row of {@code keys}, the index of its range among {@code count}. */
+  static int[] findIndexes(Batch keys, int count) {
+    List<Vector> columns =
+        keys.columns().stream()
+            .map(
+                column ->
+                    column instanceof TextVector text ? hashText(text, keys.rowCount()) : column)
+            .toList();
+    // The seed differs from that of the partitions, so that a root key spreads over all ranges.
+    long[] hashes = PartitionHash.hashRows(new Batch(keys.types(), columns, keys.rowCount()), 1);
+    int[] indexes = new int[hashes.length];
+    for (int rowIndex = 0; rowIndex < indexes.length; rowIndex++) {
+      indexes[rowIndex] = (int) Math.unsignedMultiplyHigh(hashes[rowIndex], count);
+    }
+    return indexes;
+  }
+
+  /** Several times faster than the keyed hash that places text keys in partitions. */
+  private static Vector hashText(TextVector text, int rowCount) {
+    TextDictionary dictionary = text.dictionary();
+    CRC32C checksum = new CRC32C();
+    long[] hashes = new long[rowCount];
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      if (!text.isNull(rowIndex)) {
+        int start = dictionary.getStart(text.codes()[rowIndex]);
+        checksum.reset();
+        checksum.update(
+            dictionary.getBytes(), start, dictionary.getEnd(text.codes()[rowIndex]) - start);
+        hashes[rowIndex] = checksum.getValue();
+      }
+    }
+    return new LongVector(hashes, text.nulls());
+  }
+}
