@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.cohash</groupId>
   <artifactId>cohash</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Cohash</name>
 
@@ -15,6 +15,7 @@
     <module>sql</module>
     <module>planner</module>
     <module>rpc</module>
+    <module>simulation</module>
     <module>node</module>
     <module>metadata</module>
     <module>load</module>
@@ -22,8 +23,9 @@
     <module>console</module>
     <module>coordinator</module>
     <module>launcher</module>
-    <module>bench</module>
+    <module>demo</module>
     <module>cli</module>
+    <module>bench</module>
     <module>system-tests</module>
   </modules>
 

@@ -4,20 +4,15 @@
   <parent>
     <groupId>dev.cohash</groupId>
     <artifactId>cohash</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>cohash-bench</artifactId>
-  <description>The data generator, load driver and history checker.</description>
+  <description>The benchmarks and the history checker, which the release omits.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.cohash</groupId>
-      <artifactId>cohash-rpc</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.cohash</groupId>
-      <artifactId>cohash-launcher</artifactId>
+      <artifactId>cohash-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -41,4 +36,32 @@
       <artifactId>tpch</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- target/lib is the class path of bin/cohash in a checkout. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <outputDirectory>${project.build.directory}/lib</outputDirectory>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <includeScope>runtime</includeScope>
+              <overWriteIfNewer>true</overWriteIfNewer>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

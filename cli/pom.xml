@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.cohash</groupId>
     <artifactId>cohash</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>cohash-cli</artifactId>
   <description>The cohash command, with its SQL shell and file loader.</description>
@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>dev.cohash</groupId>
-      <artifactId>cohash-bench</artifactId>
+      <artifactId>cohash-demo</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -75,11 +75,16 @@
 
   <build>
     <plugins>
-      <!-- target/lib is the class path of bin/cohash. -->
+      <!-- target/lib is the class path of the release. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
         </configuration>
       </plugin>
       <plugin>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.cohash</groupId>
     <artifactId>cohash</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>cohash-coordinator</artifactId>
   <description>The coordinator process: sessions, admission and query dispatch.</description>
@@ -46,6 +46,12 @@
     <dependency>
       <groupId>dev.cohash</groupId>
       <artifactId>cohash-node</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-simulation</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

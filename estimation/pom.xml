@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.cohash</groupId>
     <artifactId>cohash</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>cohash-estimation</artifactId>
   <description>Runs a distributed plan in rounds and bounds its result when partitions are missing.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.cohash</groupId>
     <artifactId>cohash</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>cohash-metadata</artifactId>
   <description>The replicated catalog, placement, load versions and manifest.</description>
@@ -32,6 +32,12 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-simulation</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

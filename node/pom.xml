@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.cohash</groupId>
     <artifactId>cohash</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>cohash-node</artifactId>
   <description>The data node process.</description>
@@ -19,6 +19,12 @@
       <groupId>dev.cohash</groupId>
       <artifactId>cohash-engine</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-simulation</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

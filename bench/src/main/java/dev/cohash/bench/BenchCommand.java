@@ -14,8 +14,10 @@ import dev.cohash.bench.peak.PeakScenario;
 import dev.cohash.bench.peak.PeakTarget;
 import dev.cohash.bench.peak.RecordedRun;
 import dev.cohash.bench.peak.RemoteTarget;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailOptions;
+import dev.cohash.cli.Subcommand;
+import dev.cohash.demo.TemporaryCluster;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailOptions;
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.Credentials;
@@ -27,7 +29,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,7 +49,7 @@ import picocli.CommandLine.Spec;
       ScaleCommand.class
     },
     description = "Runs the peak scenario on a new local cluster, and checks every answer.")
-public final class BenchCommand implements Callable<Integer> {
+public final class BenchCommand implements Subcommand {
   @Spec private CommandSpec commandSpec;
 
   @Option(names = "--nodes", paramLabel = "COUNT")

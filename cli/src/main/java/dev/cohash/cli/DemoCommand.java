@@ -2,12 +2,12 @@ package dev.cohash.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.bench.TemporaryCluster;
-import dev.cohash.bench.TextTable;
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ResultTable;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.demo.TemporaryCluster;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
+import dev.cohash.demo.client.TextTable;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailSpec;
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.ProcessEntry;

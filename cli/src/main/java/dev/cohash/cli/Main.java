@@ -1,17 +1,17 @@
 package dev.cohash.cli;
 
-import dev.cohash.bench.BenchCommand;
-import dev.cohash.bench.GenerateCommand;
-import dev.cohash.bench.verify.VerifyCommand;
 import dev.cohash.cli.client.TerminalText;
 import dev.cohash.cli.load.LoadCommand;
 import dev.cohash.cli.shell.SqlCommand;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.demo.GenerateCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -19,7 +19,6 @@ import picocli.CommandLine.ScopeType;
 /** The {@code cohash} command. */
 @Command(
     name = "cohash",
-    version = "Cohash 0.1.0",
     description = "A distributed analytics warehouse that answers on time, with honest bounds.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
@@ -37,9 +36,7 @@ public final class Main {
           LoadCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
-          GenerateCommand.class,
-          BenchCommand.class,
-          VerifyCommand.class);
+          GenerateCommand.class);
 
   private Main() {}
 
@@ -52,15 +49,23 @@ public final class Main {
                     arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
-    System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
+    System.exit(
+        (named.isEmpty() ? createCommandLine() : createCommandLine(named)).execute(arguments));
   }
 
   public static CommandLine createCommandLine() {
-    return createCommandLine(SUBCOMMANDS);
+    return createCommandLine(
+        Stream.<Class<?>>concat(
+                SUBCOMMANDS.stream(),
+                ServiceLoader.load(Subcommand.class).stream().map(ServiceLoader.Provider::type))
+            .toList());
   }
 
   private static CommandLine createCommandLine(List<Class<?>> subcommands) {
     CommandLine commandLine = new CommandLine(new Main());
+    commandLine
+        .getCommandSpec()
+        .version("Cohash " + Main.class.getPackage().getImplementationVersion());
     subcommands.forEach(commandLine::addSubcommand);
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)

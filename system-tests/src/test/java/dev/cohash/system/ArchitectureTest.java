@@ -53,13 +53,13 @@ class ArchitectureTest {
   }
 
   @Test
-  void serversDoNotUseTheReferenceDatabase() {
+  void releaseUsesNoBenchmarkOrSimulation() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("dev.cohash.bench..", "dev.cohash.cli..")
+        .resideOutsideOfPackages("dev.cohash.bench..", "dev.cohash.simulation..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("org.duckdb..", "dev.cohash.bench..")
+        .resideInAnyPackage("org.duckdb..", "dev.cohash.bench..", "dev.cohash.simulation..")
         .check(CLASSES);
   }
 }

@@ -1,6 +1,8 @@
 package dev.cohash.bench.check;
 
 import com.google.common.primitives.Doubles;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;

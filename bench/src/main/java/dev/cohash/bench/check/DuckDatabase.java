@@ -1,8 +1,9 @@
 package dev.cohash.bench.check;
 
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailSpec.OrderRange;
-import dev.cohash.bench.retail.RetailTable;
+import dev.cohash.demo.client.ResultTable;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailSpec.OrderRange;
+import dev.cohash.demo.retail.RetailTable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

@@ -3,9 +3,9 @@ package dev.cohash.bench.check;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailSpec.OrderRange;
-import dev.cohash.bench.retail.RetailTable;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailSpec.OrderRange;
+import dev.cohash.demo.retail.RetailTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

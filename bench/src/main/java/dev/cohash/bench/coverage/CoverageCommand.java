@@ -2,11 +2,11 @@ package dev.cohash.bench.coverage;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.bench.TemporaryCluster;
-import dev.cohash.bench.check.ResultTable;
-import dev.cohash.bench.retail.PricingQuery;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.demo.TemporaryCluster;
+import dev.cohash.demo.client.ResultTable;
+import dev.cohash.demo.retail.PricingQuery;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailSpec;
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
 import java.io.IOException;

@@ -3,10 +3,10 @@ package dev.cohash.bench.coverage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Futures;
-import dev.cohash.bench.TemporaryCluster;
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.demo.TemporaryCluster;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.ProcessEntry;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.cohash.bench.coverage;
 
 import dev.cohash.bench.check.AnswerCheck;
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ResultTable;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.cohash.bench.coverage;
 
 import com.google.common.primitives.Doubles;
 import dev.cohash.bench.check.AnswerCheck;
-import dev.cohash.bench.check.ResultTable;
+import dev.cohash.demo.client.ResultTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

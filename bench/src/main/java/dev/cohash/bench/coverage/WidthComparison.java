@@ -1,7 +1,7 @@
 package dev.cohash.bench.coverage;
 
-import dev.cohash.bench.TextTable;
-import dev.cohash.bench.retail.PricingQuery;
+import dev.cohash.demo.client.TextTable;
+import dev.cohash.demo.retail.PricingQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.cohash.bench.depth;
 
-import dev.cohash.bench.retail.RetailOptions;
+import dev.cohash.demo.retail.RetailOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

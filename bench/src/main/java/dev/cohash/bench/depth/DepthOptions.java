@@ -1,7 +1,7 @@
 package dev.cohash.bench.depth;
 
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailOptions;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -2,7 +2,7 @@ package dev.cohash.bench.depth;
 
 import static java.util.Comparator.comparingDouble;
 
-import dev.cohash.bench.TextTable;
+import dev.cohash.demo.client.TextTable;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package dev.cohash.bench.depth;
 
 import dev.cohash.bench.check.DuckDatabase;
-import dev.cohash.bench.check.LabeledAnswer;
+import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.launcher.ProcessEntry;
 import java.io.IOException;
 import java.sql.SQLException;

@@ -1,10 +1,10 @@
 package dev.cohash.bench.depth;
 
-import dev.cohash.bench.TemporaryCluster;
 import dev.cohash.bench.check.AnswerCheck;
 import dev.cohash.bench.check.DuckDatabase;
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ResultTable;
+import dev.cohash.demo.TemporaryCluster;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.ProcessEntry;

@@ -1,7 +1,7 @@
 package dev.cohash.bench.depth;
 
-import dev.cohash.bench.SqlScripts;
 import dev.cohash.bench.check.DuckDatabase;
+import dev.cohash.demo.retail.SqlScripts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

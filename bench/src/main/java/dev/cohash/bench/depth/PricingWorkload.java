@@ -2,10 +2,10 @@ package dev.cohash.bench.depth;
 
 import com.google.common.collect.Maps;
 import dev.cohash.bench.check.DuckDatabase;
-import dev.cohash.bench.retail.PricingQuery;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailLoader;
-import dev.cohash.bench.retail.RetailTable;
+import dev.cohash.demo.retail.PricingQuery;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailLoader;
+import dev.cohash.demo.retail.RetailTable;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

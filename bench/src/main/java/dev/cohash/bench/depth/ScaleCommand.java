@@ -2,10 +2,10 @@ package dev.cohash.bench.depth;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.cohash.bench.TextTable;
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ResultTable;
-import dev.cohash.bench.retail.RetailOptions;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
+import dev.cohash.demo.client.TextTable;
+import dev.cohash.demo.retail.RetailOptions;
 import dev.cohash.launcher.ProcessEntry;
 import java.io.IOException;
 import java.sql.SQLException;

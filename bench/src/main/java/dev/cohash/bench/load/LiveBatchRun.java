@@ -1,13 +1,13 @@
 package dev.cohash.bench.load;
 
 import com.google.common.math.Quantiles;
-import dev.cohash.bench.TextTable;
 import dev.cohash.bench.peak.ClusterCounters;
 import dev.cohash.bench.peak.NodeOutages;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailLoader;
-import dev.cohash.bench.retail.RetailSpec;
-import dev.cohash.bench.retail.RetailSpec.OrderRange;
+import dev.cohash.demo.client.TextTable;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailLoader;
+import dev.cohash.demo.retail.RetailSpec;
+import dev.cohash.demo.retail.RetailSpec.OrderRange;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;

@@ -1,16 +1,16 @@
 package dev.cohash.bench.load;
 
 import com.google.common.io.MoreFiles;
-import dev.cohash.bench.TemporaryCluster;
-import dev.cohash.bench.TextTable;
 import dev.cohash.bench.check.ReferenceDatabase;
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.peak.ClusterCounters;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailLoader;
-import dev.cohash.bench.retail.RetailOptions;
-import dev.cohash.bench.retail.RetailSpec.OrderRange;
-import dev.cohash.bench.retail.RetailTable;
+import dev.cohash.demo.TemporaryCluster;
+import dev.cohash.demo.client.ResultTable;
+import dev.cohash.demo.client.TextTable;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailLoader;
+import dev.cohash.demo.retail.RetailOptions;
+import dev.cohash.demo.retail.RetailSpec.OrderRange;
+import dev.cohash.demo.retail.RetailTable;
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.ProcessEntry;

@@ -2,8 +2,8 @@ package dev.cohash.bench.overload;
 
 import dev.cohash.bench.peak.QueryDriver;
 import dev.cohash.bench.peak.QueryRecord;
-import dev.cohash.bench.retail.PricingQuery;
-import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.demo.retail.PricingQuery;
+import dev.cohash.demo.retail.RetailSpec;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;

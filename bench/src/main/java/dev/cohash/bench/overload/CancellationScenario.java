@@ -2,8 +2,8 @@ package dev.cohash.bench.overload;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
-import dev.cohash.bench.check.LabeledAnswer;
 import dev.cohash.bench.peak.ClusterCounters;
+import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;

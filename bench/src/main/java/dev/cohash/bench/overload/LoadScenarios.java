@@ -6,7 +6,7 @@ import dev.cohash.bench.peak.ClusterCounters;
 import dev.cohash.bench.peak.PeakOptions;
 import dev.cohash.bench.peak.QueryDriver;
 import dev.cohash.bench.peak.QueryRecord;
-import dev.cohash.bench.retail.PricingQuery;
+import dev.cohash.demo.retail.PricingQuery;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.ProcessEntry.Role;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.cohash.bench.overload;
 
-import dev.cohash.bench.TemporaryCluster;
 import dev.cohash.bench.check.ReferenceDatabase;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailOptions;
+import dev.cohash.demo.TemporaryCluster;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailOptions;
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
 import java.io.IOException;

@@ -2,14 +2,14 @@ package dev.cohash.bench.overload;
 
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
-import dev.cohash.bench.TextTable;
 import dev.cohash.bench.check.AnswerCheck;
-import dev.cohash.bench.check.LabeledAnswer;
 import dev.cohash.bench.check.ReferenceDatabase;
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.peak.PeakOptions;
 import dev.cohash.bench.peak.PeakReport;
 import dev.cohash.bench.peak.QueryRecord;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
+import dev.cohash.demo.client.TextTable;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

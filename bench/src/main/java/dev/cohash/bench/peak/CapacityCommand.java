@@ -1,8 +1,8 @@
 package dev.cohash.bench.peak;
 
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailLoader;
-import dev.cohash.bench.retail.RetailOptions;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailLoader;
+import dev.cohash.demo.retail.RetailOptions;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.cohash.bench.peak;
 
 import com.google.common.math.Quantiles;
-import dev.cohash.bench.TextTable;
 import dev.cohash.bench.peak.PeakReport.Outcome;
-import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.demo.client.TextTable;
+import dev.cohash.demo.retail.RetailSpec;
 import dev.cohash.launcher.LocalCluster;
 import java.io.IOException;
 import java.sql.SQLException;

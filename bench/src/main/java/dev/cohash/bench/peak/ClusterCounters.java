@@ -1,6 +1,6 @@
 package dev.cohash.bench.peak;
 
-import dev.cohash.bench.check.ResultTable;
+import dev.cohash.demo.client.ResultTable;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.ProcessEntry;
 import dev.cohash.launcher.SqlUrl;

@@ -1,7 +1,7 @@
 package dev.cohash.bench.peak;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.cohash.bench.check.ResultTable;
+import dev.cohash.demo.client.ResultTable;
 import dev.cohash.launcher.SqlUrl;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,9 +1,9 @@
 package dev.cohash.bench.peak;
 
 import dev.cohash.bench.check.ReferenceDatabase;
-import dev.cohash.bench.check.ResultTable;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.demo.client.ResultTable;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

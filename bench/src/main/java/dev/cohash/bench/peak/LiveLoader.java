@@ -1,7 +1,7 @@
 package dev.cohash.bench.peak;
 
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailLoader;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailLoader;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
 import java.sql.Connection;

@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.toList;
 
 import com.google.common.base.Joiner;
 import com.google.common.math.Quantiles;
-import dev.cohash.bench.TextTable;
 import dev.cohash.bench.check.AnswerCheck;
-import dev.cohash.bench.check.LabeledAnswer;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.TextTable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

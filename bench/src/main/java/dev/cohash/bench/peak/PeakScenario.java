@@ -2,8 +2,8 @@ package dev.cohash.bench.peak;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailSpec;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,9 +1,9 @@
 package dev.cohash.bench.peak;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.retail.PricingQuery;
-import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.retail.PricingQuery;
+import dev.cohash.demo.retail.RetailSpec;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

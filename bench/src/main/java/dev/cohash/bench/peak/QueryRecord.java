@@ -1,6 +1,6 @@
 package dev.cohash.bench.peak;
 
-import dev.cohash.bench.check.LabeledAnswer;
+import dev.cohash.demo.client.LabeledAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**

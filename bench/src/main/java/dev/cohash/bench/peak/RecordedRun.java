@@ -1,7 +1,7 @@
 package dev.cohash.bench.peak;
 
-import dev.cohash.bench.retail.RetailSpec;
 import dev.cohash.common.codec.Cbor;
+import dev.cohash.demo.retail.RetailSpec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

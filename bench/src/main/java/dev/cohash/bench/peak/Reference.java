@@ -1,6 +1,6 @@
 package dev.cohash.bench.peak;
 
-import dev.cohash.bench.check.ResultTable;
+import dev.cohash.demo.client.ResultTable;
 import java.io.IOException;
 import java.sql.SQLException;
 

@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.cohash.bench.check.AnswerCheck;
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.peak.PeakReport.Outcome;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.cohash.bench.verify;
 
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ResultTable;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;

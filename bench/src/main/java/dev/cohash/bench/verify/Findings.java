@@ -3,7 +3,7 @@ package dev.cohash.bench.verify;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.errorprone.annotations.FormatMethod;
-import dev.cohash.bench.TextTable;
+import dev.cohash.demo.client.TextTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package dev.cohash.bench.verify;
 
-import dev.cohash.bench.check.LabeledAnswer;
 import dev.cohash.bench.verify.Event.Failure;
 import dev.cohash.bench.verify.Event.Outcome;
+import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
 import java.io.StringReader;

@@ -1,6 +1,7 @@
 package dev.cohash.bench.verify;
 
-import dev.cohash.bench.TemporaryCluster;
+import dev.cohash.cli.Subcommand;
+import dev.cohash.demo.TemporaryCluster;
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.ProcessEntry;
@@ -11,7 +12,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     name = "verify",
     description =
         "Runs loads and queries while processes fail, and checks the history against every promise.")
-public final class VerifyCommand implements Callable<Integer> {
+public final class VerifyCommand implements Subcommand {
   /** Short, so that nodes are rebuilt within a run, and sometimes just as they return. */
   private static final int REPAIR_GRACE_SECONDS = 12;
 

@@ -2,6 +2,8 @@ package dev.cohash.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;

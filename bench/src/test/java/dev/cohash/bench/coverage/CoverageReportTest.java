@@ -2,8 +2,8 @@ package dev.cohash.bench.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ResultTable;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
-import dev.cohash.rpc.simulation.SimulatedTransport;
+import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

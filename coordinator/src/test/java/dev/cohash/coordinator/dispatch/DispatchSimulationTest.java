@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.query.MissingReason;
-import dev.cohash.rpc.simulation.NetworkFaults;
+import dev.cohash.simulation.NetworkFaults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

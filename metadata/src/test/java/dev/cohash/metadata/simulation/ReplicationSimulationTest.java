@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.rpc.Address;
-import dev.cohash.rpc.simulation.NetworkFaults;
-import dev.cohash.rpc.simulation.SimulatedTransport;
+import dev.cohash.simulation.NetworkFaults;
+import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -10,7 +10,7 @@ import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.MetadataStore;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Request;
-import dev.cohash.rpc.simulation.SimulatedTransport;
+import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

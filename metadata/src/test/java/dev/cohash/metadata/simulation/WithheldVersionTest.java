@@ -2,7 +2,7 @@ package dev.cohash.metadata.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.rpc.simulation.SimulatedTransport;
+import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;

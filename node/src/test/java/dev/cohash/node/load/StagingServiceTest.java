@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.StageDeltas;
-import dev.cohash.rpc.simulation.Simulation;
+import dev.cohash.simulation.Simulation;
 import dev.cohash.storage.ReplicaStore;
 import java.io.File;
 import java.nio.file.Path;

@@ -16,7 +16,7 @@ import dev.cohash.rpc.query.PartitionSet;
 import dev.cohash.rpc.query.SchedulingPolicy;
 import dev.cohash.rpc.query.SchedulingPolicy.Goal;
 import dev.cohash.rpc.query.Task;
-import dev.cohash.rpc.simulation.Simulation;
+import dev.cohash.simulation.Simulation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

@@ -10,7 +10,7 @@ import dev.cohash.common.query.RoundBudget;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.query.SchedulingPolicy;
 import dev.cohash.rpc.query.SchedulingPolicy.Goal;
-import dev.cohash.rpc.simulation.Simulation;
+import dev.cohash.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.cohash.system.coverage;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.coverage.CoverageReport;
+import dev.cohash.demo.client.ResultTable;
 import dev.cohash.system.estimation.InProcessWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;

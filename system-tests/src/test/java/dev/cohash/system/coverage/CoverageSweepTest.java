@@ -2,8 +2,8 @@ package dev.cohash.system.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.bench.retail.PricingQuery;
-import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.demo.retail.PricingQuery;
+import dev.cohash.demo.retail.RetailSpec;
 import dev.cohash.system.coverage.CoverageSweep.Result;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.type.DataType;
+import dev.cohash.demo.client.ResultTable;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
 import java.math.BigDecimal;

@@ -2,9 +2,9 @@ package dev.cohash.system.estimation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.coverage.CoverageTally;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.demo.client.ResultTable;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

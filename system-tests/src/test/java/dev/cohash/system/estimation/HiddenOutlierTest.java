@@ -2,8 +2,8 @@ package dev.cohash.system.estimation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.coverage.CoverageTally;
+import dev.cohash.demo.client.ResultTable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

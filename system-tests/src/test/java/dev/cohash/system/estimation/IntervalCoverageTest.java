@@ -3,14 +3,14 @@ package dev.cohash.system.estimation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.coverage.CoverageReport;
 import dev.cohash.bench.coverage.SkewedSales;
-import dev.cohash.bench.retail.PricingQuery;
-import dev.cohash.bench.retail.RetailSpec;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.type.DataType;
+import dev.cohash.demo.client.ResultTable;
+import dev.cohash.demo.retail.PricingQuery;
+import dev.cohash.demo.retail.RetailSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -3,10 +3,10 @@ package dev.cohash.system.estimation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.coverage.CoverageTally;
 import dev.cohash.bench.coverage.SkewedSales;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
 import dev.cohash.system.Sql;
 import dev.cohash.system.TestCluster;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package dev.cohash.system.estimation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.bench.check.LabeledAnswer;
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.bench.coverage.CoverageReport;
 import dev.cohash.bench.coverage.CoverageTally;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
 import java.nio.file.Path;

@@ -4,11 +4,11 @@ import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.bench.retail.ParallelRetailLoader;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailLoader;
-import dev.cohash.bench.retail.RetailSpec;
-import dev.cohash.bench.retail.RetailTable;
+import dev.cohash.demo.retail.ParallelRetailLoader;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailLoader;
+import dev.cohash.demo.retail.RetailSpec;
+import dev.cohash.demo.retail.RetailTable;
 import dev.cohash.system.TestCluster;
 import java.io.PrintWriter;
 import java.io.Writer;

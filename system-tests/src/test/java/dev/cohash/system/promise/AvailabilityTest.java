@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.cohash.bench.check.AnswerCheck;
-import dev.cohash.bench.check.LabeledAnswer;
 import dev.cohash.bench.check.ReferenceDatabase;
-import dev.cohash.bench.retail.PricingQuery;
-import dev.cohash.bench.retail.RetailGenerator;
-import dev.cohash.bench.retail.RetailLoader;
-import dev.cohash.bench.retail.RetailSpec;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.retail.PricingQuery;
+import dev.cohash.demo.retail.RetailGenerator;
+import dev.cohash.demo.retail.RetailLoader;
+import dev.cohash.demo.retail.RetailSpec;
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster.Signal;
 import dev.cohash.launcher.ProcessEntry.Role;

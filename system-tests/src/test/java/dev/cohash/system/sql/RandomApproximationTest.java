@@ -3,8 +3,8 @@ package dev.cohash.system.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Doubles;
-import dev.cohash.bench.check.LabeledAnswer;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.system.estimation.InProcessWarehouse;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,0 +1,65 @@
+package dev.cohash.demo.retail;
+
+import com.google.common.collect.Maps;
+import dev.cohash.demo.retail.RetailSpec.OrderRange;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.PGCopyOutputStream;
+
+/** Streams generated batches into Cohash through COPY. */
+public final class RetailLoader {
+  private RetailLoader() {}
+
+  /** Creates the schema and loads the history. */
+  public static void loadHistory(Connection connection, RetailGenerator generator, int batchCount)
+      throws SQLException, IOException {
+    createSchema(connection);
+    for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+      loadBatch(connection, generator, generator.getSpec().getHistoryBatch(batchIndex, batchCount));
+    }
+  }
+
+  /** Creates the tables that do not exist. */
+  public static void createSchema(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      for (String sql : RetailTable.getSchemaStatements()) {
+        statement.execute(sql.replaceFirst("CREATE TABLE", "CREATE TABLE IF NOT EXISTS"));
+      }
+    }
+  }
+
+  /** Loads one batch under an id, so that a call may be repeated after any failure. */
+  public static void loadBatch(Connection connection, RetailGenerator generator, OrderRange batch)
+      throws SQLException, IOException {
+    loadRows(
+        connection,
+        generator,
+        "orders-%d-%d".formatted(batch.start(), batch.end()),
+        Maps.toMap(generator.getTables(batch), table -> generator.getRowNumbers(table, batch)));
+  }
+
+  static void loadRows(
+      Connection connection,
+      RetailGenerator generator,
+      String batchId,
+      Map<RetailTable, OrderRange> rowNumbers)
+      throws SQLException, IOException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; SET LOCAL cohash.batch_id = '%s'".formatted(batchId));
+      for (Map.Entry<RetailTable, OrderRange> entry : rowNumbers.entrySet()) {
+        try (PGCopyOutputStream output =
+            new PGCopyOutputStream(
+                connection.unwrap(PGConnection.class),
+                "COPY %s FROM STDIN (FORMAT csv, HEADER true)"
+                    .formatted(entry.getKey().getTableName()))) {
+          generator.writeRows(entry.getKey(), entry.getValue(), output);
+        }
+      }
+      statement.execute("COMMIT");
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The synthetic retail data set and its pricing queries. */
+@NullMarked
+package dev.cohash.demo.retail;
+
+import org.jspecify.annotations.NullMarked;
