@@ -1,5 +1,6 @@
 package dev.cohash.engine;
 
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.ScalarFunction;
@@ -81,7 +82,7 @@ final class Pipelines {
 
   /**
    * Returns whether the right rows of {@code join} each derive from one row of a table that may
-   * have split keys. The children of such a key are in other buckets than their root row.
+   * have split keys, and the left input reads its descendants. The children of such a key are in other buckets than their root row.
    */
   boolean mayMatchRootCopies(PlanNode.Join join) {
     PlanNode node = join.right();
@@ -92,9 +93,11 @@ final class Pipelines {
       node = node.getInputs().getFirst();
     }
     return join.type() != JoinType.FULL
-        && shared.readsPartition(join.left())
-        && node instanceof PlanNode.Scan scan
-        && SplitKeys.supportsSplitting(shared.getTable(scan.tableId()));
+        && node instanceof PlanNode.Scan root
+        && SplitKeys.supportsSplitting(shared.getTable(root.tableId()))
+        && Plans.containsMatch(
+            join.left(),
+            input -> input instanceof PlanNode.Scan scan && shared.mayDescendFrom(scan.tableId(), root.tableId()));
   }
 
   /** Returns a pruner for the scan of the pipeline that ends in {@code node}. */

@@ -1,5 +1,6 @@
 package dev.cohash.engine;
 
+import dev.cohash.common.catalog.ForeignKey;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -77,6 +78,17 @@ final class SharedState {
 
   Table getTable(int tableId) {
     return requireNonNull(tablesById.get(tableId), "the fragment lacks a table");
+  }
+
+  /** Returns false if the fragment's tables prove that {@code rootId} is no ancestor of {@code tableId}. */
+  boolean mayDescendFrom(int tableId, int rootId) {
+    Table table = tablesById.get(tableId);
+    return table == null
+        || table
+            .findParentKey()
+            .map(ForeignKey::referencedTableId)
+            .filter(parentId -> parentId == rootId || mayDescendFrom(parentId, rootId))
+            .isPresent();
   }
 
   boolean readsPartition(PlanNode plan) {

@@ -232,19 +232,6 @@ final class PlannerTest {
   }
 
   @Test
-  void refusesJoinOffHierarchyKeys() {
-    assertThatExceptionOfType(SqlException.class)
-        .isThrownBy(
-            () ->
-                formatPlan(
-                    "SELECT 1 FROM orders o JOIN line_items l ON l.order_id = o.customer_id"))
-        .withMessageContainingAll("orders", "line_items", "order_id = customer_id")
-        .satisfies(
-            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED))
-        .satisfies(error -> assertThat(error.getHint()).contains("COLOCATE WITH"));
-  }
-
-  @Test
   void boundsPlansThatGrowExponentially() {
     StringBuilder sql = new StringBuilder("SELECT count(*) FROM line_items l");
     for (int index = 0; index < 25; index++) {

@@ -57,6 +57,16 @@ public final class PartitionHash {
     return computePartitions(Batch.fromRows(types, List.of(key)), partitionCount)[0];
   }
 
+  /** Returns one type for all column types whose equal values have equal hashes. */
+  public static DataType getHashType(DataType type) {
+    return switch (type.kind()) {
+      case SMALLINT, INTEGER -> DataType.BIGINT;
+      case VARCHAR -> DataType.TEXT;
+      case NUMERIC -> DataType.createNumeric(DataType.UNSPECIFIED, type.scale());
+      default -> type;
+    };
+  }
+
   /** Returns a 64-bit hash per row. Equal rows hash alike in any vector encoding. */
   public static long[] hashRows(Batch rows, long seed) {
     long[] hashes = new long[rows.rowCount()];

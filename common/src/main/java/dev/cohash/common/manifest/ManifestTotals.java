@@ -1,5 +1,8 @@
 package dev.cohash.common.manifest;
 
+import com.google.common.collect.Range;
+import java.util.DoubleSummaryStatistics;
+import java.util.Optional;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -18,6 +21,7 @@ public final class ManifestTotals {
 
   private final Map<Integer, Long> rowCounts = new HashMap<>();
   private final Map<Integer, BitSet> columnsWithoutNull = new HashMap<>();
+  private final Map<Integer, List<DoubleSummaryStatistics>> columnBounds = new HashMap<>();
 
   private ManifestTotals(Manifest manifest) {
     List<PartitionEntry> entries = new ArrayList<>(manifest.partitions());
@@ -42,14 +46,31 @@ public final class ManifestTotals {
         && (withoutNull == null || !withoutNull.get(columnIndex));
   }
 
+  /** Returns the range of a column, in the units of {@link ColumnStatistics}, if it is finite. */
+  public Optional<Range<Double>> findValueRange(int tableId, int columnIndex) {
+    List<DoubleSummaryStatistics> columns = columnBounds.getOrDefault(tableId, List.of());
+    return columns.stream().skip(columnIndex).findFirst()
+        .filter(bounds -> Double.isFinite(bounds.getMax() - bounds.getMin()))
+        .map(bounds -> Range.closed(bounds.getMin(), bounds.getMax()));
+  }
+
   private void addStatistics(int tableId, TableStatistics statistics) {
     if (statistics.rowCount() == 0) {
       return;
     }
     rowCounts.merge(tableId, statistics.rowCount(), Long::sum);
     BitSet withoutNull = new BitSet();
+ List<DoubleSummaryStatistics> bounds = columnBounds.computeIfAbsent(tableId, _ -> new ArrayList<>());
     for (int columnIndex = 0; columnIndex < statistics.columns().size(); columnIndex++) {
-      withoutNull.set(columnIndex, statistics.getColumn(columnIndex).nullCount() == 0);
+      ColumnStatistics column = statistics.getColumn(columnIndex);
+      withoutNull.set(columnIndex, column.nullCount() == 0);
+      if (columnIndex == bounds.size()) {
+        bounds.add(new DoubleSummaryStatistics());
+      }
+      if (column.min() <= column.max()) {
+        bounds.get(columnIndex).accept(column.min());
+        bounds.get(columnIndex).accept(column.max());
+      }
     }
     columnsWithoutNull.computeIfAbsent(tableId, _ -> withoutNull).and(withoutNull);
   }

@@ -160,9 +160,7 @@ public final class PlanProperties {
   void addPartitionKeyAlias(Variable variable, Variable alias) {
     partitionKeys.replaceAll(
         key ->
-            new PartitionKey(
-                key.tableId(),
-                key.kind(),
+            key.replaceColumns(
                 key.columns().stream()
                     .map(column -> column.contains(variable) ? addMember(column, alias) : column)
                     .toList()));

@@ -1,5 +1,7 @@
 package dev.cohash.common.plan;
 
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.type.DataType;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Derives {@link PlanProperties} bottom-up and caches them by node. Not thread-safe. */
 public final class PropertyDeriver {
   /** A {@link PartitionKey} in terms of the column indexes of one table. */
-  private record TableKey(int tableId, PartitionKey.Kind kind, List<Integer> columnIndexes) {}
+  private record TableKey(int tableId, PartitionKey.Kind kind, List<DataType> hashTypes, List<Integer> columnIndexes) {}
 
   /** Constant rows are searched for a key up to this count, which the split keys do not exceed. */
   private static final int MAX_INSPECTED_ROW_COUNT = 256;
@@ -142,7 +144,7 @@ public final class PropertyDeriver {
               variables ->
                   properties.partitionKeys.add(
                       new PartitionKey(
-                          key.tableId(), key.kind(), variables.stream().map(Set::of).toList())));
+                          key.tableId(), key.kind(), key.hashTypes(), variables.stream().map(Set::of).toList())));
     }
     return properties;
   }
@@ -170,7 +172,7 @@ public final class PropertyDeriver {
       }
       case Distribution.Hashed(List<Integer> columnIndexes) -> {
         if (!columnIndexes.equals(table.primaryKey())) {
-          keys.add(new TableKey(table.id(), PartitionKey.Kind.HASH_KEY, columnIndexes));
+          keys.add(new TableKey(table.id(), PartitionKey.Kind.HASH_KEY, listHashTypes(table, columnIndexes), columnIndexes));
         }
       }
       case Distribution.Colocated(ForeignKey parentKey) -> {
@@ -185,9 +187,18 @@ public final class PropertyDeriver {
           splitKeysByTable.containsKey(table.id())
               ? PartitionKey.Kind.SPLIT_KEY
               : PartitionKey.Kind.PRIMARY_KEY;
-      keys.add(new TableKey(table.id(), kind, table.primaryKey()));
+      keys.add(new TableKey(table.id(), kind, listHashTypes(table, table.primaryKey()), table.primaryKey()));
     }
     return keys;
+  }
+
+  /** Returns an empty list unless {@code table} is hashed on exactly {@code columnIndexes}. */
+  private static List<DataType> listHashTypes(Table table, List<Integer> columnIndexes) {
+    return table.distribution().equals(new Distribution.Hashed(columnIndexes))
+        ? columnIndexes.stream()
+            .map(index -> PartitionHash.getHashType(table.columns().get(index).type()))
+            .toList()
+        : List.of();
   }
 
   /**
@@ -207,7 +218,7 @@ public final class PropertyDeriver {
     return parentKey.columnIndexes().stream()
             .allMatch(
                 index -> columnIndexes.contains(index) || !totals.mayContainNull(child, index))
-        ? Optional.of(new TableKey(key.tableId(), key.kind(), columnIndexes))
+        ? Optional.of(new TableKey(key.tableId(), key.kind(), key.hashTypes(), columnIndexes))
         : Optional.empty();
   }
 
@@ -244,7 +255,7 @@ public final class PropertyDeriver {
         if (key.columns().getFirst().stream()
             .anyMatch(variable -> splitKeys.impliesRegular(predicate, variable))) {
           properties.partitionKeys.add(
-              new PartitionKey(key.tableId(), PartitionKey.Kind.PRIMARY_KEY, key.columns()));
+              key.replaceKind(PartitionKey.Kind.PRIMARY_KEY));
         }
       }
     }
@@ -298,12 +309,15 @@ public final class PropertyDeriver {
       PlanProperties properties, List<Expression> arguments, Variable output) {
     for (PartitionKey key : List.copyOf(properties.partitionKeys)) {
       Set<Expression> members = new HashSet<>();
-      properties.partitionKeys.stream()
-          .filter(other -> other.tableId() == key.tableId() && other.kind() == key.kind())
-          .forEach(other -> members.addAll(other.columns().getFirst()));
+      PartitionKey combined = key;
+      for (PartitionKey other : properties.partitionKeys) {
+        if (key.canCombineWith(other)) {
+          members.addAll(other.columns().getFirst());
+          combined = combined.combineWith(other);
+        }
+      }
       if (key.columns().size() == 1 && members.containsAll(arguments)) {
-        properties.partitionKeys.add(
-            new PartitionKey(key.tableId(), key.kind(), List.of(Set.of(output))));
+        properties.partitionKeys.add(combined.replaceColumns(List.of(Set.of(output))));
         return;
       }
     }
@@ -500,7 +514,7 @@ public final class PropertyDeriver {
         columns.add(renamed);
       }
       if (columns.stream().noneMatch(Set::isEmpty)) {
-        properties.partitionKeys.add(new PartitionKey(key.tableId(), key.kind(), columns));
+        properties.partitionKeys.add(key.replaceColumns(columns));
       }
     }
     return properties;

@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.graph.Traverser;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Variable;
@@ -68,9 +70,14 @@ public record QueryScope(
     return maxCount;
   }
 
-  /** Returns a fragment with the definitions of the tables that {@code plan} scans. */
   Fragment createFragment(PlanNode plan, @Nullable PlanNode mergePlan, List<Batch> inputs) {
-    List<Table> tables =
+    return new Fragment(
+        BucketLoops.insertLoops(plan, createPropertyDeriver()), mergePlan, listTables(plan), inputs);
+  }
+
+  /** See {@link Fragment#tables}. */
+  private List<Table> listTables(PlanNode plan) {
+    List<Table> scanned =
         catalog.tables().stream()
             .filter(
                 table ->
@@ -78,7 +85,16 @@ public record QueryScope(
                         plan,
                         node -> node instanceof PlanNode.Scan scan && scan.tableId() == table.id()))
             .toList();
-    return new Fragment(
-        BucketLoops.insertLoops(plan, createPropertyDeriver()), mergePlan, tables, inputs);
+    long hierarchyCount =
+        scanned.stream().filter(table -> !table.isReplicated()).map(table -> catalog.getRootTable(table).id()).distinct().count();
+    return hierarchyCount <= 1
+        ? scanned
+        : ImmutableList.copyOf(
+            Traverser.<Table>forGraph(
+                    table ->
+                        table.findParentKey().stream()
+                            .map(key -> catalog.getTable(key.referencedTableId()))
+                            .toList())
+                .breadthFirst(scanned));
   }
 }

@@ -124,8 +124,7 @@ record DistinctKeyCounts(SplitKeyDistributor distributor, PlannerContext context
     PlanNode branches =
         distributor
             .distributeBranches(
-                partials,
-                getSplitKeys(aggregate, key),
+                partials, List.of(getSplitKeys(aggregate, key)),
                 restriction -> restriction.restrictInput(partials, key))
             .mergeParts(context);
     PlanNode merged =
@@ -139,7 +138,7 @@ record DistinctKeyCounts(SplitKeyDistributor distributor, PlannerContext context
     PlanProperties input = context.getProperties(aggregate.input());
     // Variables that each confine a row to one partition belong to the same root key.
     Optional<PlanProperties> regular =
-        new KeyRestriction(getSplitKeys(aggregate, key), true)
+        new KeyRestriction(List.of(getSplitKeys(aggregate, key)), true)
             .restrictPlan(aggregate.input(), key)
             .map(distributor.distributeNode())
             .filter(rows -> rows.global() == null)

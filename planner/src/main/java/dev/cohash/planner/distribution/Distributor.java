@@ -33,13 +33,8 @@ public final class Distributor {
   }
 
   public static PlanNode distributePlan(PlanNode plan, PlannerContext context) {
-    boolean readsSplitKeys = context.readsSplitKeys(plan);
-    if (readsSplitKeys) {
-      // Whether a query is refused as not co-located must not depend on the data.
-      var _ = distributePlan(plan, context.ignoreSplitKeys());
-    }
-    return Sites.moveToCoordinator(
-        new Distributor(context, readsSplitKeys).distributeNode(plan).mergeParts(context));
+    Distributor distributor = new Distributor(context, context.readsSplitKeys(plan));
+    return Sites.moveToCoordinator(distributor.distributeNode(plan).mergeParts(context));
   }
 
   private SplitPlan distributeNode(PlanNode node) {

@@ -1,5 +1,6 @@
 package dev.cohash.planner.distribution;
 
+import dev.cohash.planner.support.BroadcastChooser;
 import static java.util.stream.Collectors.joining;
 
 import dev.cohash.common.error.SqlException;
@@ -23,9 +24,7 @@ import java.util.TreeSet;
 /**
  * Distributes a join. A partition can decide that one of its own rows has no match, but never that
  * a global row has none: that is decided on the coordinator, from the matches of all partitions.
- *
- * @param readsSplitKeys whether the query reads split keys; it is then known to be co-located but
- *     for them, so the right input of a join that is not co-located is gathered
+ * Of two inputs that are not co-located, one is gathered and broadcast.
  */
 record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean readsSplitKeys) {
   /** Returns {@code join} over the given inputs; its own inputs only describe their columns. */
@@ -111,22 +110,16 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean 
     if (isColocated(join, left, right)) {
       return SplitPlan.createLocal(join.replaceInputs(List.of(leftPlan, rightPlan)));
     }
-    if (isExistenceTest(join) || isReduced(rightPlan)) {
-      return joinParts(join, left, gatherRightInput(join, right));
-    }
-    if (isReduced(leftPlan)) {
-      return joinParts(join, SplitPlan.createGlobal(left.mergeParts(context)), right);
-    }
-    if (readsSplitKeys) {
-      return joinParts(join, left, gatherRightInput(join, right));
-    }
-    throw createNotColocatedError(join, leftPlan, rightPlan);
+    return new BroadcastChooser(context).broadcastsLeft(join)
+        ? joinParts(join, SplitPlan.createGlobal(left.mergeParts(context)), right)
+        : joinParts(join, left, gatherRightInput(join, right));
   }
 
   private SplitPlan joinGlobalWithLocal(PlanNode.Join join, SplitPlan left, SplitPlan right) {
     if (isExistenceTest(join)
         && join.condition().equals(Literal.TRUE)
-        && Sites.containsGather(left.getOnlyPart())) {
+        && Sites.containsGather(left.getOnlyPart())
+        && !new BroadcastChooser(context).broadcastsLeft(join)) {
       // Gathering the distinct keys runs in parallel with the left input, and not after it.
       return joinParts(join, left, gatherRightInput(join, right));
     }
@@ -189,20 +182,6 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean 
                 join.keys()));
   }
 
-  /**
-   * Returns whether {@code local} is derived from aggregated or ranked rows, or is a lookup of one
-   * row.
-   */
-  private boolean isReduced(PlanNode local) {
-    return context.getProperties(local).isUnique(List.of())
-        || Plans.containsMatch(
-            local,
-            node ->
-                node instanceof PlanNode.Aggregate
-                    || node instanceof PlanNode.Window
-                    || node instanceof PlanNode.Limit);
-  }
-
   /** Returns whether no row of the global part of {@code left} can match, for its NULL key. */
   private static boolean hasNullKey(PlanNode.Join join, SplitPlan left) {
     return left.global() != null
@@ -240,30 +219,5 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean 
             .map(key -> new JoinKey(key.right(), key.left(), key.nullsEqual()))
             .toList();
     return new PlanNode.Join(type, join.right(), join.left(), keys, join.condition());
-  }
-
-  private SqlException createNotColocatedError(PlanNode.Join join, PlanNode left, PlanNode right) {
-    String keys =
-        join.keys().stream()
-            .map(key -> key.left().name() + " = " + key.right().name())
-            .collect(joining(" AND ", "on ", ""));
-    return new SqlException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "the join of partitioned tables %s with %s %s is not co-located"
-            .formatted(
-                getPartitionedTableNames(left),
-                getPartitionedTableNames(right),
-                join.keys().isEmpty() ? "without an equality" : keys),
-        "Join on every column of a key that both sides share in their COLOCATE WITH hierarchy,"
-            + " aggregate one side in a subquery first, or make one table DISTRIBUTED REPLICATED.");
-  }
-
-  private Set<String> getPartitionedTableNames(PlanNode plan) {
-    Set<String> names = new TreeSet<>();
-    if (plan instanceof PlanNode.Scan scan && context.getProperties(scan).isPartitioned()) {
-      names.add(context.getCatalog().getTable(scan.tableId()).name());
-    }
-    plan.getInputs().forEach(input -> names.addAll(getPartitionedTableNames(input)));
-    return names;
   }
 }

@@ -17,10 +17,12 @@ import java.util.Optional;
 /**
  * Selects the rows of a logical plan in which a root key is regular, or all other rows: those in
  * which it is split or NULL. The filter moves down to every scan that it applies to.
+ *
+ * @param splitKeys of each root table that is hashed on the key; a regular key is split in none
  */
-record KeyRestriction(SplitKeys splitKeys, boolean selectsRegular) {
+record KeyRestriction(List<SplitKeys> splitKeys, boolean selectsRegular) {
   /** Returns the two restrictions, which select disjoint sets of rows and together all rows. */
-  static List<KeyRestriction> createBoth(SplitKeys splitKeys) {
+  static List<KeyRestriction> createBoth(List<SplitKeys> splitKeys) {
     return List.of(new KeyRestriction(splitKeys, true), new KeyRestriction(splitKeys, false));
   }
 
@@ -77,7 +79,7 @@ record KeyRestriction(SplitKeys splitKeys, boolean selectsRegular) {
   private Optional<PlanNode> restrictProject(PlanNode.Project project, Variable key) {
     Assignment definition = project.assignments().get(project.getOutputs().indexOf(key));
     return Expressions.stripLosslessCasts(definition.expression()) instanceof Variable source
-            && splitKeys.isComparable(source.type())
+            && isComparable(source)
         ? restrictInput(project, source)
         : addFilter(project, key);
   }
@@ -111,18 +113,24 @@ record KeyRestriction(SplitKeys splitKeys, boolean selectsRegular) {
             });
   }
 
-  boolean isComparable(JoinKey key) {
-    return splitKeys.isComparable(key.left().type()) && splitKeys.isComparable(key.right().type());
+  private boolean isComparable(JoinKey key) {
+    return isComparable(key.left()) && isComparable(key.right());
+  }
+
+  private boolean isComparable(Variable key) {
+    return splitKeys.stream().allMatch(keys -> keys.isComparable(key.type()));
   }
 
   private boolean impliesSelection(PlanNode.Filter filter, Variable key, boolean regular) {
     return regular
-        ? splitKeys.impliesRegular(filter.predicate(), key)
-        : splitKeys.impliesSplitOrNull(filter.predicate(), key);
+        ? splitKeys.stream().allMatch(keys -> keys.impliesRegular(filter.predicate(), key))
+        : Expressions.splitDisjuncts(filter.predicate()).stream()
+            .allMatch(item -> splitKeys.stream().anyMatch(keys -> keys.impliesSplitOrNull(item, key)));
   }
 
   private Optional<PlanNode> addFilter(PlanNode plan, Variable key) {
-    Expression isSplit = splitKeys.createIsSplit(key);
+    Expression isSplit =
+        Expressions.createOr(splitKeys.stream().map(keys -> keys.createIsSplit(key)).toList());
     return Optional.of(
         new PlanNode.Filter(
             plan,

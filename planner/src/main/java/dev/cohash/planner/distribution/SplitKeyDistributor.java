@@ -1,5 +1,7 @@
 package dev.cohash.planner.distribution;
 
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.SplitKeys;
@@ -67,12 +69,12 @@ record SplitKeyDistributor(
     Variable key = scan.outputs().get(scan.columnIndexes().indexOf(splitKeys.getColumnIndex()));
     PlanNode rows = replaceScan(node, scan);
     List<SplitPlan> parts = new ArrayList<>();
-    new KeyRestriction(splitKeys, true)
+    new KeyRestriction(List.of(splitKeys), true)
         .restrictPlan(rows, key)
         .ifPresent(
             regular ->
                 parts.add(SplitPlan.createLocal(Plans.selectOutputs(regular, node.getOutputs()))));
-    if (new KeyRestriction(splitKeys, false).restrictPlan(rows, key).isPresent()) {
+    if (new KeyRestriction(List.of(splitKeys), false).restrictPlan(rows, key).isPresent()) {
       PlanNode values =
           Plans.createValues(
               scan.outputs(),
@@ -105,17 +107,21 @@ record SplitKeyDistributor(
   private Optional<SplitPlan> distributeGroups(
       PlanNode operator, PlanNode input, List<Variable> keys) {
     PlanProperties properties = context.getProperties(input);
-    if (!(properties.getLocality(keys) instanceof Locality.Spanning)) {
+    boolean staysLocal =
+        switch (properties.getLocality(keys)) {
+          case Locality.Confined(int tableId) -> keepsPlacement(properties, tableId);
+          case Locality.ConfinedUnlessNull(int tableId, _) -> keepsPlacement(properties, tableId);
+          case Locality.Spanning _ -> false;
+        };
+    if (staysLocal) {
       return Optional.empty();
     }
     for (Variable key : keys) {
-      Optional<SplitKeys> splitKeys = findSplitKeys(properties, key);
-      if (splitKeys.isPresent()) {
+      List<SplitKeys> splitKeys = listSplitKeys(properties, key);
+      if (!splitKeys.isEmpty()) {
         return Optional.of(
             distributeBranches(
-                operator,
-                splitKeys.get(),
-                restriction -> restriction.restrictInput(operator, key)));
+                operator, splitKeys, restriction -> restriction.restrictInput(operator, key)));
       }
     }
     return Optional.empty();
@@ -125,26 +131,54 @@ record SplitKeyDistributor(
     PlanProperties left = context.getProperties(join.left());
     PlanProperties right = context.getProperties(join.right());
     if (Joins.isColocated(
-        left, right, join.keys(), key -> context.findSplitKeys(key.tableId()).isEmpty())) {
+        left,
+        right,
+        join.keys(),
+        key ->
+            context.findSplitKeys(key.tableId()).isEmpty()
+                && keepsPlacement(left, key.tableId())
+                && keepsPlacement(right, key.tableId()))) {
       return Optional.empty();
     }
     for (JoinKey key : join.keys()) {
-      Optional<SplitKeys> splitKeys = findSplitKeys(right, key.right());
-      if (splitKeys.isPresent()
-          && splitKeys.get().isComparable(key.left().type())
-          && findRootTable(left, key.left()).equals(findRootTable(right, key.right()))) {
-        return joinRootCopies(join, key)
-            .or(
-                () ->
-                    Optional.of(
-                        distributeBranches(
-                            join,
-                            splitKeys.get(),
-                            restriction ->
-                                restriction.restrictInputs(removeNullKeys(join, key), key))));
+      List<SplitKeys> leftKeys = listSplitKeys(left, key.left());
+      List<SplitKeys> rightKeys = listSplitKeys(right, key.right());
+      List<SplitKeys> splitKeys =
+          Stream.concat(leftKeys.stream(), rightKeys.stream()).distinct().toList();
+      if (!splitKeys.isEmpty()
+          && isHashedLike(left, key.left(), splitKeys.getFirst())
+          && isHashedLike(right, key.right(), splitKeys.getFirst())) {
+        Optional<SplitPlan> lookup =
+            splitKeys.size() == 1 && leftKeys.equals(rightKeys)
+                ? joinRootCopies(join, key)
+                : Optional.empty();
+        return lookup.or(
+            () ->
+                Optional.of(
+                    distributeBranches(
+                        join,
+                        splitKeys,
+                        restriction -> restriction.restrictInputs(removeNullKeys(join, key), key))));
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns false if a join may have moved rows of {@code tableId} to another root's split keys. */
+  private boolean keepsPlacement(PlanProperties properties, int tableId) {
+    int rootId = context.getCatalog().getRootTable(context.getCatalog().getTable(tableId)).id();
+    return properties.getPartitionKeys().stream()
+        .allMatch(key -> key.kind() != PartitionKey.Kind.SPLIT_KEY || key.tableId() == rootId);
+  }
+
+  /** Returns whether a regular value of {@code variable} is stored where such a root key is. */
+  private static boolean isHashedLike(
+      PlanProperties properties, Variable variable, SplitKeys splitKeys) {
+    List<DataType> hashTypes = List.of(PartitionHash.getHashType(splitKeys.getKeyType()));
+    return splitKeys.isComparable(variable.type())
+        && properties.getPartitionKeys().stream()
+            .anyMatch(
+                key -> key.hashTypes().equals(hashTypes) && key.columns().getFirst().contains(variable));
   }
 
   /** Right rows with a NULL key match nothing, so they need not be gathered with the split keys. */
@@ -200,8 +234,7 @@ record SplitKeyDistributor(
   }
 
   SplitPlan distributeBranches(
-      PlanNode operator,
-      SplitKeys splitKeys,
+      PlanNode operator, List<SplitKeys> splitKeys,
       Function<KeyRestriction, Optional<PlanNode>> restrictOperator) {
     List<SplitPlan> branches =
         KeyRestriction.createBoth(splitKeys).stream()
@@ -213,17 +246,26 @@ record SplitKeyDistributor(
 
   /** Returns the split keys that {@code key} may hold. */
   Optional<SplitKeys> findSplitKeys(PlanProperties properties, Variable key) {
-    return findRootTable(properties, key)
-        .flatMap(context::findSplitKeys)
-        .filter(splitKeys -> splitKeys.isComparable(key.type()));
+    return listSplitKeys(properties, key).stream().findFirst();
+  }
+
+  /** Returns the split keys of each root table whose primary key {@code key} holds. */
+  private List<SplitKeys> listSplitKeys(PlanProperties properties, Variable key) {
+    return streamRootTables(properties, key)
+        .flatMap(tableId -> context.findSplitKeys(tableId).stream())
+        .filter(splitKeys -> splitKeys.isComparable(key.type()))
+        .toList();
   }
 
   /** Returns the id of the table with split keys whose primary key {@code variable} holds. */
   private static Optional<Integer> findRootTable(PlanProperties properties, Variable variable) {
+    return streamRootTables(properties, variable).findFirst();
+  }
+
+  private static Stream<Integer> streamRootTables(PlanProperties properties, Variable variable) {
     return properties.getPartitionKeys().stream()
         .filter(key -> key.kind() == PartitionKey.Kind.SPLIT_KEY)
         .filter(key -> key.columns().getFirst().contains(variable))
-        .map(PartitionKey::tableId)
-        .findFirst();
+        .map(PartitionKey::tableId).distinct();
   }
 }

@@ -18,7 +18,8 @@ import java.util.Optional;
 /**
  * Restricts an aggregate or window below a join to the keys that the join can use. If a query reads
  * the products of one brand, it needs the average prices of only those products; if it reads the
- * orders of one week, it needs the totals of only their lines.
+ * orders of one week, it needs the totals of only their lines. The inputs of a join that is not
+ * co-located are restricted likewise, since one of them will be broadcast.
  */
 public final class SemiJoinReducer {
   /** Keeping a larger share of the rows is not worth a further join. */
@@ -62,7 +63,33 @@ public final class SemiJoinReducer {
         return join.replaceInputs(List.of(reducedLeft.get(), right));
       }
     }
-    return join;
+    return reducer.reduceBroadcast(join);
+  }
+
+  /** Applies each filtered replicated table that one input joins on a key to the other input too. */
+  private PlanNode reduceBroadcast(PlanNode.Join join) {
+    if (!estimator.needsBroadcast(join)) {
+      return join;
+    }
+    PlanNode left = join.left();
+    PlanNode right = join.right();
+    for (JoinKey key : join.keys()) {
+      if (!key.nullsEqual()) {
+        right = joinReplicatedSource(right, key.right(), join.left(), key.left());
+        if (join.type() == JoinType.INNER || join.type() == JoinType.SEMI) {
+          left = joinReplicatedSource(left, key.left(), join.right(), key.right());
+        }
+      }
+    }
+    return join.replaceInputs(List.of(left, right));
+  }
+
+  private PlanNode joinReplicatedSource(
+      PlanNode input, Variable key, PlanNode other, Variable otherKey) {
+    return findSource(other, otherKey)
+        .filter(source -> !context.getProperties(source.plan()).isPartitioned())
+        .map(source -> joinCopy(JoinType.SEMI, input, key, source))
+        .orElse(input);
   }
 
   private Optional<PlanNode> reduceInput(
@@ -152,15 +179,18 @@ public final class SemiJoinReducer {
     if (!pays) {
       return Optional.empty();
     }
-    PlanCopy copy = new PlanCopy(source.plan(), context);
-    PlanNode joined =
-        new PlanNode.Join(
-            isParent ? JoinType.INNER : JoinType.SEMI,
-            input,
-            copy.getPlan(),
-            List.of(new JoinKey(key, copy.getVariable(source.key()), false)),
-            Literal.TRUE);
+    PlanNode joined = joinCopy(isParent ? JoinType.INNER : JoinType.SEMI, input, key, source);
     return Optional.of(
         Plans.selectOutputs(JoinOrderer.orderJoins(joined, context), input.getOutputs()));
+  }
+
+  private PlanNode joinCopy(JoinType type, PlanNode input, Variable key, KeySource source) {
+    PlanCopy copy = new PlanCopy(source.plan(), context);
+    return new PlanNode.Join(
+        type,
+        input,
+        copy.getPlan(),
+        List.of(new JoinKey(key, copy.getVariable(source.key()), false)),
+        Literal.TRUE);
   }
 }

@@ -161,13 +161,7 @@ public final class Joins {
   }
 
   private static boolean coversWholeKey(PartitionKey left, PartitionKey right, List<JoinKey> keys) {
-    // A split key on one side matches only regular values if the other side has no others.
-    boolean isLeftSplit = left.kind() == PartitionKey.Kind.SPLIT_KEY;
-    boolean isRightSplit = right.kind() == PartitionKey.Kind.SPLIT_KEY;
-    return left.tableId() == right.tableId()
-        && ((isLeftSplit || isRightSplit)
-            ? isLeftSplit != isRightSplit
-            : left.kind() == right.kind())
+    return left.isColocatedWith(right)
         && IntStream.range(0, left.columns().size())
             .allMatch(
                 index ->

@@ -1,5 +1,7 @@
 package dev.cohash.planner.support;
 
+import com.google.common.collect.Range;
+import dev.cohash.common.plan.ColumnReference;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -72,6 +74,10 @@ public final class PlannerContext {
             node instanceof PlanNode.Scan scan
                 && findSplitKeys(catalog.getRootTable(catalog.getTable(scan.tableId())).id())
                     .isPresent());
+  }
+
+  public Optional<Range<Double>> findValueRange(ColumnReference column) {
+    return totals.findValueRange(column.tableId(), column.columnIndex());
   }
 
   public long getRowCount(int tableId) {

@@ -1,5 +1,7 @@
 package dev.cohash.planner.support;
 
+import java.util.Collection;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.expression.Call;
@@ -11,11 +13,9 @@ import java.util.List;
 
 /**
  * Coarse estimates about a logical plan, for ordering joins. Keys decide the shape of a join tree;
- * these estimates only choose among the orders that the keys leave open.
+ * these estimates only choose among the orders that the keys leave open, and the input to broadcast.
  */
 public record RelationEstimator(PlannerContext context) {
-  private static final double EQUALITY_SELECTIVITY = 0.05;
-  private static final double DEFAULT_SELECTIVITY = 1.0 / 3;
   private static final double GROUPS_PER_ROW = 0.1;
 
   /** Returns whether distribution will leave the rows of {@code node} in their partitions. */
@@ -27,6 +27,14 @@ public record RelationEstimator(PlannerContext context) {
       case PlanNode.Limit limit -> Barriers.isBarrier(limit) && isLocal(limit.input());
       default -> node.getInputs().stream().anyMatch(this::isLocal);
     };
+  }
+
+  /** Returns whether both inputs of {@code join} are in the partitions, but not in the same ones. */
+  public boolean needsBroadcast(PlanNode.Join join) {
+    return isLocal(join.left())
+        && isLocal(join.right())
+        && !Joins.isColocated(
+            context.getProperties(join.left()), context.getProperties(join.right()), join.keys());
   }
 
   /** Returns 1 for the rows of a root table, one more for each level below, and otherwise 0. */
@@ -47,41 +55,42 @@ public record RelationEstimator(PlannerContext context) {
       case PlanNode.Scan scan -> context.getRowCount(scan.tableId());
       case PlanNode.Values values -> values.rows().rowCount();
       case PlanNode.Aggregate aggregate ->
-          aggregate.keys().isEmpty() ? 1 : GROUPS_PER_ROW * estimateRowCount(aggregate.input());
+          estimateGroupCount(aggregate.input(), aggregate.keys());
       case PlanNode.Limit limit when limit.count() != null -> limit.count().doubleValue();
-      default -> node.getInputs().stream().mapToDouble(this::estimateUnfilteredRowCount).sum();
+      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Join _ ->
+          node.getInputs().stream().mapToDouble(this::estimateUnfilteredRowCount).sum();
+      default -> node.getInputs().stream().mapToDouble(this::estimateRowCount).sum();
     };
+  }
+
+  /** Returns the number of distinct values of {@code keys} in the rows of {@code node}. */
+  public double estimateGroupCount(PlanNode node, Collection<Variable> keys) {
+    if (keys.isEmpty()) {
+      return 1;
+    }
+    double rowCount = estimateRowCount(node);
+    if (context.getProperties(node).isUnique(keys)) {
+      return rowCount;
+    }
+    ValueEstimator values = new ValueEstimator(context.getProperties(node), context);
+    double combinationCount = 1;
+    for (Variable key : keys) {
+      combinationCount *= values.estimateDistinctCount(key);
+    }
+    return Double.isFinite(combinationCount)
+        ? Math.min(rowCount, combinationCount)
+        : GROUPS_PER_ROW * rowCount;
   }
 
   /** Returns the fraction of rows that pass the filters of {@code node}. */
   public double estimateSelectivity(PlanNode node) {
     return switch (node) {
       case PlanNode.Filter filter ->
-          estimateSelectivity(filter.input()) * estimateSelectivity(filter.predicate());
+          estimateSelectivity(filter.input()) * new ValueEstimator(context.getProperties(filter.input()), context).estimateSelectivity(filter.predicate());
       case PlanNode.Project project -> estimateSelectivity(project.input());
-      case PlanNode.Join join ->
-          estimateSelectivity(join.left()) * estimateSelectivity(join.right());
+      case PlanNode.Join join when join.type() == JoinType.LEFT || join.type() == JoinType.ANTI -> estimateSelectivity(join.left());
+ case PlanNode.Join join -> estimateSelectivity(join.left()) * estimateSelectivity(join.right());
       default -> 1;
-    };
-  }
-
-  private static double estimateSelectivity(Expression predicate) {
-    if (!(predicate instanceof Call call)) {
-      return DEFAULT_SELECTIVITY;
-    }
-    List<Expression> arguments = call.arguments();
-    return switch (call.function()) {
-      case AND ->
-          arguments.stream()
-              .mapToDouble(RelationEstimator::estimateSelectivity)
-              .reduce(1, (first, second) -> first * second);
-      case OR ->
-          Math.min(1, arguments.stream().mapToDouble(RelationEstimator::estimateSelectivity).sum());
-      case NOT -> 1 - estimateSelectivity(arguments.getFirst());
-      case EQUAL, IS_NULL, LIKE, ILIKE -> EQUALITY_SELECTIVITY;
-      case NOT_EQUAL -> 1 - EQUALITY_SELECTIVITY;
-      case IN -> Math.min(1, EQUALITY_SELECTIVITY * (arguments.size() - 1));
-      default -> DEFAULT_SELECTIVITY;
     };
   }
 

@@ -170,6 +170,58 @@ record SyntheticSchema(String name, List<SyntheticTable> tables, int batchCount)
         "sparse", List.of(models, recalls, devices, readings, alarms, repairs), 1);
   }
 
+  /** Three hierarchies that are hashed on a product, by keys of three widths, and one that is not. */
+  static SyntheticSchema createMultipleRootSchema(long seed) {
+    Random random = new Random(seed);
+    SyntheticTable sellers =
+        new SyntheticTable("sellers", 6, random)
+            .addKey("seller_id", "integer")
+            .addChoice("country", "text", 10, "DE", "FR", "US");
+    SyntheticTable products =
+        new SyntheticTable("products", 30, random)
+            .addKey("sku", "integer")
+            .distributeBy("sku")
+            .addChoice("category", "text", 10, "Audio", "Garden", "Toys");
+    SyntheticTable sales =
+        new SyntheticTable("sales", 90, random)
+            .addKey("sale_id", "bigint")
+            .addParentKey(products, 10, "sku")
+            .addReference(sellers, 10, "seller_id")
+            .addDate("sold_on", 5)
+            .addDecimal("amount", 10, 100, 9_000);
+    SyntheticTable listings =
+        new SyntheticTable("listings", 36, random)
+            .addKey("sku", "bigint")
+            .distributeBy("sku")
+            .declareJoinKey(products, "sku")
+            .addInteger("stock", "integer", 10, 0, 9);
+    SyntheticTable reviews =
+        new SyntheticTable("reviews", 70, random)
+            .addKey("review_id", "integer")
+            .addParentKey(listings, 10, "sku")
+            .declareJoinKey(products, "sku")
+            .addInteger("stars", "smallint", 10, 1, 5);
+    SyntheticTable offers =
+        new SyntheticTable("offers", 80, random)
+            .addInteger("sku", "smallint", 10, 1, 40)
+            .distributeBy("sku")
+            .declareJoinKey(products, "sku")
+            .addReference(sellers, 0, "seller_id")
+            .addDate("seen_on", 5)
+            .addDecimal("price", 10, 100, 9_000);
+    SyntheticTable shipments =
+        new SyntheticTable("shipments", 60, random)
+            .addKey("shipment_id", "integer")
+            .distributeBy("shipment_id")
+            .addInteger("sku", "integer", 10, 1, 35)
+            .declareJoinKey(products, "sku")
+            .addInteger("sale_id", "bigint", 10, 1, 100)
+            .declareJoinKey(sales, "sale_id")
+            .addDouble("weight", 10);
+    return new SyntheticSchema(
+        "multiple roots", List.of(sellers, products, sales, listings, reviews, offers, shipments), 3);
+  }
+
   boolean hasSplitKeys() {
     return tables.stream().anyMatch(SyntheticTable::hasSplitThreshold);
   }

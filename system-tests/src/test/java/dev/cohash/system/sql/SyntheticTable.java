@@ -29,6 +29,9 @@ final class SyntheticTable {
   final int rowCount;
   final List<Column> columns = new ArrayList<>();
   final List<Reference> references = new ArrayList<>();
+  /** Columns that hold values of another table's primary key, without a constraint. */
+  final List<Reference> joinKeys = new ArrayList<>();
+
   List<String> primaryKey = List.of();
   private final Random random;
   private String distribution = "DISTRIBUTED REPLICATED";
@@ -96,6 +99,11 @@ final class SyntheticTable {
         "COLOCATE WITH %s (%s) ON DELETE CASCADE"
             .formatted(parent.name, String.join(", ", columnNames));
     return addReference(parent, nullPercent, columnNames);
+  }
+
+  SyntheticTable declareJoinKey(SyntheticTable keyTable, String... columnNames) {
+    joinKeys.add(new Reference(keyTable, List.of(columnNames), List.of()));
+    return this;
   }
 
   SyntheticTable distributeBy(String... columnNames) {
