@@ -216,6 +216,9 @@ public enum ScalarFunction {
   /** (text, text delimiter) -> text[]; a NULL delimiter separates every character. */
   STRING_TO_ARRAY,
 
+  /** (constant bigint partitionCount, key...) -> bigint: the partition that the key hashes to. */
+  PARTITION_INDEX,
+
   /** (bigint rowCount, value) -> value, also for a NULL count; SQLSTATE 21000 if it exceeds 1. */
   REQUIRE_SINGLE_ROW,
 }

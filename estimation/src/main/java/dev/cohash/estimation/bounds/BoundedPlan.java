@@ -70,7 +70,7 @@ public record BoundedPlan(
     UnseenRows.Frequency frequency = rows.frequency();
     RowState newState =
         frequency.isSample()
-            ? new RowState(state.estimated(), state.certain(), createDouble(frequency.ratio()))
+            ? new RowState(state.estimated(), state.certain(), createDouble(frequency.ratio())).multiplyWeight(state.weight())
             : state;
     return new BoundedPlan(
         node,

@@ -136,11 +136,11 @@ final class JoinBounder {
   private RowState combineStates(Expression estimated, Expression certain) {
     RowState state = left.state().restrictRows(estimated, certain).limitDeviations(PLUS_INFINITY);
     Expression rightRatio = right.state().expansionRatio();
-    boolean keepsRightRows = join.type() != JoinType.SEMI && join.type() != JoinType.ANTI;
-    return rightRatio.equals(ZERO) || !keepsRightRows
-        ? state
-        : new RowState(
-            state.estimated(), state.certain(), createGreatest(state.expansionRatio(), rightRatio));
+    if (join.type() == JoinType.SEMI || join.type() == JoinType.ANTI) {
+      return state;
+    }
+    Expression ratio = rightRatio.equals(ZERO) ? state.expansionRatio() : createGreatest(state.expansionRatio(), rightRatio);
+    return new RowState(state.estimated(), state.certain(), ratio).multiplyWeight(state.weight()).multiplyWeight(right.state().weight());
   }
 
   /** Bounds a join in which each left row is represented, whether or not it matches. */

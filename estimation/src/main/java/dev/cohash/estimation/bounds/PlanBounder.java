@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import java.util.Optional;
 import static dev.cohash.common.expression.Expressions.createAnd;
 import static java.util.Objects.requireNonNull;
 
@@ -71,7 +72,7 @@ public final class PlanBounder {
           case PlanNode.Limit limit -> new LimitBounder(limit, input, context).boundLimit();
           case PlanNode.Window window -> new WindowBounder(window, input, context).boundWindow();
           case PlanNode.Join join ->
-              new JoinBounder(join, input, inputs.getLast(), context).boundJoin();
+              boundJoin(join, input, inputs.getLast());
           case PlanNode.Aggregate aggregate -> {
             // Rows with uncertain keys are read several times.
             BoundedPlan rows =
@@ -86,6 +87,15 @@ public final class PlanBounder {
           default -> throw new IllegalArgumentException("no source provides " + node);
         };
     return result.retainVariables(node.getOutputs());
+  }
+
+  private BoundedPlan boundJoin(PlanNode.Join join, BoundedPlan left, BoundedPlan right) {
+    IncompleteBroadcastJoin broadcastJoin = new IncompleteBroadcastJoin(join, left, right, context);
+    return Optional.ofNullable(sources.apply(join.right()))
+        .filter(_ -> broadcastJoin.isApplicable())
+        .flatMap(source -> source.describeMatches(join))
+        .map(broadcastJoin::boundJoin)
+        .orElseGet(() -> new JoinBounder(join, left, right, context).boundJoin());
   }
 
   /** Keeps the rows that may satisfy {@code predicate}. */

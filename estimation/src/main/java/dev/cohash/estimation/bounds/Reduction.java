@@ -75,6 +75,13 @@ public final class Reduction {
     this.unseenRows = unseenRows;
   }
 
+  /** Returns a reduction for terms whose seen values say nothing about those of unseen matches. */
+  Reduction dropWeights() {
+    RowState unweighted =
+        new RowState(state.estimated(), state.certain(), state.expansionRatio(), state.deviationLimit(), ONE);
+    return new Reduction(reducer, unweighted, unseenRows, exclusions);
+  }
+
   /** Returns the value that a call aggregates: NULL for the rows that it ignores. */
   public static Expression getAggregatedValue(
       List<Expression> arguments, @Nullable Expression filter) {
@@ -204,6 +211,11 @@ public final class Reduction {
                 isCertain, value.high(), keepWhere(hasBounds, createGreatest(value.high(), ZERO))));
     BoundedValue sum =
         BoundedValue.createBounded(estimate, sumTerms(terms, Side.LOW), sumTerms(terms, Side.HIGH));
+    WeightedSum weighted = new WeightedSum(reducer, terms);
+    if (state.isWeighted()) {
+      terms = terms.replaceEstimate(createProduct(terms.estimate(), state.weight()));
+      sum = sum.replaceEstimate(weighted.computeEstimate(estimate, terms.estimate(), unseenRows));
+    }
     Range sampleRange =
         unseenRows.stream()
             .filter(rows -> rows.frequency().isSample())
@@ -216,15 +228,19 @@ public final class Reduction {
       Range range = ranges.apply(rows);
       if (!range.isEmpty()) {
         Range addition = range.spanRange(Range.ZERO).scaleRange(countAddedRows(rows, isCount));
+        BoundedValue added = BoundedValue.createInRange(ZERO, addition);
+        if (state.isWeighted()) {
+          added = weighted.narrowAddition(added, rows.frequency(), range, state.expansionRatio());
+        }
         Expression isExcluded = isExcluded(rows);
         sum =
             sum.replaceBounds(
                 createSum(
                     createCoalesce(sum.low(), ZERO),
-                    selectCase(isExcluded, ZERO, createDouble(addition.low()))),
+                    selectCase(isExcluded, ZERO, added.low())),
                 createSum(
                     createCoalesce(sum.high(), ZERO),
-                    selectCase(isExcluded, ZERO, createDouble(addition.high()))));
+                    selectCase(isExcluded, ZERO, added.high())));
       }
     }
     return sum;
@@ -307,7 +323,7 @@ public final class Reduction {
                 reduceDouble(AggregateFunction.MAX, magnitude, Side.HIGH),
                 createDouble(range.getMagnitude())),
             createDouble(
-                clusterSize * (quantileSquared * maxRatio + Math.min(0.5, 10 * maxRatio))));
+                clusterSize * getStepFactor(maxRatio)));
     Expression margin = createSum(createCoalesce(deviation, ZERO), jump);
     Expression lowAddition = createDifference(sumExpansion(terms.low(), Side.LOW), margin);
     Expression highAddition = createSum(sumExpansion(terms.high(), Side.HIGH), margin);
@@ -323,6 +339,11 @@ public final class Reduction {
         createSum(
             createCoalesce(sum.high(), ZERO),
             range.high() <= 0 ? createLeast(highAddition, ZERO) : highAddition));
+  }
+
+  /** Returns how many of its largest contributions a score interval adds for skew and continuity. */
+  static double getStepFactor(double ratio) {
+    return BoundingContext.NORMAL_QUANTILE * BoundingContext.NORMAL_QUANTILE * ratio + Math.min(0.5, 10 * ratio);
   }
 
   private Expression sumExpansion(Expression term, Side side) {

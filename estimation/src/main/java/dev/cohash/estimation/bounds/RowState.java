@@ -1,5 +1,7 @@
 package dev.cohash.estimation.bounds;
 
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.common.expression.Expressions.createAnd;
 import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
@@ -18,16 +20,18 @@ import java.util.List;
  *     the missing partitions are expected to hold; 0 for any other row
  * @param deviationLimit if finite, the row differs from its estimates only if it matches an unseen
  *     row, which at most this many rows do
+ * @param weight the number of true rows that the row represents in the estimate of a total, after a
+ *     join with an incomplete broadcast; it has no effect on bounds
  */
 public record RowState(
     Expression estimated,
     Expression certain,
     Expression expansionRatio,
-    Expression deviationLimit) {
+    Expression deviationLimit, Expression weight) {
   public static final RowState CERTAIN = new RowState(Literal.TRUE, Literal.TRUE, ZERO);
 
   RowState(Expression estimated, Expression certain, Expression expansionRatio) {
-    this(estimated, certain, expansionRatio, PLUS_INFINITY);
+    this(estimated, certain, expansionRatio, PLUS_INFINITY, ONE);
   }
 
   boolean isCertain() {
@@ -38,20 +42,27 @@ public record RowState(
     return new RowState(
         createAnd(estimated, alsoEstimated),
         createAnd(certain, alsoCertain),
-        expansionRatio,
-        deviationLimit);
+        expansionRatio, deviationLimit, weight);
+  }
+
+  RowState multiplyWeight(Expression factor) {
+    return new RowState(estimated, certain, expansionRatio, deviationLimit, factor.equals(ONE) ? weight : createProduct(factor, weight));
+  }
+
+  boolean isWeighted() {
+    return !weight.equals(ONE);
   }
 
   RowState limitDeviations(Expression limit) {
-    return new RowState(estimated, certain, expansionRatio, limit);
+    return new RowState(estimated, certain, expansionRatio, limit, weight);
   }
 
   List<Expression> getParts() {
-    return List.of(estimated, certain, expansionRatio, deviationLimit);
+    return List.of(estimated, certain, expansionRatio, deviationLimit, weight);
   }
 
   /** The inverse of {@link #getParts}. */
   static RowState fromParts(List<? extends Expression> parts) {
-    return new RowState(parts.get(0), parts.get(1), parts.get(2), parts.get(3));
+    return new RowState(parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4));
   }
 }

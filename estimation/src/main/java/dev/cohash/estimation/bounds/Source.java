@@ -1,11 +1,23 @@
 package dev.cohash.estimation.bounds;
 
+import dev.cohash.common.plan.PlanNode;
+import java.util.BitSet;
 import java.util.Optional;
 
 /** The relation of a plan node that has already run. */
 @FunctionalInterface
 public interface Source {
   BoundedPlan boundRows(BoundingContext context);
+
+  /** Returns empty unless the rows are certain, and lack only those of some sampling units. */
+  default Optional<BitSet> findCompletePartitions() {
+    return Optional.empty();
+  }
+
+  /** Returns empty unless such rows were broadcast as the right input of {@code join}. */
+  default Optional<UnseenMatches> describeMatches(PlanNode.Join join) {
+    return Optional.empty();
+  }
 
   /** Returns empty unless the rows are estimated groups whose errors can be imitated. */
   default Optional<GroupErrors> describeErrors(BoundingContext context) {

@@ -79,6 +79,19 @@ public record UnseenRows(
       return new Frequency(maxCount, expectedCount, ratio, outlierCount, clusterSize, false);
     }
 
+    /** Returns the frequency after a join on the nodes that repeats a row up to {@code factor} times. */
+    public Frequency multiplyRows(double factor) {
+      DoubleUnaryOperator multiply = count -> count > 0 ? count * factor : 0;
+      return new Frequency(
+          multiply.applyAsDouble(maxCount),
+          // Unlike unseen groups, each of these rows can reach the end of its range.
+          multiply.applyAsDouble(maxCount),
+          ratio,
+          multiply.applyAsDouble(outlierCount),
+          multiply.applyAsDouble(clusterSize),
+          false);
+    }
+
     /** Returns the frequency after a join that may repeat each row any number of times. */
     Frequency repeatRows() {
       DoubleUnaryOperator repeat = count -> count > 0 ? Double.POSITIVE_INFINITY : 0;

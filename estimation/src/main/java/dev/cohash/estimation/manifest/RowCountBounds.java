@@ -1,5 +1,7 @@
 package dev.cohash.estimation.manifest;
 
+import java.util.function.ToDoubleFunction;
+import dev.cohash.common.plan.Locality;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Variable;
@@ -20,8 +22,11 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Upper bounds of the row counts of a per-partition plan. */
-record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver properties) {
+/** Upper bounds of the row counts of a per-partition plan.
+ *
+ * @param broadcastMatches bounds the matches of a left row in a join whose right input is a Broadcast
+ */
+record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver properties, ToDoubleFunction<PlanNode.Join> broadcastMatches) {
 
   double getMaxRowCount(PlanNode node, PartitionSummary summary, Extent extent) {
     return switch (node) {
@@ -164,18 +169,30 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
     return leftCount * getMaxMatches(join, false, summary) + unmatchedRightCount;
   }
 
-  /**
-   * Returns how many rows of one input of {@code join} may match a row of the other, at least 1.
-   * They have one root key, and differ in the rest of their primary key, such as a line number.
-   */
+  /** Returns how many rows of one input of {@code join} may match a row of the other, at least 1. */
   private double getMaxMatches(PlanNode.Join join, boolean isLeft, PartitionSummary summary) {
     PlanNode input = isLeft ? join.left() : join.right();
-
     List<Variable> keys =
         join.keys().stream().map(isLeft ? JoinKey::left : JoinKey::right).toList();
-    double matchCount = getMaxRowCount(input, summary, getMatchExtent(input, keys));
+    if (input instanceof PlanNode.Broadcast && !isLeft) {
+      return broadcastMatches.applyAsDouble(join);
+    }
+    return getMaxRowsPerKey(input, keys, summary, getMatchExtent(input, keys));
+  }
+
+  /** See {@link RowSource#getMaxRowsPerKey}. */
+  double getMaxRowsPerKey(PlanNode node, List<Variable> keys, PartitionSummary summary) {
+    PlanProperties rows = properties.getProperties(node);
+    Extent extent = rows.getLocality(keys) instanceof Locality.Spanning ? Extent.TOTAL : getMatchExtent(node, keys);
+    return rows.isUnique(keys) ? 1 : getMaxRowsPerKey(node, keys, summary, extent);
+  }
+
+  /** The rows of one table differ in the rest of their primary key, such as a line number. */
+  private double getMaxRowsPerKey(
+      PlanNode input, List<Variable> keys, PartitionSummary summary, Extent extent) {
+    double matchCount = getMaxRowCount(input, summary, extent);
     PlanNode node = input;
-    while (node instanceof PlanNode.Filter || node instanceof PlanNode.Project) {
+    while (node instanceof PlanNode.Filter || node instanceof PlanNode.Project || node instanceof PlanNode.Gather) {
       node = node.getInputs().getFirst();
     }
     if (node instanceof PlanNode.Scan scan && isPartitioned(scan)) {

@@ -57,12 +57,19 @@ public final class RowSource {
    */
   public RowSource(
       PlanNode plan, Catalog catalog, Manifest manifest, Map<Expression, Range> broadcastRanges) {
+    this(plan, catalog, manifest, broadcastRanges, _ -> Double.POSITIVE_INFINITY);
+  }
+
+  /** {@code broadcastMatches} bounds the matches of a left row in a join with a Broadcast. */
+  public RowSource(
+      PlanNode plan, Catalog catalog, Manifest manifest, Map<Expression, Range> broadcastRanges,
+      ToDoubleFunction<PlanNode.Join> broadcastMatches) {
     this.plan = plan;
     this.catalog = catalog;
     this.manifest = manifest;
     this.profile = ManifestProfile.getProfile(manifest);
     this.facts = new PlanFacts(plan);
-    this.rowCounts = new RowCountBounds(catalog, manifest, new PropertyDeriver(catalog, manifest));
+    this.rowCounts = new RowCountBounds(catalog, manifest, new PropertyDeriver(catalog, manifest), broadcastMatches);
     this.broadcastRanges = broadcastRanges;
   }
 
@@ -93,6 +100,11 @@ public final class RowSource {
 
   public double getMaxRowCount(PartitionSummary summary, Extent extent) {
     return rowCounts.getMaxRowCount(plan, summary, extent);
+  }
+
+  /** Returns an upper bound, at least 1, of the given rows that agree on non-NULL {@code keys}. */
+  public double getMaxRowsPerKey(List<Variable> keys, PartitionSummary summary) {
+    return rowCounts.getMaxRowsPerKey(plan, keys, summary);
   }
 
   /** Returns an upper bound of the distinct values of {@code argument} in the given rows. */

@@ -46,6 +46,7 @@ final class GroupGather implements GatherTask {
   private final PlanNode.Aggregate aggregate;
   private final QueryScope scope;
   private final RowSource source;
+  private final Supplier<RowSource> measuredSource;
 
   /** Null unless an earlier round made the input rows uncertain. */
   private final @Nullable AggregateBounder bounder;
@@ -58,6 +59,7 @@ final class GroupGather implements GatherTask {
     this.aggregate = aggregate;
     this.scope = scope;
     source = plan.createSource(site, scope);
+    measuredSource = () -> plan.inputs().isEmpty() ? source : plan.createMeasuredSource(site, scope);
     bounder =
         plan.rows().isCertain()
             ? null
@@ -114,7 +116,7 @@ final class GroupGather implements GatherTask {
         result.getCompletePartitions().cardinality() < scope.catalog().partitionCount();
     PartitionSample sample =
         design != null && isMissingPartitions
-            ? new PartitionSample(source, result, design.outliers())
+            ? new PartitionSample(measuredSource.get(), result, design.outliers())
             : null;
     if (design == null || sample == null || sample.isComplete()) {
       return _ ->

@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import java.util.Optional;
+import dev.cohash.estimation.bounds.UnseenMatches;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.Expression;
@@ -22,32 +24,35 @@ import java.util.Map;
  * @param rows reads {@code inputs}, and carries their uncertainty
  * @param ranges the ranges of the broadcast variables
  */
-record NodePlan(BoundedPlan rows, List<Batch> inputs, Map<Expression, Range> ranges) {
+record NodePlan(BoundedPlan rows, List<Batch> inputs, Map<Expression, Range> ranges, Map<PlanNode, BroadcastSource> broadcasts) {
 
   /** {@code results} holds the materialized relation of each Broadcast. */
   static NodePlan createPlan(
       GatherSite site,
-      Map<PlanNode, BoundedPlan> results,
+      Map<PlanNode, BroadcastResult> results,
       Map<Expression, Range> ranges,
       QueryScope scope) {
     List<Batch> inputs = new ArrayList<>();
-    Map<PlanNode, Source> sources = new HashMap<>();
+    Map<PlanNode, BroadcastSource> sources = new HashMap<>();
     for (PlanNode.Broadcast broadcast : site.getBroadcasts()) {
-      BoundedPlan result = requireNonNull(results.get(broadcast));
-      PlanNode.Values values = (PlanNode.Values) result.node();
-      BoundedPlan rows =
-          result.dropSample().replaceNode(new PlanNode.Input(inputs.size(), values.outputs()));
-      sources.put(broadcast, _ -> rows);
-      inputs.add(values.rows());
+      BroadcastResult result = requireNonNull(results.get(broadcast));
+      sources.put(broadcast, new BroadcastSource(result, inputs.size(), ranges, scope));
+      inputs.add(((PlanNode.Values) result.getRows().node()).rows());
     }
     PlanBounder bounder =
         new PlanBounder(
             scope.createContext(null, BoundingContext.ERROR_RATE),
             node -> node instanceof PlanNode.Broadcast ? sources.get(node) : null);
-    return new NodePlan(bounder.boundPlan(site.gather().input()), inputs, ranges);
+    return new NodePlan(bounder.boundPlan(site.gather().input()), inputs, ranges, sources);
   }
 
   RowSource createSource(GatherSite site, QueryScope scope) {
     return new RowSource(site.gather().input(), scope.catalog(), scope.manifest(), ranges);
+  }
+
+  /** Returns a source with tighter bounds, which may cost a pass over each broadcast. */
+  RowSource createMeasuredSource(GatherSite site, QueryScope scope) {
+    return new RowSource(site.gather().input(), scope.catalog(), scope.manifest(), ranges,
+        join -> requireNonNull(broadcasts.get(join.right())).getMaxMatches(join));
   }
 }

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
@@ -111,15 +112,14 @@ public final class PlanExplainer {
 
   private void describeSite(GatherSite site) {
     describeNode(site.gather().input(), Map.of());
-    Map<PlanNode, BoundedPlan> inputs = new HashMap<>();
+    Map<PlanNode, BroadcastResult> inputs = new HashMap<>();
     for (PlanNode.Broadcast broadcast : site.getBroadcasts()) {
-      List<Variable> outputs = broadcast.getOutputs();
       inputs.put(
           broadcast,
-          BoundedPlan.createCertain(
-              new PlanNode.Values(
-                  outputs,
-                  Batch.fromRows(outputs.stream().map(Variable::type).toList(), List.of()))));
+          new BroadcastResult(
+              BoundedPlan.createCertain(Plans.createValues(broadcast.getOutputs(), List.of())),
+              Optional.empty(),
+              scope.createContext(null, BoundingContext.ERROR_RATE)));
     }
     GatherTask task =
         GatherTask.createTask(site, NodePlan.createPlan(site, inputs, Map.of(), scope), scope);

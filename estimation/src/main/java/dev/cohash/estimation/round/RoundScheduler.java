@@ -105,7 +105,7 @@ public final class RoundScheduler {
     List<PlanNode.Broadcast> broadcasts = site.getBroadcasts();
     List<Stage> stages =
         mapConcurrently(broadcasts, broadcast -> runStage(broadcast.input(), laterRoundCount + 1));
-    Map<PlanNode, BoundedPlan> inputs = new HashMap<>();
+    Map<PlanNode, BroadcastResult> inputs = new HashMap<>();
     Map<Expression, Range> ranges = new HashMap<>();
     for (int index = 0; index < stages.size(); index++) {
       Stage stage = stages.get(index);
@@ -114,7 +114,7 @@ public final class RoundScheduler {
       BoundedPlan input =
           Certainty.dropNeedlessBounds(
               context.materializePlan(stage.computeEstimates()), outputs, context);
-      inputs.put(broadcasts.get(index), input);
+      inputs.put(broadcasts.get(index), new BroadcastResult(input, stage.findCompletePartitions(), context));
       if (scope.needsEstimates()) {
         ranges.putAll(RangeEvaluator.measureRanges(input, outputs, context));
       }

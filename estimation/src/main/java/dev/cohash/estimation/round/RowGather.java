@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import java.util.BitSet;
+import dev.cohash.estimation.bounds.BoundingContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -62,7 +64,7 @@ final class RowGather implements GatherTask {
             && result.getCompletePartitions().cardinality() == scope.catalog().partitionCount())) {
       return _ -> seen;
     }
-    RowSource source = plan.createSource(site, scope);
+    RowSource source = plan.createMeasuredSource(site, scope);
     List<Variable> outputs = site.gather().getOutputs();
     PartitionSample sample = new PartitionSample(source, result, source.findOutliers(outputs));
     if (isSampled) {
@@ -76,8 +78,17 @@ final class RowGather implements GatherTask {
     if (sample.isComplete() || foundOnlyPartition) {
       return _ -> seen;
     }
-    return context ->
-        seen.addUnseenRows(new UnseenRowEstimator(sample, context).describeRows(outputs, rowCount));
+    return new Source() {
+      @Override
+      public BoundedPlan boundRows(BoundingContext context) {
+        return seen.addUnseenRows(new UnseenRowEstimator(sample, context).describeRows(outputs, rowCount));
+      }
+
+      @Override
+      public Optional<BitSet> findCompletePartitions() {
+        return Optional.of(result.getCompletePartitions()).filter(_ -> seen.isCertain());
+      }
+    };
   }
 
   static PlanNode keepFirstRows(PlanNode.Limit limit, PlanNode rows) {

@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import java.util.Optional;
+import java.util.BitSet;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.vector.Batch;
@@ -60,6 +62,15 @@ public final class Stage {
   /** Returns the relation, not yet executed, with the bounds that hold for certain. */
   public BoundedPlan computeHardBounds() {
     return boundPlan(createContext(0));
+  }
+
+  /** See {@link Source#findCompletePartitions}. */
+  Optional<BitSet> findCompletePartitions() {
+    PlanNode node = plan;
+    while (node instanceof PlanNode.Project || node instanceof PlanNode.Filter) {
+      node = node.getInputs().getFirst();
+    }
+    return Optional.ofNullable(sources.get(node)).flatMap(Source::findCompletePartitions);
   }
 
   /** Returns whether an interval may have decided that a row is not in the relation. */

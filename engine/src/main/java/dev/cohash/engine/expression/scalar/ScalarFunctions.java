@@ -1,5 +1,7 @@
 package dev.cohash.engine.expression.scalar;
 
+import java.util.stream.IntStream;
+import dev.cohash.common.catalog.PartitionHash;
 import static dev.cohash.engine.expression.ValueOrder.compareValues;
 
 import dev.cohash.common.error.SqlException;
@@ -101,6 +103,11 @@ public final class ScalarFunctions {
     ScalarFunction function = arguments.getFunction();
     return switch (function) {
       case NOT -> !(Boolean) arguments.getValue(0);
+      case PARTITION_INDEX ->
+          (long) PartitionHash.computePartition(
+              IntStream.range(1, arguments.getCount()).mapToObj(arguments::getType).toList(),
+              arguments.getValuesFrom(1),
+              arguments.getInt(0));
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           matchesOrder(function, compareValues(arguments.getValue(0), arguments.getValue(1)));
       case RAISE_ERROR -> throw createRequestedError(arguments.getText(0), arguments.getText(1));

@@ -1,0 +1,27 @@
+package dev.cohash.estimation.bounds;
+
+import dev.cohash.common.expression.Expression;
+
+/**
+ * Describes the matches that a join on the nodes lacks, because its broadcast input lacks sampling
+ * units.
+ */
+public sealed interface UnseenMatches {
+  /** Returns the number of true matches that each seen match represents. */
+  double matchWeight();
+
+  /**
+   * The right rows of one join key are in one unit, so a left row has all its matches or none.
+   *
+   * @param mayBeMissing a predicate over the left keys, false if their unit was counted
+   * @param countedWeight the inverse of the share of keys for which {@code mayBeMissing} is false,
+   *     which is infinite if there is none
+   * @param maxMatchCount the most matches that one left row can have
+   */
+  record WholeKeys(
+      double matchWeight, Expression mayBeMissing, double countedWeight, int maxMatchCount)
+      implements UnseenMatches {}
+
+  /** Any left row may have further matches, which are {@code pairs} over all left partitions. */
+  record Scattered(double matchWeight, UnseenRows pairs) implements UnseenMatches {}
+}

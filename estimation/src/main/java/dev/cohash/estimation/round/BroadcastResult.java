@@ -1,0 +1,73 @@
+package dev.cohash.estimation.round;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundingContext;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The relation of a {@link PlanNode.Broadcast}, on the coordinator. Not thread-safe. */
+final class BroadcastResult {
+  record GroupSizes(long groupCount, long maxRowCount) {}
+
+  private final BoundedPlan rows;
+  private final Optional<BitSet> completePartitions;
+  private final BoundingContext context;
+  private final Map<List<Variable>, GroupSizes> sizesByKeys = new HashMap<>();
+
+  /**
+   * @param rows materialized
+   * @param completePartitions present if the rows are those of one round that lacks sampling units
+   * @param context runs plans over {@code rows}
+   */
+  BroadcastResult(BoundedPlan rows, Optional<BitSet> completePartitions, BoundingContext context) {
+    this.rows = rows;
+    this.completePartitions = completePartitions;
+    this.context = context;
+  }
+
+  BoundedPlan getRows() {
+    return rows;
+  }
+
+  Optional<BitSet> findCompletePartitions() {
+    return completePartitions;
+  }
+
+  /** Groups the seen rows by {@code keys}, which must be certain. */
+  GroupSizes measureGroups(List<Variable> keys) {
+    return sizesByKeys.computeIfAbsent(keys.stream().distinct().toList(), this::computeSizes);
+  }
+
+  private GroupSizes computeSizes(List<Variable> keys) {
+    AggregateCall rowCount = createCall(AggregateFunction.COUNT);
+    Batch sizes =
+        context.executePlan(
+            new PlanNode.Aggregate(
+                new PlanNode.Aggregate(rows.node(), keys, List.of(rowCount)),
+                List.of(),
+                List.of(
+                    createCall(AggregateFunction.COUNT),
+                    createCall(AggregateFunction.MAX, rowCount.output()))));
+    return new GroupSizes(
+        (Long) requireNonNull(sizes.getValue(0, 0)),
+        (Long) requireNonNullElse(sizes.getValue(0, 1), 0L));
+  }
+
+  private AggregateCall createCall(AggregateFunction function, Expression... arguments) {
+    return AggregateCall.createCall(
+        context.createVariable("row_count", DataType.BIGINT), function, arguments);
+  }
+}

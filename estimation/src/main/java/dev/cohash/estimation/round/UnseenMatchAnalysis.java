@@ -1,0 +1,157 @@
+package dev.cohash.estimation.round;
+
+import dev.cohash.estimation.manifest.Extent;
+import static dev.cohash.common.expression.Expressions.createBigint;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.Locality;
+import dev.cohash.common.plan.PartitionKey;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.UnseenMatches;
+import dev.cohash.estimation.bounds.UnseenRows;
+import dev.cohash.estimation.manifest.PartitionSummary;
+import dev.cohash.estimation.manifest.RowSource;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Derives which matches a join may lack because its broadcast right input lacks sampling units. */
+final class UnseenMatchAnalysis {
+  /** Limits the placeholder rows per left row, on average, and so the cost of the bounds. */
+  private static final int MAX_PLACEHOLDER_FACTOR = 64;
+
+  private final PlanNode.Join join;
+  private final BroadcastResult right;
+  private final Map<Expression, Range> broadcastRanges;
+  private final QueryScope scope;
+  private final PlanNode gathered;
+  private final PlanProperties properties;
+  private final UnseenRows unseenRows;
+  private final BitSet complete;
+  private final BitSet missing;
+
+  UnseenMatchAnalysis(
+      PlanNode.Join join,
+      BroadcastResult right,
+      Map<Expression, Range> broadcastRanges,
+      QueryScope scope) {
+    this.join = join;
+    this.right = right;
+    this.broadcastRanges = broadcastRanges;
+    this.scope = scope;
+    gathered = join.right().getInputs().getFirst();
+    properties = scope.createPropertyDeriver().getProperties(gathered);
+    unseenRows = right.getRows().unseenRows().getFirst();
+    complete = right.findCompletePartitions().orElseThrow();
+    missing = (BitSet) complete.clone();
+    missing.flip(0, scope.catalog().partitionCount());
+  }
+
+  UnseenMatches describeMatches() {
+    double weight = unseenRows.frequency().isSample() ? 1 + unseenRows.frequency().ratio() : 1;
+    List<JoinKey> strictKeys = join.keys().stream().filter(key -> !key.nullsEqual()).toList();
+    if (properties.isUnique(getRightKeys(join.keys()))
+        || !(properties.getLocality(getRightKeys(strictKeys)) instanceof Locality.Spanning)) {
+      Optional<List<JoinKey>> hashKeys = findHashKeys(strictKeys);
+      double countedShare =
+          hashKeys.isPresent() ? (double) complete.cardinality() / scope.catalog().partitionCount() : 0;
+      double maxMatchCount = computeMaxMatchCount(hashKeys);
+      if (maxMatchCount * (1 - countedShare) <= MAX_PLACEHOLDER_FACTOR) {
+        return new UnseenMatches.WholeKeys(
+            weight,
+            countedShare > 0 ? createIsMissing(hashKeys.orElseThrow()) : Literal.TRUE,
+            1 / countedShare,
+            (int) maxMatchCount);
+      }
+    }
+    return new UnseenMatches.Scattered(weight, describePairs());
+  }
+
+  /** Returns join keys whose left values hash to the partition of their matches. */
+  private Optional<List<JoinKey>> findHashKeys(List<JoinKey> strictKeys) {
+    for (PartitionKey partitionKey : properties.getPartitionKeys()) {
+      List<JoinKey> keys = new ArrayList<>();
+      for (int index = 0; index < partitionKey.hashTypes().size(); index++) {
+        int columnIndex = index;
+        strictKeys.stream()
+            .filter(key -> partitionKey.columns().get(columnIndex).contains(key.right()))
+            .filter(key -> PartitionHash.getHashType(key.left().type()).equals(partitionKey.hashTypes().get(columnIndex)))
+            .findFirst()
+            .ifPresent(keys::add);
+      }
+      if (partitionKey.kind() != PartitionKey.Kind.SPLIT_KEY
+          && keys.size() == partitionKey.columns().size()) {
+        return Optional.of(keys);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Expression createIsMissing(List<JoinKey> hashKeys) {
+    List<Expression> hashArguments =
+        new ArrayList<>(List.of(createBigint(scope.catalog().partitionCount())));
+    hashKeys.forEach(key -> hashArguments.add(key.left()));
+    List<Expression> arguments =
+        new ArrayList<>(
+            List.of(new Call(DataType.BIGINT, ScalarFunction.PARTITION_INDEX, hashArguments)));
+    missing.stream().forEach(partitionIndex -> arguments.add(createBigint(partitionIndex)));
+    return new Call(DataType.BOOLEAN, ScalarFunction.IN, arguments);
+  }
+
+  /**
+   * The manifest knows only the rows of a whole root key, such as a product's prices on all days. A
+   * missing root key has more rows per join key than each of n seen ones with probability 1 / (n +
+   * 1), so the seen maximum serves if n is large, in proportion to the largest missing root key.
+   */
+  private double computeMaxMatchCount(Optional<List<JoinKey>> hashKeys) {
+    List<Variable> keys = getRightKeys(join.keys());
+    RowSource source = new RowSource(gathered, scope.catalog(), scope.manifest(), Map.of());
+    double limit = source.getMaxRowsPerKey(keys, source.getProfile().summarizePartitions(missing));
+    if (limit == 1 || hashKeys.isEmpty()) {
+      return limit;
+    }
+    if (right.measureGroups(getRightKeys(hashKeys.get())).groupCount() < 2 / BoundingContext.ERROR_RATE) {
+      return limit;
+    }
+    double sizeRatio = getMaxRootKeySize(source, missing) / Math.max(1, getMaxRootKeySize(source, complete.isEmpty() ? missing : complete));
+    double seenMaximum = (double) right.measureGroups(keys).maxRowCount();
+    return Double.isNaN(sizeRatio) ? limit : Math.min(limit, Math.rint(seenMaximum * Math.max(1, sizeRatio)));
+  }
+
+  private static double getMaxRootKeySize(RowSource source, BitSet partitions) {
+    return source.getMaxRowCount(
+        source.getProfile().summarizePartitions(partitions),
+        Extent.ROOT_KEY);
+  }
+
+  /** Each unseen right row matches at most the left rows of one key, in any partition. */
+  private UnseenRows describePairs() {
+    RowSource left = new RowSource(join.left(), scope.catalog(), scope.manifest(), broadcastRanges);
+    PartitionSummary summary = left.getProfile().getOverallSummary();
+    Map<Expression, Range> ranges = new HashMap<>(unseenRows.ranges());
+    join.left().getOutputs().forEach(output -> ranges.put(output, left.getRange(output, summary)));
+    double matchCount = left.getMaxRowsPerKey(join.keys().stream().map(JoinKey::left).toList(), summary);
+    return new UnseenRows(ranges, unseenRows.frequency().multiplyRows(matchCount), null);
+  }
+
+  private static List<Variable> getRightKeys(List<JoinKey> keys) {
+    return keys.stream().map(JoinKey::right).distinct().toList();
+  }
+}
