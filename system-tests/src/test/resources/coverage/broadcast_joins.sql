@@ -21,10 +21,14 @@ FROM sales s LEFT JOIN prices p ON p.sku = s.sku AND p.day = s.day AND seller = 
 SELECT count(*) AS lines, sum(price) AS prices FROM sales LEFT JOIN prices USING (sku, day);
 SELECT count(*) AS lines FROM sales s WHERE NOT EXISTS (SELECT 1 FROM prices p WHERE p.sku = s.sku AND p.day = s.day);
 SELECT count(DISTINCT customer_id) AS buyers, percentile_cont(0.5) WITHIN GROUP (ORDER BY price) AS median FROM sales JOIN prices USING (sku, day);
+SELECT count(*) AS price_points FROM (SELECT DISTINCT price FROM sales JOIN prices USING (sku, day)) AS p;
 -- It is not: the sales are the smaller input, or neither is.
 SELECT count(*) AS pairs, sum(units * amount) AS value, sum(units - 20) AS excess FROM sales JOIN stock USING (store, sku);
 SELECT day, avg(units) AS units, max(units * amount) AS largest FROM sales JOIN stock USING (store, sku) WHERE quantity = 1 GROUP BY day;
 SELECT count(DISTINCT sku) AS products, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount) AS median FROM sales JOIN stock USING (store, sku) WHERE day = 1;
 SELECT count(*) AS pairs FROM sales a JOIN sales b USING (store, sku) WHERE b.quantity = 1;
+-- An as-of lookup has one match, whether its history is broadcast or not.
+SELECT count(price) AS priced, sum(quantity * price) AS value FROM sales s LEFT JOIN LATERAL
+  (SELECT price FROM prices p WHERE p.sku = s.sku AND seller = 's1' AND p.day <= s.day ORDER BY p.day DESC LIMIT 1) AS p ON true;
 -- Most matches are in the same partition, so the two inputs lack the same pairs.
 SELECT count(*) AS pairs, sum(bonus) AS bonuses FROM sales s JOIN bonuses b ON b.customer_id = s.referrer_id;

@@ -1,5 +1,6 @@
 package dev.cohash.planner;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -33,7 +34,10 @@ final class PlannerTest {
             order_date date) COLOCATE WITH customers (customer_id);
           CREATE TABLE line_items (order_id bigint REFERENCES orders, line_number integer,
             product_id integer NOT NULL REFERENCES products, amount numeric(12,2),
-            PRIMARY KEY (order_id, line_number)) COLOCATE WITH orders (order_id)""");
+            PRIMARY KEY (order_id, line_number)) COLOCATE WITH orders (order_id);
+          CREATE TABLE visits (customer_id integer, page text) DISTRIBUTED BY (customer_id);
+          CREATE TABLE offers (product_id integer, day date, seller text, price numeric(12,2)) DISTRIBUTED BY (product_id);
+          CREATE TABLE prices (product_id integer, valid_from date, price numeric(12,2)) DISTRIBUTED REPLICATED""");
 
   @Test
   void probesWithDeepestChildAndNestsParents() {
@@ -229,6 +233,66 @@ final class PlannerTest {
             formatPlan(
                 "SELECT order_id, order_date, sum(amount) FROM orders JOIN line_items USING (order_id) GROUP BY 1, 2"))
         .contains("any_value(order_date) GROUP BY order_id\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM orders FULL JOIN visits USING (customer_id)",
+        "SELECT customer_id, count(*) FROM customers LEFT JOIN visits USING (customer_id) GROUP BY 1",
+        "SELECT customer_id FROM customers UNION SELECT customer_id FROM visits WHERE customer_id > 0"
+      })
+  void combinesRootsThatAreHashedAlikeInsidePartitions(String sql) {
+    assertThat(formatPlan(sql)).containsOnlyOnce("Gather").doesNotContain("Broadcast");
+  }
+
+  @Test
+  void broadcastsOnlyTheOffersOfSelectedProductsAndDays() {
+    assertThat(
+            formatPlan(
+                """
+                SELECT avg(amount / price) FROM line_items l JOIN orders USING (order_id) JOIN products USING (product_id)
+                JOIN offers f ON f.product_id = l.product_id AND day = order_date
+                WHERE category = 'x' AND order_date >= '2024-12-01'"""))
+        .containsSubsequence(
+            "Scan line_items", "Broadcast", "Gather", "Join SEMI", "day >= '2024-12-01'", "Scan offers (product_id, day, price)", "category = 'x'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, offers", "10, line_items"})
+  void broadcastsTheInputThatIsSmallerAfterItsFilter(int maxAmount, String expectedTable) {
+    List<ColumnStatistics> columns = Collections.nCopies(4, new ColumnStatistics(0, 1, 1000, 0, 0));
+    Map<Integer, TableStatistics> tables =
+        Map.of(
+            RETAIL.getCatalog().findTable("line_items").orElseThrow().id(),
+            new TableStatistics(100_000_000, 1, columns),
+            RETAIL.getCatalog().findTable("offers").orElseThrow().id(),
+            new TableStatistics(5_000_000, 1, columns));
+    Manifest manifest =
+        new Manifest(1, List.of(new PartitionEntry(1, new PartitionStatistics(tables))), PartitionEntry.EMPTY);
+
+    assertThat(
+            RETAIL.formatPlan(
+                "SELECT amount / price FROM line_items JOIN offers USING (product_id) WHERE amount <= " + maxAmount, manifest))
+        .containsSubsequence("Broadcast", "Scan " + expectedTable);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(price) FROM %s, LATERAL (SELECT price FROM %s ORDER BY valid_from DESC LIMIT 1) p",
+        "SELECT sum((SELECT price FROM %2$s ORDER BY valid_from DESC LIMIT 1)) FROM %1$s",
+        "SELECT (SELECT max(valid_from) FROM %2$s AND valid_from > order_date - 7) FROM %1$s"
+      })
+  void joinsAsOfLookupWithPeriodsInOneRound(String template) {
+    assertThat(
+            formatPlan(
+                template.formatted(
+                    "line_items l JOIN orders USING (order_id)",
+                    "prices h WHERE h.product_id = l.product_id AND valid_from <= order_date")))
+        .containsOnlyOnce("Gather")
+        .containsOnlyOnce("Scan line_items")
+        .contains("lead(valid_from");
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class PlanProperties {
   final Map<Variable, ColumnReference> sourceColumns = new HashMap<>();
   final List<Dependency> dependencies = new ArrayList<>();
   final List<PartitionKey> partitionKeys = new ArrayList<>();
+  final List<Periods> periods = new ArrayList<>();
 
   /** No two rows agree on these variables; null if no such set is known. */
   @Nullable Set<Variable> rowKey;
@@ -69,6 +70,14 @@ public final class PlanProperties {
    */
   public boolean isUnique(Collection<Variable> variables) {
     return rowKey != null && getDependentVariables(variables).containsAll(rowKey);
+  }
+
+  /** Returns whether a left row matches at most one row of {@code join}'s right input, which is this. */
+  public boolean hasOneMatch(PlanNode.Join join) {
+    List<Variable> keys = join.keys().stream().map(JoinKey::right).toList();
+    return isUnique(keys)
+        || periods.stream()
+            .anyMatch(item -> getDependentVariables(keys).containsAll(item.keys()) && item.containsLeftValue(join));
   }
 
   /** Returns {@code variables} and every variable that they functionally determine. */
@@ -136,7 +145,8 @@ public final class PlanProperties {
     copy.sourceColumns.putAll(sourceColumns);
     copy.dependencies.addAll(dependencies);
     copy.partitionKeys.addAll(partitionKeys);
-    copy.rowKey = rowKey;
+    copy.periods.addAll(periods);
+ copy.rowKey = rowKey;
     copy.partitioned = partitioned;
     return copy;
   }

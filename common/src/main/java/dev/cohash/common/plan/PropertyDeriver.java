@@ -341,7 +341,8 @@ public final class PropertyDeriver {
     List<JoinKey> strictKeys = join.keys().stream().filter(key -> !key.nullsEqual()).toList();
     if (join.type() == JoinType.SEMI || join.type() == JoinType.ANTI) {
       properties.rowKey = left.rowKey;
-      properties.partitioned |= right.partitioned;
+      properties.periods.addAll(left.periods);
+properties.partitioned |= right.partitioned;
       if (join.type() == JoinType.SEMI) {
         strictKeys.forEach(key -> properties.nonNullVariables.add(key.left()));
       }
@@ -349,11 +350,10 @@ public final class PropertyDeriver {
     }
     addJoinInput(properties, right, join.type() != JoinType.INNER);
     List<Variable> leftKeys = join.keys().stream().map(JoinKey::left).toList();
-    List<Variable> rightKeys = join.keys().stream().map(JoinKey::right).toList();
     if (join.type() == JoinType.FULL) {
       return properties;
     }
-    if (right.isUnique(rightKeys)) {
+    if (right.hasOneMatch(join)) {
       properties.rowKey = left.rowKey;
       if (join.condition().equals(Literal.TRUE)) {
         properties.addDependency(leftKeys, join.right().getOutputs());
@@ -436,7 +436,8 @@ public final class PropertyDeriver {
   private PlanProperties deriveWindow(PlanNode.Window window) {
     PlanProperties properties = getProperties(window.input()).createCopy();
     for (WindowCall call : window.calls()) {
-      if (call.function() == WindowCall.Function.ROW_NUMBER) {
+      Periods.matchCall(window, call).ifPresent(properties.periods::add);
+ if (call.function() == WindowCall.Function.ROW_NUMBER) {
         Set<Variable> key = new HashSet<>(window.partitionBy());
         key.add(call.output());
         properties.nonNullVariables.add(call.output());

@@ -1,5 +1,7 @@
 package dev.cohash.engine.join;
 
+import java.util.Optional;
+import dev.cohash.common.expression.Inequality;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
@@ -20,25 +22,32 @@ import org.jspecify.annotations.Nullable;
  * A conjunct {@code left >= right} or {@code left <= right} of a join condition, each operand over
  * one input. Numbers are converted to double precision, so it holds for all pairs that the original
  * conjunct, strict or not, accepts.
+ *
+ * @param excludesEqual whether equal codes are known not to satisfy the conjunct
+ * @param acceptsNull whether the conjunct is also true where {@code right} is NULL
  */
-record RangeCondition(Expression left, Expression right) {
+record RangeCondition(Expression left, Expression right, boolean excludesEqual, boolean acceptsNull) {
   /** Returns the first conjunct in which the right input gives a lower bound, or else an upper. */
   static @Nullable RangeCondition findCondition(PlanNode.Join join, boolean isLowerBound) {
     for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
-      if (conjunct instanceof Call call) {
-        List<Expression> ascending =
-            switch (call.function()) {
-              case LESS, LESS_OR_EQUAL -> call.arguments();
-              case GREATER, GREATER_OR_EQUAL -> call.arguments().reversed();
-              default -> List.of();
-            };
-        List<Expression> operands = isLowerBound ? ascending.reversed() : ascending;
-        if (!operands.isEmpty()
-            && isOrderedOperand(operands.getFirst(), join.left())
-            && isOrderedOperand(operands.getLast(), join.right())) {
-          return new RangeCondition(
-              convertOperand(operands.getFirst()), convertOperand(operands.getLast()));
-        }
+      Optional<Inequality> openBound =
+          join.right().getOutputs().stream()
+              .flatMap(bound -> Inequality.matchOpenBound(conjunct, bound).stream())
+              .findFirst();
+      Inequality comparison = openBound.or(() -> Inequality.matchPredicate(conjunct)).orElse(null);
+      if (comparison == null) {
+        continue;
+      }
+      Expression left = comparison.getOperand(!isLowerBound);
+      Expression right = comparison.getOperand(isLowerBound);
+      if (isOrderedOperand(left, join.left()) && isOrderedOperand(right, join.right())) {
+        return left.type().kind().isTemporal()
+            ? new RangeCondition(left, right, comparison.isStrict(), openBound.isPresent())
+            : new RangeCondition(
+                Expressions.createCast(left, DataType.DOUBLE),
+                Expressions.createCast(right, DataType.DOUBLE),
+                false,
+                openBound.isPresent());
       }
     }
     return null;
@@ -63,11 +72,5 @@ record RangeCondition(Expression left, Expression right) {
     TypeKind kind = operand.type().kind();
     return (kind.isNumber() || kind.isTemporal())
         && input.getOutputs().containsAll(Expressions.getVariables(operand));
-  }
-
-  private static Expression convertOperand(Expression operand) {
-    return operand.type().kind().isNumber()
-        ? Expressions.createCast(operand, DataType.DOUBLE)
-        : operand;
   }
 }

@@ -1,5 +1,6 @@
 package dev.cohash.engine.join;
 
+import java.util.Arrays;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
 import dev.cohash.common.plan.PlanNode;
@@ -27,9 +28,13 @@ final class RangeIndex {
   private static final int MIN_ROWS_PER_GROUP = 8;
 
   private final PlanNode.Join join;
+  private final @Nullable RangeCondition lowerBound;
+  private final @Nullable RangeCondition upperBound;
   private final ExecutionLimits limits;
   private final RowSorter sorter;
   private long[] groups = {};
+ /** Whether only the last row whose lower bound a value reaches can match it. */
+private boolean isDisjoint;
 
   /** By position: the lower bound, and the greatest upper bound of the group so far. */
   private long[] lows = {};
@@ -38,6 +43,8 @@ final class RangeIndex {
 
   RangeIndex(PlanNode.Join join, ExecutionLimits limits) {
     this.join = join;
+ lowerBound = RangeCondition.findCondition(join, /* isLowerBound= */ true);
+ upperBound = RangeCondition.findCondition(join, /* isLowerBound= */ false);
     this.limits = limits;
     sorter = new RowSorter(limits);
   }
@@ -51,8 +58,8 @@ final class RangeIndex {
     if (rowCount / MIN_ROWS_PER_GROUP < groupCount) {
       return false;
     }
-    LongVector rowLows = evaluateBounds(/* isLowerBound= */ true, rows);
-    LongVector rowHighs = evaluateBounds(/* isLowerBound= */ false, rows);
+    LongVector rowLows = evaluateBounds(lowerBound, rows);
+    LongVector rowHighs = evaluateBounds(upperBound, rows);
     if (rowLows == null && rowHighs == null) {
       return false;
     }
@@ -60,38 +67,52 @@ final class RangeIndex {
     lows = limits.growArray(lows, rowCount);
     maxHighs = limits.growArray(maxHighs, rowCount);
     Kernels.getCurrent().widenInts(groupsByRow, 0, rowCount, groups);
+    makeInclusive(rowLows, lowerBound, Long.MIN_VALUE);
+    makeInclusive(rowHighs, upperBound, Long.MAX_VALUE);
+    long[] sortValues = Objects.requireNonNullElse(rowLows, rowHighs).values();
     int[] order =
         sorter.sortRows(
             List.of(
                 SortColumn.createAscending(new LongVector(groups, null)),
-                SortColumn.createAscending(Objects.requireNonNullElse(rowLows, rowHighs))),
+                SortColumn.createAscending(new LongVector(sortValues, null))),
             rowCount);
+    isDisjoint = rowLows != null && rowHighs != null && Objects.requireNonNull(lowerBound).left().equals(Objects.requireNonNull(upperBound).left());
     for (int position = 0; position < rowCount; position++) {
       int row = order[position];
       rowsByPosition[position] = row;
-      lows[position] = getBound(rowLows, row, Long.MIN_VALUE);
-      long high = getBound(rowHighs, row, Long.MAX_VALUE);
+      lows[position] = rowLows == null ? Long.MIN_VALUE : rowLows.values()[row];
+      long high = rowHighs == null ? Long.MAX_VALUE : rowHighs.values()[row];
       boolean startsGroup = position == 0 || groups[order[position - 1]] != groups[row];
       maxHighs[position] = startsGroup ? high : Math.max(high, maxHighs[position - 1]);
+      isDisjoint &= startsGroup || maxHighs[position - 1] < lows[position];
     }
     return true;
   }
 
-  /** An absent condition accepts every value, and a NULL bound, at the opposite end, none. */
-  private static long getBound(@Nullable LongVector bounds, int row, long unbounded) {
-    return bounds == null ? unbounded : bounds.isNull(row) ? ~unbounded : bounds.values()[row];
+  /** Replaces each code by the last that its condition accepts, on the side of {@code unbounded}. */
+  private static void makeInclusive(@Nullable LongVector bounds, @Nullable RangeCondition condition, long unbounded) {
+    if (bounds == null || condition == null) {
+      return;
+    }
+    long[] codes = bounds.values();
+    for (int row = 0; row < codes.length; row++) {
+      if (bounds.isNull(row)) {
+        codes[row] = condition.acceptsNull() ? unbounded : ~unbounded;
+      } else if (condition.excludesEqual() && codes[row] != ~unbounded) {
+        codes[row] -= Long.signum(unbounded);
+      }
+    }
   }
 
-  private @Nullable LongVector evaluateBounds(boolean isLowerBound, Batch rows) {
-    RangeCondition condition = RangeCondition.findCondition(join, isLowerBound);
-    return condition == null
-        ? null
-        : RangeCondition.evaluateCodes(
+  /** Returns the codes in an array of their own, or null if they are not available. */
+  private @Nullable LongVector evaluateBounds(@Nullable RangeCondition condition, Batch rows) {
+    LongVector codes = condition == null ? null : RangeCondition.evaluateCodes(
             ExpressionCompiler.compileProjection(
                 List.of(condition.right()), join.right().getOutputs()),
             rows.columns()::get,
             rows.rowCount(),
             new long[rows.rowCount()]);
+ return codes == null ? null : new LongVector(Arrays.copyOf(codes.values(), rows.rowCount()), codes.nulls());
   }
 
   /** Narrows the candidates of left rows on one thread. */
@@ -122,8 +143,13 @@ final class RangeIndex {
       for (int row = 0; values != null && row < rowCount; row++) {
         ends[row] = findFirstAbove(index.lows, starts[row], ends[row], values.values()[row]);
       }
-      values =
-          belowHigh == null ? null : RangeCondition.evaluateCodes(belowHigh, left, rowCount, codes);
+      if (values != null && index.isDisjoint) {
+        for (int row = 0; row < rowCount; row++) {
+          starts[row] = Math.max(starts[row], ends[row] - 1);
+        }
+        return;
+      }
+      values = belowHigh == null ? null : RangeCondition.evaluateCodes(belowHigh, left, rowCount, codes);
       for (int row = 0; values != null && row < rowCount; row++) {
         // Each step adds a candidate, which costs more to test than to find.
         int start = ends[row];

@@ -63,9 +63,10 @@ record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingCon
           aggregateUnseenRows(
               new UnseenRows(ranges, UnseenRows.Frequency.createLimited((double) rowCount), null));
     }
-    // The bounds of the seen groups already allow for these rows, so a new group is not expected.
+    // The bounds of the seen groups already allow for these rows, so a new group is not expected,
+    // unless they stand for the missing rows of a broadcast.
     return Optional.of(
-        context.requiresHardBounds()
+        context.requiresHardBounds() || input.state().isWeighted()
             ? groups
             : groups.replaceFrequency(UnseenRows.Frequency.createLimited(0)));
   }

@@ -241,8 +241,7 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
 
   private boolean isRightUnique(PlanNode.Join join) {
     return properties
-        .getProperties(join.right())
-        .isUnique(join.keys().stream().map(JoinKey::right).toList());
+        .getProperties(join.right()).hasOneMatch(join);
   }
 
   private boolean isLeftUnique(PlanNode.Join join) {

@@ -72,7 +72,7 @@ final class UnseenMatchAnalysis {
       Optional<List<JoinKey>> hashKeys = findHashKeys(strictKeys);
       double countedShare =
           hashKeys.isPresent() ? (double) complete.cardinality() / scope.catalog().partitionCount() : 0;
-      double maxMatchCount = computeMaxMatchCount(hashKeys);
+      double maxMatchCount = properties.hasOneMatch(join) ? 1 : computeMaxMatchCount(hashKeys);
       if (maxMatchCount * (1 - countedShare) <= MAX_PLACEHOLDER_FACTOR) {
         return new UnseenMatches.WholeKeys(
             weight,

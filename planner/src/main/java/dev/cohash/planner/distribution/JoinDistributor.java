@@ -105,7 +105,7 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean 
     }
     if (right.local() == null) {
       return SplitPlan.createLocal(
-          join.replaceInputs(List.of(leftPlan, Sites.moveToNodes(rightPlan))));
+          join.replaceInputs(List.of(leftPlan, Sites.moveToNodes(rightPlan, context))));
     }
     if (isColocated(join, left, right)) {
       return SplitPlan.createLocal(join.replaceInputs(List.of(leftPlan, rightPlan)));

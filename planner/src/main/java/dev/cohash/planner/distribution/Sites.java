@@ -1,5 +1,8 @@
 package dev.cohash.planner.distribution;
 
+import java.util.ArrayList;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import java.util.List;
@@ -16,16 +19,23 @@ final class Sites {
   }
 
   /** Returns a plan that gives every node the same rows. */
-  static PlanNode moveToNodes(PlanNode global) {
+  static PlanNode moveToNodes(PlanNode global, PlannerContext context) {
     // Ties in a limit or a window could be broken differently by each node.
     return Plans.containsMatch(
             global,
             node ->
                 node instanceof PlanNode.Gather
                     || node instanceof PlanNode.Limit
-                    || node instanceof PlanNode.Window)
+                    || (node instanceof PlanNode.Window window && mayHaveTies(window, context)))
         ? new PlanNode.Broadcast(moveToCoordinator(global))
         : global;
+  }
+
+  /** Returns whether two rows that differ may be peers in the order of {@code window}. */
+  private static boolean mayHaveTies(PlanNode.Window window, PlannerContext context) {
+    List<Variable> keys = new ArrayList<>(window.partitionBy());
+    keys.addAll(Plans.getSortVariables(window.orderBy()));
+    return !context.getProperties(window.input()).getDependentVariables(keys).containsAll(window.input().getOutputs());
   }
 
   /** Returns plans that one operator can read: on the coordinator if any of them must run there. */

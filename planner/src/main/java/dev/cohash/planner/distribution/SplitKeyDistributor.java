@@ -227,7 +227,7 @@ record SplitKeyDistributor(
                   left ->
                       Optional.of(distributeNode.apply(join.right()))
                           .filter(right -> right.local() == null)
-                          .map(right -> Sites.moveToNodes(right.getOnlyPart()))
+                          .map(right -> Sites.moveToNodes(right.getOnlyPart(), context))
                           .map(right -> join.replaceInputs(List.of(left, right))));
       default -> Optional.empty();
     };

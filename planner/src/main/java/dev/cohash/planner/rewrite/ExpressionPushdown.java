@@ -118,7 +118,7 @@ public final class ExpressionPushdown {
     List<Variable> rightOutputs = join.right().getOutputs();
     if (!Joins.readsOnly(expression, rightOutputs)
         || !(join.type() == JoinType.INNER || NullAnalysis.propagatesNull(expression, rightOutputs))
-        || !context.getProperties(join.right()).isUnique(Joins.getRightKeys(join.keys()))) {
+        || !context.getProperties(join.right()).hasOneMatch(join)) {
       return Optional.empty();
     }
     PlanNode right =

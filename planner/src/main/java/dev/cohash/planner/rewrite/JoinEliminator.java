@@ -31,7 +31,7 @@ final class JoinEliminator {
       PlanNode.Join join, PlanNode right, Set<Variable> required, PlannerContext context) {
     if (join.type() == JoinType.LEFT
         && Collections.disjoint(right.getOutputs(), required)
-        && context.getProperties(right).isUnique(Joins.getRightKeys(join.keys()))) {
+        && context.getProperties(right).hasOneMatch(join)) {
       return Optional.of(join.left());
     }
     if (join.type() == JoinType.FULL

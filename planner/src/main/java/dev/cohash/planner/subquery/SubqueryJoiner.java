@@ -1,5 +1,6 @@
 package dev.cohash.planner.subquery;
 
+import java.util.Optional;
 import static dev.cohash.common.expression.Expressions.createAnd;
 import static dev.cohash.common.expression.Expressions.createBigint;
 
@@ -83,16 +84,39 @@ final class SubqueryJoiner {
         && (type == JoinType.INNER || type == JoinType.LEFT)
         && hasExactlyOneRow(inner)
         && isCorrelated(inner)) {
-      Map<Variable, Expression> values = joinSingleRow(inner);
-      List<Assignment> assignments =
-          inner.getOutputs().stream()
-              .filter(output -> !output.equals(values.getOrDefault(output, output)))
-              .map(output -> new Assignment(output, values.getOrDefault(output, output)))
-              .toList();
-      plan = Plans.appendAssignments(plan, assignments);
+      defineOutputs(inner, joinSingleRow(inner));
+      return;
+    }
+    Optional<Map<Variable, Expression>> values =
+        (type == JoinType.INNER || type == JoinType.LEFT) && !hasExactlyOneRow(inner)
+            ? joinAsOf(type, inner, condition)
+            : Optional.empty();
+    if (values.isPresent()) {
+      defineOutputs(inner, values.get());
     } else {
       joinDecorrelated(type, decorrelatePlan(inner), Expressions.splitConjuncts(condition));
     }
+  }
+
+  private void defineOutputs(PlanNode inner, Map<Variable, Expression> values) {
+    List<Assignment> assignments =
+        inner.getOutputs().stream()
+            .filter(output -> !output.equals(values.getOrDefault(output, output)))
+            .map(output -> new Assignment(output, values.getOrDefault(output, output)))
+            .toList();
+    plan = Plans.appendAssignments(plan, assignments);
+  }
+
+  /** Joins {@code inner} if it is an {@link AsOfLookup}, and returns the values of its outputs. */
+  private Optional<Map<Variable, Expression>> joinAsOf(JoinType type, PlanNode inner, Expression condition) {
+    Optional<AsOfLookup.Result> lookup = AsOfLookup.rewriteSubquery(plan, inner, context);
+    lookup.ifPresent(
+        result -> {
+          List<Expression> conjuncts = new ArrayList<>(result.conjuncts());
+          conjuncts.add(Expressions.substituteVariables(condition, result.values()));
+          plan = Joins.createUnkeyedJoin(type, plan, result.periods(), conjuncts);
+        });
+    return lookup.map(AsOfLookup.Result::values);
   }
 
   /** Rewrites ANY in terms of EXISTS and scalar subqueries. */
@@ -189,6 +213,10 @@ final class SubqueryJoiner {
               List.of(),
               List.of(AggregateCall.createCall(result, AggregateFunction.SINGLE_VALUE, value))));
     }
+    Optional<Map<Variable, Expression>> values = joinAsOf(JoinType.LEFT, inner, Literal.TRUE);
+    if (values.isPresent()) {
+      return values.get().getOrDefault(value, value);
+    }
     Decorrelated rows = decorrelatePlan(inner);
     if (context.getProperties(rows.plan()).isUnique(rows.bindings().values())) {
       joinDecorrelated(JoinType.LEFT, rows, List.of());
@@ -214,15 +242,13 @@ final class SubqueryJoiner {
     Map<Variable, Expression> values = new HashMap<>();
     if (merged instanceof PlanNode.Project project
         && !(project.input() instanceof PlanNode.Aggregate && isCorrelated(project.input()))) {
-      Map<Variable, Expression> inputValues = joinSingleRow(project.input());
-      for (Assignment assignment : project.assignments()) {
-        values.put(
-            assignment.output(),
-            Expressions.substituteVariables(assignment.expression(), inputValues));
-      }
-      return values;
+      return projectValues(merged, joinSingleRow(project.input()));
     }
     PlanNode source = merged instanceof PlanNode.Project project ? project.input() : merged;
+    Optional<Map<Variable, Expression>> extreme = joinAsOf(JoinType.LEFT, source, Literal.TRUE);
+    if (extreme.isPresent()) {
+      return projectValues(merged, extreme.get());
+    }
     PlanNode.Aggregate aggregate = (PlanNode.Aggregate) projectOuterOperands(source);
     Decorrelated groups = createDecorrelator(aggregate).groupByBindings(aggregate, values);
     if (merged instanceof PlanNode.Project project) {
@@ -232,6 +258,16 @@ final class SubqueryJoiner {
     }
     joinDecorrelated(JoinType.LEFT, groups, List.of());
     return values;
+  }
+
+  /** Returns the values of the outputs of {@code node} if it is a Project, or else {@code values}. */
+  private static Map<Variable, Expression> projectValues(PlanNode node, Map<Variable, Expression> values) {
+    if (!(node instanceof PlanNode.Project project)) {
+      return values;
+    }
+    Map<Variable, Expression> definitions = Rewrites.getDefinitions(project);
+    definitions.replaceAll((_, definition) -> Expressions.substituteVariables(definition, values));
+    return definitions;
   }
 
   private static boolean hasExactlyOneRow(PlanNode node) {
