@@ -35,9 +35,11 @@ public final class Engine {
    */
   public static PreparedFragment prepareFragment(
       OptimizedFragment fragment, PartitionSnapshot replicated, ExecutionContext context) {
+    new ExecutionLimits(context.cancellation(), context.memory())
+        .reserveBytes(fragment.inputs().stream().mapToLong(Batch::getDecodedByteCount).sum());
+    List<Batch> inputs = fragment.inputs().stream().map(Batch::fromBytes).toList();
     return new PreparedFragment(
-        fragment.decodePlan(),
-        new SharedState(fragment.tablesById(), fragment.inputs(), replicated, context));
+        fragment.decodePlan(), new SharedState(fragment.tablesById(), inputs, replicated, context));
   }
 
   /** Combines partial results of disjoint sets of units into one, in the smaller of their forms. */

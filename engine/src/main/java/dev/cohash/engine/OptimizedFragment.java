@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param plan the rewritten plan
  * @param partitionRowsPlan the rewritten plan of the partition rows ({@link PartialResults})
  * @param mergeFragment the original fragment, without its tables and inputs
+ * @param inputs packed batches, which only a node that executes the plan decodes
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record OptimizedFragment(
@@ -28,7 +29,7 @@ public record OptimizedFragment(
     byte @Nullable [] partitionRowsPlan,
     byte[] mergeFragment,
     Map<Integer, Table> tablesById,
-    List<Batch> inputs,
+    List<byte[]> inputs,
     int minUnitsPerPartition,
     List<Integer> rangeKeyIndexes) {
 
@@ -44,7 +45,7 @@ public record OptimizedFragment(
             new Fragment(fragment.plan(), fragment.mergePlan(), List.of(), List.of()),
             Fragment.class),
         tablesById,
-        fragment.inputs(),
+        fragment.inputs().stream().map(Batch::toPackedBytes).toList(),
         fragment.minUnitsPerPartition(),
         fragment.rangeKeyIndexes());
   }

@@ -292,7 +292,7 @@ final class PlannerTest {
                     "prices h WHERE h.product_id = l.product_id AND valid_from <= order_date")))
         .containsOnlyOnce("Gather")
         .containsOnlyOnce("Scan line_items")
-        .contains("lead(valid_from");
+        .contains("next_valid_from := lead(");
   }
 
   @Test

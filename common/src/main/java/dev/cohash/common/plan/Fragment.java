@@ -26,6 +26,13 @@ public record Fragment(
     List<Batch> inputs,
     int minUnitsPerPartition,
     List<Integer> rangeKeyIndexes) {
+
+  /** The hint of an error about {@code inputs} that are too large. */
+  public static final String BROADCAST_LIMIT_HINT =
+      "A subquery, or one input of a join that is not co-located, is sent to every node. Filter it,"
+          + " select fewer of its columns, or group it by the join keys in a subquery. Tables of any"
+          + " size join if both are DISTRIBUTED BY the join key.";
+
   /** Creates a fragment whose result needs no particular number of units. */
   public Fragment(
       PlanNode plan, @Nullable PlanNode mergePlan, List<Table> tables, List<Batch> inputs) {

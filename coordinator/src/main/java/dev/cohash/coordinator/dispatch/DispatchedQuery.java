@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link FragmentRunner} of one query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
-  private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4;
+  private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4 * 3;
 
   private record Round(Fragment fragment, byte[] encodedFragment, long deadlineNanos) {}
 
@@ -91,7 +91,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           "the plan and subquery results to broadcast have %d bytes; the limit is %d"
               .formatted(encoded.length, MAX_FRAGMENT_BYTES);
       return CompletableFuture.failedFuture(
-          new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message));
+          new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));
     }
     return runRound(
         new Round(fragment, encoded, deadlineNanos), List.of(), UnaryOperator.identity());

@@ -101,10 +101,20 @@ public final class RoundScheduler {
         executor::executePlan);
   }
 
+  private Stage runBroadcast(PlanNode.Broadcast broadcast, int laterRoundCount) {
+    try {
+      return runStage(broadcast.input(), laterRoundCount);
+    } catch (SqlException error) {
+      throw error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+          ? new SqlException(error.getSqlState(), requireNonNull(error.getMessage()), Fragment.BROADCAST_LIMIT_HINT, error)
+          : error;
+    }
+  }
+
   private SiteResult runSite(GatherSite site, int laterRoundCount, boolean isAloneInStage) {
     List<PlanNode.Broadcast> broadcasts = site.getBroadcasts();
     List<Stage> stages =
-        mapConcurrently(broadcasts, broadcast -> runStage(broadcast.input(), laterRoundCount + 1));
+        mapConcurrently(broadcasts, broadcast -> runBroadcast(broadcast, laterRoundCount + 1));
     Map<PlanNode, BroadcastResult> inputs = new HashMap<>();
     Map<Expression, Range> ranges = new HashMap<>();
     for (int index = 0; index < stages.size(); index++) {

@@ -43,7 +43,7 @@ record ValueEstimator(PlanProperties properties, PlannerContext context) {
     }
     for (Selection selection : selections.values()) {
       selectivity *=
-          Math.max(selection.end() - selection.start(), estimateEquality(selection.variable()));
+          Math.max(selection.end() - selection.start(), 1 / estimateDistinctCount(selection.variable()));
     }
     return selectivity;
   }
