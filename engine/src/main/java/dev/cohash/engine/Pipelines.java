@@ -1,6 +1,5 @@
 package dev.cohash.engine;
 
-import dev.cohash.common.plan.Plans;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.ScalarFunction;
@@ -9,6 +8,7 @@ import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.engine.join.JoinTable;
 import dev.cohash.engine.scan.BlockPruner;
 import dev.cohash.engine.scan.ScanFilter;
@@ -82,7 +82,8 @@ final class Pipelines {
 
   /**
    * Returns whether the right rows of {@code join} each derive from one row of a table that may
-   * have split keys, and the left input reads its descendants. The children of such a key are in other buckets than their root row.
+   * have split keys, and the left input reads its descendants. The children of such a key are in
+   * other buckets than their root row.
    */
   boolean mayMatchRootCopies(PlanNode.Join join) {
     PlanNode node = join.right();
@@ -97,7 +98,9 @@ final class Pipelines {
         && SplitKeys.supportsSplitting(shared.getTable(root.tableId()))
         && Plans.containsMatch(
             join.left(),
-            input -> input instanceof PlanNode.Scan scan && shared.mayDescendFrom(scan.tableId(), root.tableId()));
+            input ->
+                input instanceof PlanNode.Scan scan
+                    && shared.mayDescendFrom(scan.tableId(), root.tableId()));
   }
 
   /** Returns a pruner for the scan of the pipeline that ends in {@code node}. */

@@ -1,9 +1,9 @@
 package dev.cohash.engine;
 
-import dev.cohash.common.catalog.ForeignKey;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinKey;
@@ -80,7 +80,10 @@ final class SharedState {
     return requireNonNull(tablesById.get(tableId), "the fragment lacks a table");
   }
 
-  /** Returns false if the fragment's tables prove that {@code rootId} is no ancestor of {@code tableId}. */
+  /**
+   * Returns false if the fragment's tables prove that {@code rootId} is no ancestor of {@code
+   * tableId}.
+   */
   boolean mayDescendFrom(int tableId, int rootId) {
     Table table = tablesById.get(tableId);
     return table == null

@@ -11,6 +11,7 @@ import dev.cohash.planner.distribution.Distributor;
 import dev.cohash.planner.join.JoinOrderer;
 import dev.cohash.planner.join.SemiJoinReducer;
 import dev.cohash.planner.rewrite.AliasRemover;
+import dev.cohash.planner.rewrite.BroadcastAggregation;
 import dev.cohash.planner.rewrite.ColumnPruner;
 import dev.cohash.planner.rewrite.ExpressionPushdown;
 import dev.cohash.planner.rewrite.KeyReducer;
@@ -49,6 +50,7 @@ public final class Planner {
           SemiJoinReducer::reduceAggregates,
           ColumnPruner::pruneColumns,
           MERGE_PROJECTS,
+          BroadcastAggregation::aggregateInputs,
           ExpressionPushdown::pushExpressions);
 
   private static final List<Rule> DISTRIBUTION_RULES =

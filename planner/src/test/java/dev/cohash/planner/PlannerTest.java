@@ -1,6 +1,5 @@
 package dev.cohash.planner;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -21,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the shapes of plans. The system tests check their results. */
@@ -255,7 +255,13 @@ final class PlannerTest {
                 JOIN offers f ON f.product_id = l.product_id AND day = order_date
                 WHERE category = 'x' AND order_date >= '2024-12-01'"""))
         .containsSubsequence(
-            "Scan line_items", "Broadcast", "Gather", "Join SEMI", "day >= '2024-12-01'", "Scan offers (product_id, day, price)", "category = 'x'");
+            "Scan line_items",
+            "Broadcast",
+            "Gather",
+            "Join SEMI",
+            "day >= '2024-12-01'",
+            "Scan offers (product_id, day, price)",
+            "category = 'x'");
   }
 
   @ParameterizedTest
@@ -269,11 +275,16 @@ final class PlannerTest {
             RETAIL.getCatalog().findTable("offers").orElseThrow().id(),
             new TableStatistics(5_000_000, 1, columns));
     Manifest manifest =
-        new Manifest(1, List.of(new PartitionEntry(1, new PartitionStatistics(tables))), PartitionEntry.EMPTY);
+        new Manifest(
+            1,
+            List.of(new PartitionEntry(1, new PartitionStatistics(tables))),
+            PartitionEntry.EMPTY);
 
     assertThat(
             RETAIL.formatPlan(
-                "SELECT amount / price FROM line_items JOIN offers USING (product_id) WHERE amount <= " + maxAmount, manifest))
+                "SELECT amount / price FROM line_items JOIN offers USING (product_id) WHERE amount <= "
+                    + maxAmount,
+                manifest))
         .containsSubsequence("Broadcast", "Scan " + expectedTable);
   }
 

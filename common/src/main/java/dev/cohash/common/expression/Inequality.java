@@ -23,7 +23,10 @@ public record Inequality(Expression lower, Expression upper, boolean isStrict) {
         });
   }
 
-  /** Returns the comparison of a predicate {@code bound IS NULL OR value < bound}, with any operator. */
+  /**
+   * Returns the comparison of a predicate {@code bound IS NULL OR value < bound}, with any
+   * operator.
+   */
   public static Optional<Inequality> matchOpenBound(Expression predicate, Expression bound) {
     List<Expression> disjuncts = Expressions.splitDisjuncts(predicate);
     return disjuncts.remove(Expressions.createIsNull(bound)) && disjuncts.size() == 1
@@ -37,7 +40,7 @@ public record Inequality(Expression lower, Expression upper, boolean isStrict) {
 
   /** Returns the comparison that is true where this one is false. */
   public Inequality negateComparison() {
-    return new Inequality(upper, lower, !isStrict);
+    return new Inequality(/* lower= */ upper, /* upper= */ lower, !isStrict);
   }
 
   public Inequality replaceOperand(Expression operand, Expression replacement) {

@@ -1,17 +1,17 @@
 package dev.cohash.common.manifest;
 
-import com.google.common.collect.Range;
-import java.util.DoubleSummaryStatistics;
-import java.util.Optional;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Range;
 import dev.cohash.common.catalog.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Table statistics over all partitions of one manifest. */
 public final class ManifestTotals {
@@ -49,7 +49,9 @@ public final class ManifestTotals {
   /** Returns the range of a column, in the units of {@link ColumnStatistics}, if it is finite. */
   public Optional<Range<Double>> findValueRange(int tableId, int columnIndex) {
     List<DoubleSummaryStatistics> columns = columnBounds.getOrDefault(tableId, List.of());
-    return columns.stream().skip(columnIndex).findFirst()
+    return columns.stream()
+        .skip(columnIndex)
+        .findFirst()
         .filter(bounds -> Double.isFinite(bounds.getMax() - bounds.getMin()))
         .map(bounds -> Range.closed(bounds.getMin(), bounds.getMax()));
   }
@@ -60,7 +62,8 @@ public final class ManifestTotals {
     }
     rowCounts.merge(tableId, statistics.rowCount(), Long::sum);
     BitSet withoutNull = new BitSet();
- List<DoubleSummaryStatistics> bounds = columnBounds.computeIfAbsent(tableId, _ -> new ArrayList<>());
+    List<DoubleSummaryStatistics> bounds =
+        columnBounds.computeIfAbsent(tableId, _ -> new ArrayList<>());
     for (int columnIndex = 0; columnIndex < statistics.columns().size(); columnIndex++) {
       ColumnStatistics column = statistics.getColumn(columnIndex);
       withoutNull.set(columnIndex, column.nullCount() == 0);

@@ -1,10 +1,10 @@
 package dev.cohash.common.plan;
 
-import dev.cohash.common.catalog.PartitionHash;
-import dev.cohash.common.type.DataType;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.type.DataType;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

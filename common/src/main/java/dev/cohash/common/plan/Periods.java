@@ -14,7 +14,9 @@ import java.util.Optional;
  */
 record Periods(List<Variable> keys, SortKey start, Variable end) {
 
-  /** Returns empty unless {@code call} is the {@code lead} of the first sort key of {@code window}. */
+  /**
+   * Returns empty unless {@code call} is the {@code lead} of the first sort key of {@code window}.
+   */
   static Optional<Periods> matchCall(PlanNode.Window window, WindowCall call) {
     return window.orderBy().stream()
         .findFirst()
@@ -38,7 +40,10 @@ record Periods(List<Variable> keys, SortKey start, Variable end) {
         .anyMatch(
             test ->
                 test.getOperand(!start.descending()).equals(start.variable())
-                    && join.left().getOutputs().containsAll(Expressions.getVariables(test.getOperand(start.descending())))
-                    && endTests.contains(test.replaceOperand(start.variable(), end).negateComparison()));
+                    && join.left()
+                        .getOutputs()
+                        .containsAll(Expressions.getVariables(test.getOperand(start.descending())))
+                    && endTests.contains(
+                        test.replaceOperand(start.variable(), end).negateComparison()));
   }
 }

@@ -72,12 +72,18 @@ public final class PlanProperties {
     return rowKey != null && getDependentVariables(variables).containsAll(rowKey);
   }
 
-  /** Returns whether a left row matches at most one row of {@code join}'s right input, which is this. */
+  /**
+   * Returns whether a left row matches at most one row of {@code join}'s right input, which is
+   * this.
+   */
   public boolean hasOneMatch(PlanNode.Join join) {
     List<Variable> keys = join.keys().stream().map(JoinKey::right).toList();
     return isUnique(keys)
         || periods.stream()
-            .anyMatch(item -> getDependentVariables(keys).containsAll(item.keys()) && item.containsLeftValue(join));
+            .anyMatch(
+                item ->
+                    getDependentVariables(keys).containsAll(item.keys())
+                        && item.containsLeftValue(join));
   }
 
   /** Returns {@code variables} and every variable that they functionally determine. */
@@ -146,7 +152,7 @@ public final class PlanProperties {
     copy.dependencies.addAll(dependencies);
     copy.partitionKeys.addAll(partitionKeys);
     copy.periods.addAll(periods);
- copy.rowKey = rowKey;
+    copy.rowKey = rowKey;
     copy.partitioned = partitioned;
     return copy;
   }

@@ -1,11 +1,10 @@
 package dev.cohash.common.plan;
 
-import dev.cohash.common.catalog.PartitionHash;
-import dev.cohash.common.type.DataType;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
@@ -18,6 +17,7 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.ManifestTotals;
 import dev.cohash.common.manifest.SplitKeys;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** Derives {@link PlanProperties} bottom-up and caches them by node. Not thread-safe. */
 public final class PropertyDeriver {
   /** A {@link PartitionKey} in terms of the column indexes of one table. */
-  private record TableKey(int tableId, PartitionKey.Kind kind, List<DataType> hashTypes, List<Integer> columnIndexes) {}
+  private record TableKey(
+      int tableId, PartitionKey.Kind kind, List<DataType> hashTypes, List<Integer> columnIndexes) {}
 
   /** Constant rows are searched for a key up to this count, which the split keys do not exceed. */
   private static final int MAX_INSPECTED_ROW_COUNT = 256;
@@ -144,7 +145,10 @@ public final class PropertyDeriver {
               variables ->
                   properties.partitionKeys.add(
                       new PartitionKey(
-                          key.tableId(), key.kind(), key.hashTypes(), variables.stream().map(Set::of).toList())));
+                          key.tableId(),
+                          key.kind(),
+                          key.hashTypes(),
+                          variables.stream().map(Set::of).toList())));
     }
     return properties;
   }
@@ -172,7 +176,12 @@ public final class PropertyDeriver {
       }
       case Distribution.Hashed(List<Integer> columnIndexes) -> {
         if (!columnIndexes.equals(table.primaryKey())) {
-          keys.add(new TableKey(table.id(), PartitionKey.Kind.HASH_KEY, listHashTypes(table, columnIndexes), columnIndexes));
+          keys.add(
+              new TableKey(
+                  table.id(),
+                  PartitionKey.Kind.HASH_KEY,
+                  listHashTypes(table, columnIndexes),
+                  columnIndexes));
         }
       }
       case Distribution.Colocated(ForeignKey parentKey) -> {
@@ -187,7 +196,9 @@ public final class PropertyDeriver {
           splitKeysByTable.containsKey(table.id())
               ? PartitionKey.Kind.SPLIT_KEY
               : PartitionKey.Kind.PRIMARY_KEY;
-      keys.add(new TableKey(table.id(), kind, listHashTypes(table, table.primaryKey()), table.primaryKey()));
+      keys.add(
+          new TableKey(
+              table.id(), kind, listHashTypes(table, table.primaryKey()), table.primaryKey()));
     }
     return keys;
   }
@@ -254,8 +265,7 @@ public final class PropertyDeriver {
         SplitKeys splitKeys = findSplitKeys(key.tableId()).orElseThrow();
         if (key.columns().getFirst().stream()
             .anyMatch(variable -> splitKeys.impliesRegular(predicate, variable))) {
-          properties.partitionKeys.add(
-              key.replaceKind(PartitionKey.Kind.PRIMARY_KEY));
+          properties.partitionKeys.add(key.replaceKind(PartitionKey.Kind.PRIMARY_KEY));
         }
       }
     }
@@ -342,7 +352,7 @@ public final class PropertyDeriver {
     if (join.type() == JoinType.SEMI || join.type() == JoinType.ANTI) {
       properties.rowKey = left.rowKey;
       properties.periods.addAll(left.periods);
-properties.partitioned |= right.partitioned;
+      properties.partitioned |= right.partitioned;
       if (join.type() == JoinType.SEMI) {
         strictKeys.forEach(key -> properties.nonNullVariables.add(key.left()));
       }
@@ -437,7 +447,7 @@ properties.partitioned |= right.partitioned;
     PlanProperties properties = getProperties(window.input()).createCopy();
     for (WindowCall call : window.calls()) {
       Periods.matchCall(window, call).ifPresent(properties.periods::add);
- if (call.function() == WindowCall.Function.ROW_NUMBER) {
+      if (call.function() == WindowCall.Function.ROW_NUMBER) {
         Set<Variable> key = new HashSet<>(window.partitionBy());
         key.add(call.output());
         properties.nonNullVariables.add(call.output());

@@ -91,7 +91,8 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           "the plan and subquery results to broadcast have %d bytes; the limit is %d"
               .formatted(encoded.length, MAX_FRAGMENT_BYTES);
       return CompletableFuture.failedFuture(
-          new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));
     }
     return runRound(
         new Round(fragment, encoded, deadlineNanos), List.of(), UnaryOperator.identity());

@@ -53,7 +53,9 @@ class FullDepthSimulationTest {
     return bucketNanosByTask.computeIfAbsent(
         task.id(),
         _ ->
-            (Long) OptimizedFragment.fromBytes(task.fragment()).inputs().getFirst().getValue(0, 0));
+            (Long)
+                Batch.fromBytes(OptimizedFragment.fromBytes(task.fragment()).inputs().getFirst())
+                    .getValue(0, 0));
   }
 
   /** Returns a fragment that carries its cost as an input. */

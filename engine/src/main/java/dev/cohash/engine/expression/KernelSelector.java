@@ -53,7 +53,7 @@ final class KernelSelector {
               : new CaseNode(factory, call);
       case REQUIRE_SINGLE_ROW -> new SingleRowCheckNode(factory, call);
       case PARTITION_INDEX -> new PartitionIndexNode(factory, call);
- case IS_NULL -> new IsNullNode(factory.getNode(arguments.getFirst()));
+      case IS_NULL -> new IsNullNode(factory.getNode(arguments.getFirst()));
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           new ComparisonNode(factory, call);
       case IN -> hasOnlyVariableAt(0) ? new InListNode(factory, call) : null;

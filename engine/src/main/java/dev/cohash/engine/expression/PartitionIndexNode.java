@@ -28,7 +28,8 @@ final class PartitionIndexNode extends CallNode {
 
   @Override
   @Nullable Vector runKernel(int rowCount) {
-    List<Vector> keys = IntStream.rangeClosed(1, keyTypes.size()).mapToObj(this::evaluateArgument).toList();
+    List<Vector> keys =
+        IntStream.rangeClosed(1, keyTypes.size()).mapToObj(this::evaluateArgument).toList();
     if (keys.stream().anyMatch(key -> key.nulls() != null)) {
       return null;
     }

@@ -1,11 +1,9 @@
 package dev.cohash.engine.join;
 
-import java.util.Optional;
-import dev.cohash.common.expression.Inequality;
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Inequality;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
@@ -15,7 +13,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.Projection;
-import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param excludesEqual whether equal codes are known not to satisfy the conjunct
  * @param acceptsNull whether the conjunct is also true where {@code right} is NULL
  */
-record RangeCondition(Expression left, Expression right, boolean excludesEqual, boolean acceptsNull) {
+record RangeCondition(
+    Expression left, Expression right, boolean excludesEqual, boolean acceptsNull) {
   /** Returns the first conjunct in which the right input gives a lower bound, or else an upper. */
   static @Nullable RangeCondition findCondition(PlanNode.Join join, boolean isLowerBound) {
     for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {

@@ -1,6 +1,5 @@
 package dev.cohash.engine.join;
 
-import java.util.Arrays;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
 import dev.cohash.common.plan.PlanNode;
@@ -14,6 +13,7 @@ import dev.cohash.engine.fused.RowOperations;
 import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.sort.RowSorter;
 import dev.cohash.engine.sort.SortColumn;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +33,9 @@ final class RangeIndex {
   private final ExecutionLimits limits;
   private final RowSorter sorter;
   private long[] groups = {};
- /** Whether only the last row whose lower bound a value reaches can match it. */
-private boolean isDisjoint;
+
+  /** Whether only the last row whose lower bound a value reaches can match it. */
+  private boolean isDisjoint;
 
   /** By position: the lower bound, and the greatest upper bound of the group so far. */
   private long[] lows = {};
@@ -43,8 +44,8 @@ private boolean isDisjoint;
 
   RangeIndex(PlanNode.Join join, ExecutionLimits limits) {
     this.join = join;
- lowerBound = RangeCondition.findCondition(join, /* isLowerBound= */ true);
- upperBound = RangeCondition.findCondition(join, /* isLowerBound= */ false);
+    lowerBound = RangeCondition.findCondition(join, /* isLowerBound= */ true);
+    upperBound = RangeCondition.findCondition(join, /* isLowerBound= */ false);
     this.limits = limits;
     sorter = new RowSorter(limits);
   }
@@ -76,7 +77,12 @@ private boolean isDisjoint;
                 SortColumn.createAscending(new LongVector(groups, null)),
                 SortColumn.createAscending(new LongVector(sortValues, null))),
             rowCount);
-    isDisjoint = rowLows != null && rowHighs != null && Objects.requireNonNull(lowerBound).left().equals(Objects.requireNonNull(upperBound).left());
+    isDisjoint =
+        rowLows != null
+            && rowHighs != null
+            && Objects.requireNonNull(lowerBound)
+                .left()
+                .equals(Objects.requireNonNull(upperBound).left());
     for (int position = 0; position < rowCount; position++) {
       int row = order[position];
       rowsByPosition[position] = row;
@@ -89,8 +95,11 @@ private boolean isDisjoint;
     return true;
   }
 
-  /** Replaces each code by the last that its condition accepts, on the side of {@code unbounded}. */
-  private static void makeInclusive(@Nullable LongVector bounds, @Nullable RangeCondition condition, long unbounded) {
+  /**
+   * Replaces each code by the last that its condition accepts, on the side of {@code unbounded}.
+   */
+  private static void makeInclusive(
+      @Nullable LongVector bounds, @Nullable RangeCondition condition, long unbounded) {
     if (bounds == null || condition == null) {
       return;
     }
@@ -106,13 +115,18 @@ private boolean isDisjoint;
 
   /** Returns the codes in an array of their own, or null if they are not available. */
   private @Nullable LongVector evaluateBounds(@Nullable RangeCondition condition, Batch rows) {
-    LongVector codes = condition == null ? null : RangeCondition.evaluateCodes(
-            ExpressionCompiler.compileProjection(
-                List.of(condition.right()), join.right().getOutputs()),
-            rows.columns()::get,
-            rows.rowCount(),
-            new long[rows.rowCount()]);
- return codes == null ? null : new LongVector(Arrays.copyOf(codes.values(), rows.rowCount()), codes.nulls());
+    LongVector codes =
+        condition == null
+            ? null
+            : RangeCondition.evaluateCodes(
+                ExpressionCompiler.compileProjection(
+                    List.of(condition.right()), join.right().getOutputs()),
+                rows.columns()::get,
+                rows.rowCount(),
+                new long[rows.rowCount()]);
+    return codes == null
+        ? null
+        : new LongVector(Arrays.copyOf(codes.values(), rows.rowCount()), codes.nulls());
   }
 
   /** Narrows the candidates of left rows on one thread. */
@@ -149,7 +163,8 @@ private boolean isDisjoint;
         }
         return;
       }
-      values = belowHigh == null ? null : RangeCondition.evaluateCodes(belowHigh, left, rowCount, codes);
+      values =
+          belowHigh == null ? null : RangeCondition.evaluateCodes(belowHigh, left, rowCount, codes);
       for (int row = 0; values != null && row < rowCount; row++) {
         // Each step adds a candidate, which costs more to test than to find.
         int start = ends[row];

@@ -239,8 +239,11 @@ public final class AggregateBounder {
     Expression high = countDistinct(keepWhere(isPoint, value.estimate()), Reduction.Side.HIGH);
     // Each other row, seen or not, may add one value.
     Expression other = keepWhere(negatePredicate(isPoint), value.low());
-    BoundedValue otherCount = reduction.dropWeights().boundCall(
-            AggregateFunction.COUNT, DataType.BIGINT, ONE, BoundedValue.createCertain(other));
+    BoundedValue otherCount =
+        reduction
+            .dropWeights()
+            .boundCall(
+                AggregateFunction.COUNT, DataType.BIGINT, ONE, BoundedValue.createCertain(other));
     double sampleCount =
         input.unseenRows().stream()
             .filter(rows -> rows.frequency().isSample())

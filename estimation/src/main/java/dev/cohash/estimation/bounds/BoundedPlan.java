@@ -70,7 +70,8 @@ public record BoundedPlan(
     UnseenRows.Frequency frequency = rows.frequency();
     RowState newState =
         frequency.isSample()
-            ? new RowState(state.estimated(), state.certain(), createDouble(frequency.ratio())).multiplyWeight(state.weight())
+            ? new RowState(state.estimated(), state.certain(), createDouble(frequency.ratio()))
+                .multiplyWeight(state.weight())
             : state;
     return new BoundedPlan(
         node,

@@ -1,8 +1,7 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createCast;
-import dev.cohash.common.type.CommonTypes;
 import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.common.expression.Expressions.createIsNotNull;
 import static dev.cohash.common.expression.Expressions.createOr;
@@ -20,6 +19,7 @@ import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,7 +115,9 @@ record IncompleteBroadcastJoin(
     Expression unmatchedWeight =
         Double.isFinite(matches.countedWeight())
             ? selectCase(
-                isPlaceholder, ZERO, selectCase(hasKeys, createDouble(matches.countedWeight()), ONE))
+                isPlaceholder,
+                ZERO,
+                selectCase(hasKeys, createDouble(matches.countedWeight()), ONE))
             : ONE;
     Expression weight =
         selectCase(
@@ -129,7 +131,9 @@ record IncompleteBroadcastJoin(
       if (!knownKeys.containsKey(variable)) {
         Variable estimate = context.createVariable(variable.name(), variable.type());
         columns.assignVariable(estimate, variable);
-        values.put(variable, columns.bindValue(boundRightValue(variable, isPlaceholder).replaceEstimate(estimate)));
+        values.put(
+            variable,
+            columns.bindValue(boundRightValue(variable, isPlaceholder).replaceEstimate(estimate)));
       }
     }
     RowState weighted = columns.bindState(state.multiplyWeight(weight));
@@ -153,7 +157,9 @@ record IncompleteBroadcastJoin(
     Map<Variable, Expression> knownKeys = new HashMap<>();
     for (JoinKey key : join.keys()) {
       DataType type = key.right().type();
-      if (join.type() == JoinType.INNER && (type.equals(key.left().type()) || CommonTypes.isLosslessCast(key.left().type(), type)) && type.hasIdenticalEquals()) {
+      if (join.type() == JoinType.INNER
+          && (type.equals(key.left().type()) || CommonTypes.isLosslessCast(key.left().type(), type))
+          && type.hasIdenticalEquals()) {
         knownKeys.put(key.right(), createCast(key.left(), type));
       }
     }
@@ -169,7 +175,9 @@ record IncompleteBroadcastJoin(
     return Plans.appendAssignments(Plans.selectOutputs(node, retained), assignments);
   }
 
-  /** Outputs each row that {@code isRepeated} {@code count} times; all but one are {@code isCopy}. */
+  /**
+   * Outputs each row that {@code isRepeated} {@code count} times; all but one are {@code isCopy}.
+   */
   private PlanNode repeatRows(PlanNode node, Variable isRepeated, int count, Variable isCopy) {
     Variable key = context.createVariable("is_repeated", DataType.BOOLEAN);
     return new PlanNode.Join(

@@ -139,8 +139,13 @@ final class JoinBounder {
     if (join.type() == JoinType.SEMI || join.type() == JoinType.ANTI) {
       return state;
     }
-    Expression ratio = rightRatio.equals(ZERO) ? state.expansionRatio() : createGreatest(state.expansionRatio(), rightRatio);
-    return new RowState(state.estimated(), state.certain(), ratio).multiplyWeight(state.weight()).multiplyWeight(right.state().weight());
+    Expression ratio =
+        rightRatio.equals(ZERO)
+            ? state.expansionRatio()
+            : createGreatest(state.expansionRatio(), rightRatio);
+    return new RowState(state.estimated(), state.certain(), ratio)
+        .multiplyWeight(state.weight())
+        .multiplyWeight(right.state().weight());
   }
 
   /** Bounds a join in which each left row is represented, whether or not it matches. */

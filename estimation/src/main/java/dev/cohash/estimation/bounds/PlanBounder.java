@@ -1,6 +1,5 @@
 package dev.cohash.estimation.bounds;
 
-import java.util.Optional;
 import static dev.cohash.common.expression.Expressions.createAnd;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import dev.cohash.common.plan.SortKey;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +71,7 @@ public final class PlanBounder {
           case PlanNode.Sort sort -> sortByEstimates(input, sort.keys(), context);
           case PlanNode.Limit limit -> new LimitBounder(limit, input, context).boundLimit();
           case PlanNode.Window window -> new WindowBounder(window, input, context).boundWindow();
-          case PlanNode.Join join ->
-              boundJoin(join, input, inputs.getLast());
+          case PlanNode.Join join -> boundJoin(join, input, inputs.getLast());
           case PlanNode.Aggregate aggregate -> {
             // Rows with uncertain keys are read several times.
             BoundedPlan rows =

@@ -78,7 +78,12 @@ public final class Reduction {
   /** Returns a reduction for terms whose seen values say nothing about those of unseen matches. */
   Reduction dropWeights() {
     RowState unweighted =
-        new RowState(state.estimated(), state.certain(), state.expansionRatio(), state.deviationLimit(), ONE);
+        new RowState(
+            state.estimated(),
+            state.certain(),
+            state.expansionRatio(),
+            state.deviationLimit(),
+            ONE);
     return new Reduction(reducer, unweighted, unseenRows, exclusions);
   }
 
@@ -236,11 +241,9 @@ public final class Reduction {
         sum =
             sum.replaceBounds(
                 createSum(
-                    createCoalesce(sum.low(), ZERO),
-                    selectCase(isExcluded, ZERO, added.low())),
+                    createCoalesce(sum.low(), ZERO), selectCase(isExcluded, ZERO, added.low())),
                 createSum(
-                    createCoalesce(sum.high(), ZERO),
-                    selectCase(isExcluded, ZERO, added.high())));
+                    createCoalesce(sum.high(), ZERO), selectCase(isExcluded, ZERO, added.high())));
       }
     }
     return sum;
@@ -322,8 +325,7 @@ public final class Reduction {
             createCoalesce(
                 reduceDouble(AggregateFunction.MAX, magnitude, Side.HIGH),
                 createDouble(range.getMagnitude())),
-            createDouble(
-                clusterSize * getStepFactor(maxRatio)));
+            createDouble(clusterSize * getStepFactor(maxRatio)));
     Expression margin = createSum(createCoalesce(deviation, ZERO), jump);
     Expression lowAddition = createDifference(sumExpansion(terms.low(), Side.LOW), margin);
     Expression highAddition = createSum(sumExpansion(terms.high(), Side.HIGH), margin);
@@ -341,9 +343,12 @@ public final class Reduction {
             range.high() <= 0 ? createLeast(highAddition, ZERO) : highAddition));
   }
 
-  /** Returns how many of its largest contributions a score interval adds for skew and continuity. */
+  /**
+   * Returns how many of its largest contributions a score interval adds for skew and continuity.
+   */
   static double getStepFactor(double ratio) {
-    return BoundingContext.NORMAL_QUANTILE * BoundingContext.NORMAL_QUANTILE * ratio + Math.min(0.5, 10 * ratio);
+    return BoundingContext.NORMAL_QUANTILE * BoundingContext.NORMAL_QUANTILE * ratio
+        + Math.min(0.5, 10 * ratio);
   }
 
   private Expression sumExpansion(Expression term, Side side) {

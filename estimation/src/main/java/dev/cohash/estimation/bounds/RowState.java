@@ -1,10 +1,10 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Literal;
@@ -27,7 +27,8 @@ public record RowState(
     Expression estimated,
     Expression certain,
     Expression expansionRatio,
-    Expression deviationLimit, Expression weight) {
+    Expression deviationLimit,
+    Expression weight) {
   public static final RowState CERTAIN = new RowState(Literal.TRUE, Literal.TRUE, ZERO);
 
   RowState(Expression estimated, Expression certain, Expression expansionRatio) {
@@ -42,11 +43,18 @@ public record RowState(
     return new RowState(
         createAnd(estimated, alsoEstimated),
         createAnd(certain, alsoCertain),
-        expansionRatio, deviationLimit, weight);
+        expansionRatio,
+        deviationLimit,
+        weight);
   }
 
   RowState multiplyWeight(Expression factor) {
-    return new RowState(estimated, certain, expansionRatio, deviationLimit, factor.equals(ONE) ? weight : createProduct(factor, weight));
+    return new RowState(
+        estimated,
+        certain,
+        expansionRatio,
+        deviationLimit,
+        factor.equals(ONE) ? weight : createProduct(factor, weight));
   }
 
   boolean isWeighted() {

@@ -79,7 +79,10 @@ public record UnseenRows(
       return new Frequency(maxCount, expectedCount, ratio, outlierCount, clusterSize, false);
     }
 
-    /** Returns the frequency after a join on the nodes that repeats a row up to {@code factor} times. */
+    /**
+     * Returns the frequency after a join on the nodes that repeats a row up to {@code factor}
+     * times.
+     */
     public Frequency multiplyRows(double factor) {
       DoubleUnaryOperator multiply = count -> count > 0 ? count * factor : 0;
       return new Frequency(

@@ -53,7 +53,10 @@ record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
    * @param range the values of the unseen matches
    */
   BoundedValue narrowAddition(
-      BoundedValue addition, UnseenRows.Frequency frequency, Range range, Expression expansionRatio) {
+      BoundedValue addition,
+      UnseenRows.Frequency frequency,
+      Range range,
+      Expression expansionRatio) {
     if (frequency.isSample()
         || !Double.isFinite(frequency.ratio() + frequency.maxCount() + range.getMagnitude())) {
       return addition;
@@ -63,16 +66,21 @@ record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
     Expression high = addition.high();
     if (range.low() < 0) {
       Expression seen = sumTerm(createProduct(createLeast(terms.low(), ZERO), factor), Side.LOW);
-      low = createGreatest(low, negateValue(boundUnseenTotal(negateValue(seen), frequency, -range.low())));
+      low =
+          createGreatest(
+              low, negateValue(boundUnseenTotal(negateValue(seen), frequency, -range.low())));
     }
     if (range.high() > 0) {
-      Expression seen = sumTerm(createProduct(createGreatest(terms.high(), ZERO), factor), Side.HIGH);
+      Expression seen =
+          sumTerm(createProduct(createGreatest(terms.high(), ZERO), factor), Side.HIGH);
       high = createLeast(high, boundUnseenTotal(seen, frequency, range.high()));
     }
     return addition.replaceBounds(low, high);
   }
 
-  /** The score interval of a total whose contributions are each a whole cluster of maximal values. */
+  /**
+   * The score interval of a total whose contributions are each a whole cluster of maximal values.
+   */
   private static Expression boundUnseenTotal(
       Expression seenTotal, UnseenRows.Frequency frequency, double maxValue) {
     Expression total = createGreatest(seenTotal, ZERO);
@@ -83,8 +91,7 @@ record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
         applyFunction(ScalarFunction.SQRT, createProduct(total, createDouble(skew * (1 + ratio))));
     return createSum(
         createSum(createProduct(total, createDouble(ratio)), deviation),
-        createDouble(
-            step * Reduction.getStepFactor(ratio) + frequency.outlierCount() * maxValue));
+        createDouble(step * Reduction.getStepFactor(ratio) + frequency.outlierCount() * maxValue));
   }
 
   private static Expression negateValue(Expression value) {

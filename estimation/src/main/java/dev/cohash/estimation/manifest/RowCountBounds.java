@@ -1,7 +1,5 @@
 package dev.cohash.estimation.manifest;
 
-import java.util.function.ToDoubleFunction;
-import dev.cohash.common.plan.Locality;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Variable;
@@ -21,12 +19,19 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 
-/** Upper bounds of the row counts of a per-partition plan.
+/**
+ * Upper bounds of the row counts of a per-partition plan.
  *
- * @param broadcastMatches bounds the matches of a left row in a join whose right input is a Broadcast
+ * @param broadcastMatches bounds the matches of a left row in a join whose right input is a
+ *     Broadcast
  */
-record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver properties, ToDoubleFunction<PlanNode.Join> broadcastMatches) {
+record RowCountBounds(
+    Catalog catalog,
+    Manifest manifest,
+    PropertyDeriver properties,
+    ToDoubleFunction<PlanNode.Join> broadcastMatches) {
 
   double getMaxRowCount(PlanNode node, PartitionSummary summary, Extent extent) {
     return switch (node) {
@@ -169,7 +174,9 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
     return leftCount * getMaxMatches(join, false, summary) + unmatchedRightCount;
   }
 
-  /** Returns how many rows of one input of {@code join} may match a row of the other, at least 1. */
+  /**
+   * Returns how many rows of one input of {@code join} may match a row of the other, at least 1.
+   */
   private double getMaxMatches(PlanNode.Join join, boolean isLeft, PartitionSummary summary) {
     PlanNode input = isLeft ? join.left() : join.right();
     List<Variable> keys =
@@ -183,7 +190,8 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
   /** See {@link RowSource#getMaxRowsPerKey}. */
   double getMaxRowsPerKey(PlanNode node, List<Variable> keys, PartitionSummary summary) {
     PlanProperties rows = properties.getProperties(node);
-    Extent extent = rows.getLocality(keys) instanceof Locality.Spanning ? Extent.TOTAL : getMatchExtent(node, keys);
+    Extent extent =
+        rows.getLocality(keys) instanceof Locality.Spanning ? Extent.TOTAL : Extent.ROOT_KEY;
     return rows.isUnique(keys) ? 1 : getMaxRowsPerKey(node, keys, summary, extent);
   }
 
@@ -192,7 +200,9 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
       PlanNode input, List<Variable> keys, PartitionSummary summary, Extent extent) {
     double matchCount = getMaxRowCount(input, summary, extent);
     PlanNode node = input;
-    while (node instanceof PlanNode.Filter || node instanceof PlanNode.Project || node instanceof PlanNode.Gather) {
+    while (node instanceof PlanNode.Filter
+        || node instanceof PlanNode.Project
+        || node instanceof PlanNode.Gather) {
       node = node.getInputs().getFirst();
     }
     if (node instanceof PlanNode.Scan scan && isPartitioned(scan)) {
@@ -240,8 +250,7 @@ record RowCountBounds(Catalog catalog, Manifest manifest, PropertyDeriver proper
   }
 
   private boolean isRightUnique(PlanNode.Join join) {
-    return properties
-        .getProperties(join.right()).hasOneMatch(join);
+    return properties.getProperties(join.right()).hasOneMatch(join);
   }
 
   private boolean isLeftUnique(PlanNode.Join join) {

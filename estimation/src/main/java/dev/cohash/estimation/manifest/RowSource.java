@@ -62,14 +62,19 @@ public final class RowSource {
 
   /** {@code broadcastMatches} bounds the matches of a left row in a join with a Broadcast. */
   public RowSource(
-      PlanNode plan, Catalog catalog, Manifest manifest, Map<Expression, Range> broadcastRanges,
+      PlanNode plan,
+      Catalog catalog,
+      Manifest manifest,
+      Map<Expression, Range> broadcastRanges,
       ToDoubleFunction<PlanNode.Join> broadcastMatches) {
     this.plan = plan;
     this.catalog = catalog;
     this.manifest = manifest;
     this.profile = ManifestProfile.getProfile(manifest);
     this.facts = new PlanFacts(plan);
-    this.rowCounts = new RowCountBounds(catalog, manifest, new PropertyDeriver(catalog, manifest), broadcastMatches);
+    this.rowCounts =
+        new RowCountBounds(
+            catalog, manifest, new PropertyDeriver(catalog, manifest), broadcastMatches);
     this.broadcastRanges = broadcastRanges;
   }
 

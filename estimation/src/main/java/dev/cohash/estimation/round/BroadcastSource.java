@@ -45,7 +45,10 @@ record BroadcastSource(
     long seenCount =
         result
             .measureGroups(
-                join.keys().stream().map(JoinKey::right).filter(key -> !rows.isUncertain(key)).toList())
+                join.keys().stream()
+                    .map(JoinKey::right)
+                    .filter(key -> !rows.isUncertain(key))
+                    .toList())
             .maxRowCount();
     double count = Math.max(1, (double) seenCount);
     return switch (unseen.orElse(null)) {

@@ -59,7 +59,8 @@ final class GroupGather implements GatherTask {
     this.aggregate = aggregate;
     this.scope = scope;
     source = plan.createSource(site, scope);
-    measuredSource = () -> plan.inputs().isEmpty() ? source : plan.createMeasuredSource(site, scope);
+    measuredSource =
+        () -> plan.inputs().isEmpty() ? source : plan.createMeasuredSource(site, scope);
     bounder =
         plan.rows().isCertain()
             ? null

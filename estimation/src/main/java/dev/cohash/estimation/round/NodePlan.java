@@ -1,7 +1,5 @@
 package dev.cohash.estimation.round;
 
-import java.util.Optional;
-import dev.cohash.estimation.bounds.UnseenMatches;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.Expression;
@@ -11,7 +9,6 @@ import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.PlanBounder;
 import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.Source;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +21,11 @@ import java.util.Map;
  * @param rows reads {@code inputs}, and carries their uncertainty
  * @param ranges the ranges of the broadcast variables
  */
-record NodePlan(BoundedPlan rows, List<Batch> inputs, Map<Expression, Range> ranges, Map<PlanNode, BroadcastSource> broadcasts) {
+record NodePlan(
+    BoundedPlan rows,
+    List<Batch> inputs,
+    Map<Expression, Range> ranges,
+    Map<PlanNode, BroadcastSource> broadcasts) {
 
   /** {@code results} holds the materialized relation of each Broadcast. */
   static NodePlan createPlan(
@@ -52,7 +53,11 @@ record NodePlan(BoundedPlan rows, List<Batch> inputs, Map<Expression, Range> ran
 
   /** Returns a source with tighter bounds, which may cost a pass over each broadcast. */
   RowSource createMeasuredSource(GatherSite site, QueryScope scope) {
-    return new RowSource(site.gather().input(), scope.catalog(), scope.manifest(), ranges,
+    return new RowSource(
+        site.gather().input(),
+        scope.catalog(),
+        scope.manifest(),
+        ranges,
         join -> requireNonNull(broadcasts.get(join.right())).getMaxMatches(join));
   }
 }

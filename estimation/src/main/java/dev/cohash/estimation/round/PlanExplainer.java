@@ -1,6 +1,5 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
@@ -9,8 +8,8 @@ import dev.cohash.common.plan.PlanPrinter;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
 import dev.cohash.common.plan.QueryPlan;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundingContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

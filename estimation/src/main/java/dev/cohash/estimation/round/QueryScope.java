@@ -72,7 +72,10 @@ public record QueryScope(
 
   Fragment createFragment(PlanNode plan, @Nullable PlanNode mergePlan, List<Batch> inputs) {
     return new Fragment(
-        BucketLoops.insertLoops(plan, createPropertyDeriver()), mergePlan, listTables(plan), inputs);
+        BucketLoops.insertLoops(plan, createPropertyDeriver()),
+        mergePlan,
+        listTables(plan),
+        inputs);
   }
 
   /** See {@link Fragment#tables}. */
@@ -86,7 +89,11 @@ public record QueryScope(
                         node -> node instanceof PlanNode.Scan scan && scan.tableId() == table.id()))
             .toList();
     long hierarchyCount =
-        scanned.stream().filter(table -> !table.isReplicated()).map(table -> catalog.getRootTable(table).id()).distinct().count();
+        scanned.stream()
+            .filter(table -> !table.isReplicated())
+            .map(table -> catalog.getRootTable(table).id())
+            .distinct()
+            .count();
     return hierarchyCount <= 1
         ? scanned
         : ImmutableList.copyOf(

@@ -106,7 +106,11 @@ public final class RoundScheduler {
       return runStage(broadcast.input(), laterRoundCount);
     } catch (SqlException error) {
       throw error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
-          ? new SqlException(error.getSqlState(), requireNonNull(error.getMessage()), Fragment.BROADCAST_LIMIT_HINT, error)
+          ? new SqlException(
+              error.getSqlState(),
+              requireNonNull(error.getMessage()),
+              Fragment.BROADCAST_LIMIT_HINT,
+              error)
           : error;
     }
   }
@@ -124,7 +128,9 @@ public final class RoundScheduler {
       BoundedPlan input =
           Certainty.dropNeedlessBounds(
               context.materializePlan(stage.computeEstimates()), outputs, context);
-      inputs.put(broadcasts.get(index), new BroadcastResult(input, stage.findCompletePartitions(), context));
+      inputs.put(
+          broadcasts.get(index),
+          new BroadcastResult(input, stage.findCompletePartitions(), context));
       if (scope.needsEstimates()) {
         ranges.putAll(RangeEvaluator.measureRanges(input, outputs, context));
       }

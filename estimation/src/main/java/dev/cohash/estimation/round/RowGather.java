@@ -1,7 +1,5 @@
 package dev.cohash.estimation.round;
 
-import java.util.BitSet;
-import dev.cohash.estimation.bounds.BoundingContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -13,10 +11,12 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Source;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.statistics.PartitionSample;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -81,7 +81,8 @@ final class RowGather implements GatherTask {
     return new Source() {
       @Override
       public BoundedPlan boundRows(BoundingContext context) {
-        return seen.addUnseenRows(new UnseenRowEstimator(sample, context).describeRows(outputs, rowCount));
+        return seen.addUnseenRows(
+            new UnseenRowEstimator(sample, context).describeRows(outputs, rowCount));
       }
 
       @Override

@@ -1,7 +1,5 @@
 package dev.cohash.estimation.round;
 
-import java.util.Optional;
-import java.util.BitSet;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.vector.Batch;
@@ -9,7 +7,9 @@ import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.PlanBounder;
 import dev.cohash.estimation.bounds.Source;
+import java.util.BitSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

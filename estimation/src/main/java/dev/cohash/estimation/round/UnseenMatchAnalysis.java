@@ -1,28 +1,24 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.manifest.Extent;
 import static dev.cohash.common.expression.Expressions.createBigint;
-import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.catalog.PartitionHash;
-import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
-import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PartitionKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.type.DataType;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.UnseenMatches;
 import dev.cohash.estimation.bounds.UnseenRows;
+import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.ArrayList;
@@ -71,7 +67,9 @@ final class UnseenMatchAnalysis {
         || !(properties.getLocality(getRightKeys(strictKeys)) instanceof Locality.Spanning)) {
       Optional<List<JoinKey>> hashKeys = findHashKeys(strictKeys);
       double countedShare =
-          hashKeys.isPresent() ? (double) complete.cardinality() / scope.catalog().partitionCount() : 0;
+          hashKeys.isPresent()
+              ? (double) complete.cardinality() / scope.catalog().partitionCount()
+              : 0;
       double maxMatchCount = properties.hasOneMatch(join) ? 1 : computeMaxMatchCount(hashKeys);
       if (maxMatchCount * (1 - countedShare) <= MAX_PLACEHOLDER_FACTOR) {
         return new UnseenMatches.WholeKeys(
@@ -92,7 +90,10 @@ final class UnseenMatchAnalysis {
         int columnIndex = index;
         strictKeys.stream()
             .filter(key -> partitionKey.columns().get(columnIndex).contains(key.right()))
-            .filter(key -> PartitionHash.getHashType(key.left().type()).equals(partitionKey.hashTypes().get(columnIndex)))
+            .filter(
+                key ->
+                    PartitionHash.getHashType(key.left().type())
+                        .equals(partitionKey.hashTypes().get(columnIndex)))
             .findFirst()
             .ifPresent(keys::add);
       }
@@ -127,18 +128,22 @@ final class UnseenMatchAnalysis {
     if (limit == 1 || hashKeys.isEmpty()) {
       return limit;
     }
-    if (right.measureGroups(getRightKeys(hashKeys.get())).groupCount() < 2 / BoundingContext.ERROR_RATE) {
+    if (right.measureGroups(getRightKeys(hashKeys.get())).groupCount()
+        < 2 / BoundingContext.ERROR_RATE) {
       return limit;
     }
-    double sizeRatio = getMaxRootKeySize(source, missing) / Math.max(1, getMaxRootKeySize(source, complete.isEmpty() ? missing : complete));
+    double sizeRatio =
+        getMaxRootKeySize(source, missing)
+            / Math.max(1, getMaxRootKeySize(source, complete.isEmpty() ? missing : complete));
     double seenMaximum = (double) right.measureGroups(keys).maxRowCount();
-    return Double.isNaN(sizeRatio) ? limit : Math.min(limit, Math.rint(seenMaximum * Math.max(1, sizeRatio)));
+    return Double.isNaN(sizeRatio)
+        ? limit
+        : Math.min(limit, Math.rint(seenMaximum * Math.max(1, sizeRatio)));
   }
 
   private static double getMaxRootKeySize(RowSource source, BitSet partitions) {
     return source.getMaxRowCount(
-        source.getProfile().summarizePartitions(partitions),
-        Extent.ROOT_KEY);
+        source.getProfile().summarizePartitions(partitions), Extent.ROOT_KEY);
   }
 
   /** Each unseen right row matches at most the left rows of one key, in any partition. */
@@ -147,7 +152,8 @@ final class UnseenMatchAnalysis {
     PartitionSummary summary = left.getProfile().getOverallSummary();
     Map<Expression, Range> ranges = new HashMap<>(unseenRows.ranges());
     join.left().getOutputs().forEach(output -> ranges.put(output, left.getRange(output, summary)));
-    double matchCount = left.getMaxRowsPerKey(join.keys().stream().map(JoinKey::left).toList(), summary);
+    double matchCount =
+        left.getMaxRowsPerKey(join.keys().stream().map(JoinKey::left).toList(), summary);
     return new UnseenRows(ranges, unseenRows.frequency().multiplyRows(matchCount), null);
   }
 

@@ -124,7 +124,8 @@ record DistinctKeyCounts(SplitKeyDistributor distributor, PlannerContext context
     PlanNode branches =
         distributor
             .distributeBranches(
-                partials, List.of(getSplitKeys(aggregate, key)),
+                partials,
+                List.of(getSplitKeys(aggregate, key)),
                 restriction -> restriction.restrictInput(partials, key))
             .mergeParts(context);
     PlanNode merged =

@@ -1,10 +1,5 @@
 package dev.cohash.planner.distribution;
 
-import dev.cohash.planner.support.BroadcastChooser;
-import static java.util.stream.Collectors.joining;
-
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinKey;
@@ -12,6 +7,7 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.NullAnalysis;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.planner.support.BroadcastChooser;
 import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;
@@ -19,12 +15,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Distributes a join. A partition can decide that one of its own rows has no match, but never that
- * a global row has none: that is decided on the coordinator, from the matches of all partitions.
- * Of two inputs that are not co-located, one is gathered and broadcast.
+ * a global row has none: that is decided on the coordinator, from the matches of all partitions. Of
+ * two inputs that are not co-located, one is gathered and broadcast.
  */
 record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean readsSplitKeys) {
   /** Returns {@code join} over the given inputs; its own inputs only describe their columns. */

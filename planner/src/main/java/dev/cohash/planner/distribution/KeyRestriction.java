@@ -125,7 +125,8 @@ record KeyRestriction(List<SplitKeys> splitKeys, boolean selectsRegular) {
     return regular
         ? splitKeys.stream().allMatch(keys -> keys.impliesRegular(filter.predicate(), key))
         : Expressions.splitDisjuncts(filter.predicate()).stream()
-            .allMatch(item -> splitKeys.stream().anyMatch(keys -> keys.impliesSplitOrNull(item, key)));
+            .allMatch(
+                item -> splitKeys.stream().anyMatch(keys -> keys.impliesSplitOrNull(item, key)));
   }
 
   private Optional<PlanNode> addFilter(PlanNode plan, Variable key) {

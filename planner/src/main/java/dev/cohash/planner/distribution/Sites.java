@@ -1,10 +1,10 @@
 package dev.cohash.planner.distribution;
 
-import java.util.ArrayList;
 import dev.cohash.common.expression.Variable;
-import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.planner.support.PlannerContext;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Moves global plans, those that do not run per partition, between the coordinator and nodes. */
@@ -35,7 +35,10 @@ final class Sites {
   private static boolean mayHaveTies(PlanNode.Window window, PlannerContext context) {
     List<Variable> keys = new ArrayList<>(window.partitionBy());
     keys.addAll(Plans.getSortVariables(window.orderBy()));
-    return !context.getProperties(window.input()).getDependentVariables(keys).containsAll(window.input().getOutputs());
+    return !context
+        .getProperties(window.input())
+        .getDependentVariables(keys)
+        .containsAll(window.input().getOutputs());
   }
 
   /** Returns plans that one operator can read: on the coordinator if any of them must run there. */

@@ -1,7 +1,6 @@
 package dev.cohash.planner.distribution;
 
 import dev.cohash.common.catalog.PartitionHash;
-import dev.cohash.common.type.DataType;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.SplitKeys;
@@ -12,6 +11,7 @@ import dev.cohash.common.plan.PartitionKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
 import dev.cohash.planner.rewrite.PredicatePushdown;
 import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.Joins;
@@ -158,13 +158,16 @@ record SplitKeyDistributor(
                     distributeBranches(
                         join,
                         splitKeys,
-                        restriction -> restriction.restrictInputs(removeNullKeys(join, key), key))));
+                        restriction ->
+                            restriction.restrictInputs(removeNullKeys(join, key), key))));
       }
     }
     return Optional.empty();
   }
 
-  /** Returns false if a join may have moved rows of {@code tableId} to another root's split keys. */
+  /**
+   * Returns false if a join may have moved rows of {@code tableId} to another root's split keys.
+   */
   private boolean keepsPlacement(PlanProperties properties, int tableId) {
     int rootId = context.getCatalog().getRootTable(context.getCatalog().getTable(tableId)).id();
     return properties.getPartitionKeys().stream()
@@ -178,7 +181,9 @@ record SplitKeyDistributor(
     return splitKeys.isComparable(variable.type())
         && properties.getPartitionKeys().stream()
             .anyMatch(
-                key -> key.hashTypes().equals(hashTypes) && key.columns().getFirst().contains(variable));
+                key ->
+                    key.hashTypes().equals(hashTypes)
+                        && key.columns().getFirst().contains(variable));
   }
 
   /** Right rows with a NULL key match nothing, so they need not be gathered with the split keys. */
@@ -234,7 +239,8 @@ record SplitKeyDistributor(
   }
 
   SplitPlan distributeBranches(
-      PlanNode operator, List<SplitKeys> splitKeys,
+      PlanNode operator,
+      List<SplitKeys> splitKeys,
       Function<KeyRestriction, Optional<PlanNode>> restrictOperator) {
     List<SplitPlan> branches =
         KeyRestriction.createBoth(splitKeys).stream()
@@ -266,6 +272,7 @@ record SplitKeyDistributor(
     return properties.getPartitionKeys().stream()
         .filter(key -> key.kind() == PartitionKey.Kind.SPLIT_KEY)
         .filter(key -> key.columns().getFirst().contains(variable))
-        .map(PartitionKey::tableId).distinct();
+        .map(PartitionKey::tableId)
+        .distinct();
   }
 }

@@ -66,7 +66,9 @@ public final class SemiJoinReducer {
     return reducer.reduceBroadcast(join);
   }
 
-  /** Applies each filtered replicated table that one input joins on a key to the other input too. */
+  /**
+   * Applies each filtered replicated table that one input joins on a key to the other input too.
+   */
   private PlanNode reduceBroadcast(PlanNode.Join join) {
     if (!estimator.needsBroadcast(join)) {
       return join;

@@ -11,7 +11,6 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.Collections;
 import java.util.List;

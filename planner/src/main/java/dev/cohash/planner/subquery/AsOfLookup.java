@@ -93,7 +93,8 @@ final class AsOfLookup {
         return List.of(values.values(), sortValues, conjuncts).stream()
             .allMatch(expressions -> expressions.stream().allMatch(Rewrites::canInline));
       }
-      case PlanNode.Limit limit when !isLimited && limit.offset() == 0 && Long.valueOf(1).equals(limit.count()) ->
+      case PlanNode.Limit limit
+          when !isLimited && limit.offset() == 0 && Long.valueOf(1).equals(limit.count()) ->
           isLimited = true;
       case PlanNode.Sort sort when isLimited && order.isEmpty() -> {
         order.addAll(sort.keys());
@@ -143,10 +144,12 @@ final class AsOfLookup {
       } else if (!operands.isEmpty()) {
         keys.add(defineVariable(operands.getLast()));
         condition.add(
-            Expressions.createComparison(((Call) conjunct).function(), operands.getFirst(), keys.getLast()));
+            Expressions.createComparison(
+                ((Call) conjunct).function(), operands.getFirst(), keys.getLast()));
       } else if (bound.isPresent()) {
         bounds.add(bound.get());
-      } else if (Joins.readsOnly(conjunct, outerVariables) || findBound(conjunct, !findsLast).isPresent()) {
+      } else if (Joins.readsOnly(conjunct, outerVariables)
+          || findBound(conjunct, !findsLast).isPresent()) {
         // If the nearest row is too far from the outer value, so are all others.
         condition.add(conjunct);
       } else {
@@ -166,24 +169,32 @@ final class AsOfLookup {
         List.of(
             bound.toPredicate(),
             Expressions.createOr(
-                Expressions.createIsNull(end), bound.replaceOperand(start, end).negateComparison().toPredicate())));
+                Expressions.createIsNull(end),
+                bound.replaceOperand(start, end).negateComparison().toPredicate())));
     filters.add(Expressions.createIsNotNull(startValue));
     PlanNode periods =
-        createWindow(Plans.createFilter(source, Expressions.createAnd(filters)), keys.stream().distinct().toList(), start, end);
+        createWindow(
+            Plans.createFilter(source, Expressions.createAnd(filters)),
+            keys.stream().distinct().toList(),
+            start,
+            end);
     values.replaceAll(
         (_, value) ->
             !isCorrelated(value) && NullAnalysis.propagatesNull(value, source.getOutputs())
                 ? value
                 : Expressions.createCase(
-                    Expressions.createIsNotNull(start), value, Expressions.createNull(value.type())));
+                    Expressions.createIsNotNull(start),
+                    value,
+                    Expressions.createNull(value.type())));
     return Optional.of(new Result(periods, condition, values));
   }
 
   /**
-   * Sorts in the reverse of the subquery's order, so that of the rows with one {@code start}, all but
-   * its first have an empty period. The selected columns break any tie, alike on every node.
+   * Sorts in the reverse of the subquery's order, so that of the rows with one {@code start}, all
+   * but its first have an empty period. The selected columns break any tie, alike on every node.
    */
-  private PlanNode createWindow(PlanNode source, List<Variable> keys, Variable start, Variable end) {
+  private PlanNode createWindow(
+      PlanNode source, List<Variable> keys, Variable start, Variable end) {
     Map<Variable, SortKey> sortKeys = new LinkedHashMap<>();
     sortKeys.put(start, new SortKey(start, !order.getFirst().descending(), false));
     for (int index = 1; index < order.size(); index++) {
@@ -198,7 +209,8 @@ final class AsOfLookup {
       Set<Variable> selected = new LinkedHashSet<>();
       values.values().forEach(value -> Expressions.collectVariables(value, selected));
       selected.retainAll(source.getOutputs());
-      selected.forEach(variable -> sortKeys.putIfAbsent(variable, new SortKey(variable, false, false)));
+      selected.forEach(
+          variable -> sortKeys.putIfAbsent(variable, new SortKey(variable, false, false)));
     }
     List<Expression> arguments =
         List.of(start, Expressions.createBigint(1), Expressions.createNull(start.type()));
@@ -206,15 +218,19 @@ final class AsOfLookup {
         rows,
         keys,
         List.copyOf(sortKeys.values()),
-        List.of(new WindowCall(end, WindowCall.Function.LEAD, arguments, WindowCall.DEFAULT_FRAME)));
+        List.of(
+            new WindowCall(end, WindowCall.Function.LEAD, arguments, WindowCall.DEFAULT_FRAME)));
   }
 
-  /** Matches a comparison of an outer value with the first sort key, which {@code isLower} or upper. */
+  /**
+   * Matches a comparison of an outer value with the first sort key, which {@code isLower} or upper.
+   */
   private Optional<Inequality> findBound(Expression conjunct, boolean isLower) {
     return Inequality.matchPredicate(conjunct)
         .filter(
             bound ->
-                stripOrderedCasts(bound.getOperand(isLower)).equals(stripOrderedCasts(sortValues.getFirst()))
+                stripOrderedCasts(bound.getOperand(isLower))
+                        .equals(stripOrderedCasts(sortValues.getFirst()))
                     && Joins.readsOnly(bound.getOperand(!isLower), outerVariables));
   }
 

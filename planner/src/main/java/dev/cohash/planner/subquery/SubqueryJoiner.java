@@ -1,6 +1,5 @@
 package dev.cohash.planner.subquery;
 
-import java.util.Optional;
 import static dev.cohash.common.expression.Expressions.createAnd;
 import static dev.cohash.common.expression.Expressions.createBigint;
 
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -108,7 +108,8 @@ final class SubqueryJoiner {
   }
 
   /** Joins {@code inner} if it is an {@link AsOfLookup}, and returns the values of its outputs. */
-  private Optional<Map<Variable, Expression>> joinAsOf(JoinType type, PlanNode inner, Expression condition) {
+  private Optional<Map<Variable, Expression>> joinAsOf(
+      JoinType type, PlanNode inner, Expression condition) {
     Optional<AsOfLookup.Result> lookup = AsOfLookup.rewriteSubquery(plan, inner, context);
     lookup.ifPresent(
         result -> {
@@ -260,8 +261,11 @@ final class SubqueryJoiner {
     return values;
   }
 
-  /** Returns the values of the outputs of {@code node} if it is a Project, or else {@code values}. */
-  private static Map<Variable, Expression> projectValues(PlanNode node, Map<Variable, Expression> values) {
+  /**
+   * Returns the values of the outputs of {@code node} if it is a Project, or else {@code values}.
+   */
+  private static Map<Variable, Expression> projectValues(
+      PlanNode node, Map<Variable, Expression> values) {
     if (!(node instanceof PlanNode.Project project)) {
       return values;
     }

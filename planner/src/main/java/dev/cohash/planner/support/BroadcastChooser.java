@@ -14,9 +14,10 @@ public record BroadcastChooser(PlannerContext context) {
   private static final double SMALL_ROW_COUNT = 100_000;
 
   /**
-   * Chooses the smaller input, unless the preferred one is small too. That is the right input, since
-   * the unmatched rows of a broadcast need a further round. An inner join instead prefers an input
-   * that is partitioned by the join keys, whose missing partitions affect only their own keys.
+   * Chooses the smaller input, unless the preferred one is small too. That is the right input,
+   * since the unmatched rows of a broadcast need a further round. An inner join instead prefers an
+   * input that is partitioned by the join keys, whose missing partitions affect only their own
+   * keys.
    */
   public boolean broadcastsLeft(PlanNode.Join join) {
     double leftCount = new RelationEstimator(context).estimateRowCount(join.left());

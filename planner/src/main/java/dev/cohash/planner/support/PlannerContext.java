@@ -1,7 +1,6 @@
 package dev.cohash.planner.support;
 
 import com.google.common.collect.Range;
-import dev.cohash.common.plan.ColumnReference;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -10,6 +9,7 @@ import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.ManifestTotals;
 import dev.cohash.common.manifest.SplitKeys;
+import dev.cohash.common.plan.ColumnReference;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;

@@ -1,19 +1,18 @@
 package dev.cohash.planner.support;
 
-import java.util.Collection;
-import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
+import java.util.Collection;
 import java.util.List;
 
 /**
  * Coarse estimates about a logical plan, for ordering joins. Keys decide the shape of a join tree;
- * these estimates only choose among the orders that the keys leave open, and the input to broadcast.
+ * these estimates only choose among the orders that the keys leave open, and the input to
+ * broadcast.
  */
 public record RelationEstimator(PlannerContext context) {
   private static final double GROUPS_PER_ROW = 0.1;
@@ -29,7 +28,9 @@ public record RelationEstimator(PlannerContext context) {
     };
   }
 
-  /** Returns whether both inputs of {@code join} are in the partitions, but not in the same ones. */
+  /**
+   * Returns whether both inputs of {@code join} are in the partitions, but not in the same ones.
+   */
   public boolean needsBroadcast(PlanNode.Join join) {
     return isLocal(join.left())
         && isLocal(join.right())
@@ -54,8 +55,7 @@ public record RelationEstimator(PlannerContext context) {
     return switch (node) {
       case PlanNode.Scan scan -> context.getRowCount(scan.tableId());
       case PlanNode.Values values -> values.rows().rowCount();
-      case PlanNode.Aggregate aggregate ->
-          estimateGroupCount(aggregate.input(), aggregate.keys());
+      case PlanNode.Aggregate aggregate -> estimateGroupCount(aggregate.input(), aggregate.keys());
       case PlanNode.Limit limit when limit.count() != null -> limit.count().doubleValue();
       case PlanNode.Filter _, PlanNode.Project _, PlanNode.Join _ ->
           node.getInputs().stream().mapToDouble(this::estimateUnfilteredRowCount).sum();
@@ -86,10 +86,14 @@ public record RelationEstimator(PlannerContext context) {
   public double estimateSelectivity(PlanNode node) {
     return switch (node) {
       case PlanNode.Filter filter ->
-          estimateSelectivity(filter.input()) * new ValueEstimator(context.getProperties(filter.input()), context).estimateSelectivity(filter.predicate());
+          estimateSelectivity(filter.input())
+              * new ValueEstimator(context.getProperties(filter.input()), context)
+                  .estimateSelectivity(filter.predicate());
       case PlanNode.Project project -> estimateSelectivity(project.input());
-      case PlanNode.Join join when join.type() == JoinType.LEFT || join.type() == JoinType.ANTI -> estimateSelectivity(join.left());
- case PlanNode.Join join -> estimateSelectivity(join.left()) * estimateSelectivity(join.right());
+      case PlanNode.Join join when join.type() == JoinType.LEFT || join.type() == JoinType.ANTI ->
+          estimateSelectivity(join.left());
+      case PlanNode.Join join ->
+          estimateSelectivity(join.left()) * estimateSelectivity(join.right());
       default -> 1;
     };
   }

@@ -43,7 +43,8 @@ record ValueEstimator(PlanProperties properties, PlannerContext context) {
     }
     for (Selection selection : selections.values()) {
       selectivity *=
-          Math.max(selection.end() - selection.start(), 1 / estimateDistinctCount(selection.variable()));
+          Math.max(
+              selection.end() - selection.start(), 1 / estimateDistinctCount(selection.variable()));
     }
     return selectivity;
   }
@@ -77,7 +78,8 @@ record ValueEstimator(PlanProperties properties, PlannerContext context) {
       case IS_NULL -> properties.isNullable(arguments.getFirst()) ? EQUALITY_SELECTIVITY : 0;
       case LIKE, ILIKE -> EQUALITY_SELECTIVITY;
       case NOT_EQUAL -> 1 - estimateEquality(arguments.getFirst());
-      case EQUAL, IN -> Math.min(1, estimateEquality(arguments.getFirst()) * (arguments.size() - 1));
+      case EQUAL, IN ->
+          Math.min(1, estimateEquality(arguments.getFirst()) * (arguments.size() - 1));
       default -> DEFAULT_SELECTIVITY;
     };
   }

@@ -39,7 +39,9 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
   static final List<String> SCRIPT_NAMES =
       List.of(
           "b2b_dominates_product",
-          "broadcast_joins", "cohashed_joins", "distinct_products",
+          "broadcast_joins",
+          "cohashed_joins",
+          "distinct_products",
           "having_average",
           "huge_order_join",
           "margin_percent",

@@ -17,6 +17,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.PlanPrinter;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
@@ -142,7 +143,8 @@ public final class InProcessWarehouse implements AutoCloseable {
   public void executeStatement(String sql) {
     Statement statement = bindStatement(sql);
     if (statement instanceof Statement.Insert insert) {
-      Answer rows = new RepeatedQuery(insert.source()).executeRounds(AnswerMode.EXACT, Map::of);
+      Answer rows =
+          new RepeatedQuery(insert.source(), manifest).executeRounds(AnswerMode.EXACT, Map::of);
       loadRows(Map.of(insert.table().id(), rows.rows().toRows()));
     } else if (((Statement.ChangeCatalog) statement).change()
         instanceof CatalogChange.CreateView change) {
@@ -257,7 +259,26 @@ public final class InProcessWarehouse implements AutoCloseable {
 
   public RepeatedQuery prepareQuery(String sql) {
     refreshFamilies();
-    return new RepeatedQuery(((Statement.Query) bindStatement(sql)).plan());
+    return new RepeatedQuery(((Statement.Query) bindStatement(sql)).plan(), manifest);
+  }
+
+  /** Chooses the plan for tables that have {@code factor} times as many rows. */
+  public RepeatedQuery prepareScaledQuery(String sql, long factor) {
+    List<PartitionEntry> partitions = new ArrayList<>();
+    for (PartitionEntry entry : manifest.partitions()) {
+      Map<Integer, TableStatistics> scaled =
+          Maps.transformValues(
+              entry.statistics().tables(),
+              table ->
+                  new TableStatistics(
+                      factor * table.rowCount(), table.maxFamilyRowCount(), table.columns()));
+      partitions.add(
+          new PartitionEntry(entry.contentId(), new PartitionStatistics(Map.copyOf(scaled))));
+    }
+    return new RepeatedQuery(
+        ((Statement.Query) bindStatement(sql)).plan(),
+        new Manifest(
+            manifest.loadVersion(), partitions, manifest.replicated(), manifest.splitRows()));
   }
 
   /** A query that is planned once and runs on many samples, until the next load. Thread-safe. */
@@ -268,8 +289,12 @@ public final class InProcessWarehouse implements AutoCloseable {
 
     private Duration timeout = Duration.ofMinutes(10);
 
-    private RepeatedQuery(QueryPlan logicalPlan) {
-      plan = Planner.planQuery(logicalPlan, getCatalog(), manifest, () -> {});
+    private RepeatedQuery(QueryPlan logicalPlan, Manifest statistics) {
+      plan = Planner.planQuery(logicalPlan, getCatalog(), statistics, () -> {});
+    }
+
+    public String formatPlan() {
+      return String.join("\n", PlanPrinter.formatPlan(plan.root(), getCatalog()));
     }
 
     /** Sets the time for which the query plans its rounds; nothing enforces it. */

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Generates a query with a deterministic result from a seed. Cohash must answer every query. A budget bounds the joins and subqueries.
+ * Generates a query with a deterministic result from a seed. Cohash must answer every query. A
+ * budget bounds the joins and subqueries.
  */
 final class QueryGenerator {
   /** A query, and whether its ORDER BY determines the order of all rows. */
@@ -228,9 +229,10 @@ final class QueryGenerator {
     if (!table.primaryKey.isEmpty()) {
       keys.add(createKey(table, table, table.primaryKey, columns));
     }
-    Stream.concat(table.references.stream(), table.joinKeys.stream()).forEach(
-        reference ->
-            keys.add(createKey(reference.parent(), table, reference.columnNames(), columns)));
+    Stream.concat(table.references.stream(), table.joinKeys.stream())
+        .forEach(
+            reference ->
+                keys.add(createKey(reference.parent(), table, reference.columnNames(), columns)));
     return new GeneratedRelation(table.name + " " + alias, columns, keys, table.isPartitioned());
   }
 

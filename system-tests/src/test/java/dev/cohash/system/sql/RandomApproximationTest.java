@@ -42,7 +42,7 @@ final class RandomApproximationTest {
         SyntheticSchema.createRetailSchema(DATA_SEED),
         SyntheticSchema.createCompositeKeySchema(DATA_SEED),
         SyntheticSchema.createSparseSchema(DATA_SEED),
-SyntheticSchema.createMultipleRootSchema(DATA_SEED),
+        SyntheticSchema.createMultipleRootSchema(DATA_SEED),
         SyntheticSchema.createRetailSchema(DATA_SEED).splitKeys(4));
   }
 

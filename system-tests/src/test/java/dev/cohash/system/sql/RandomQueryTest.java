@@ -47,7 +47,8 @@ final class RandomQueryTest {
             SyntheticSchema.createCompositeKeySchema(DATA_SEED).splitKeys(3), 5, true, true),
         Arguments.of(SyntheticSchema.createMultipleRootSchema(DATA_SEED), 7, false, false),
         Arguments.of(SyntheticSchema.createMultipleRootSchema(DATA_SEED + 1), 3, true, true),
-        Arguments.of(SyntheticSchema.createMultipleRootSchema(DATA_SEED).splitKeys(4), 5, true, true),
+        Arguments.of(
+            SyntheticSchema.createMultipleRootSchema(DATA_SEED).splitKeys(4), 5, true, true),
         Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED + 1), 3, true, true),
         Arguments.of(SyntheticSchema.createCompositeKeySchema(DATA_SEED + 1), 2, true, false));
   }

@@ -170,7 +170,9 @@ record SyntheticSchema(String name, List<SyntheticTable> tables, int batchCount)
         "sparse", List.of(models, recalls, devices, readings, alarms, repairs), 1);
   }
 
-  /** Three hierarchies that are hashed on a product, by keys of three widths, and one that is not. */
+  /**
+   * Three hierarchies that are hashed on a product, by keys of three widths, and one that is not.
+   */
   static SyntheticSchema createMultipleRootSchema(long seed) {
     Random random = new Random(seed);
     SyntheticTable sellers =
@@ -219,7 +221,9 @@ record SyntheticSchema(String name, List<SyntheticTable> tables, int batchCount)
             .declareJoinKey(sales, "sale_id")
             .addDouble("weight", 10);
     return new SyntheticSchema(
-        "multiple roots", List.of(sellers, products, sales, listings, reviews, offers, shipments), 3);
+        "multiple roots",
+        List.of(sellers, products, sales, listings, reviews, offers, shipments),
+        3);
   }
 
   boolean hasSplitKeys() {

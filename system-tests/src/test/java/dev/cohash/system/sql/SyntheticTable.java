@@ -29,6 +29,7 @@ final class SyntheticTable {
   final int rowCount;
   final List<Column> columns = new ArrayList<>();
   final List<Reference> references = new ArrayList<>();
+
   /** Columns that hold values of another table's primary key, without a constraint. */
   final List<Reference> joinKeys = new ArrayList<>();
 

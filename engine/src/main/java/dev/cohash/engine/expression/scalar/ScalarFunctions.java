@@ -1,9 +1,8 @@
 package dev.cohash.engine.expression.scalar;
 
-import java.util.stream.IntStream;
-import dev.cohash.common.catalog.PartitionHash;
 import static dev.cohash.engine.expression.ValueOrder.compareValues;
 
+import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.ScalarFunction;
@@ -13,6 +12,7 @@ import java.time.DateTimeException;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,10 +104,11 @@ public final class ScalarFunctions {
     return switch (function) {
       case NOT -> !(Boolean) arguments.getValue(0);
       case PARTITION_INDEX ->
-          (long) PartitionHash.computePartition(
-              IntStream.range(1, arguments.getCount()).mapToObj(arguments::getType).toList(),
-              arguments.getValuesFrom(1),
-              arguments.getInt(0));
+          (long)
+              PartitionHash.computePartition(
+                  IntStream.range(1, arguments.getCount()).mapToObj(arguments::getType).toList(),
+                  arguments.getValuesFrom(1),
+                  arguments.getInt(0));
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           matchesOrder(function, compareValues(arguments.getValue(0), arguments.getValue(1)));
       case RAISE_ERROR -> throw createRequestedError(arguments.getText(0), arguments.getText(1));
