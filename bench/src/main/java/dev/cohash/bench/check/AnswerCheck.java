@@ -1,5 +1,12 @@
 package dev.cohash.bench.check;
 
+import java.util.Comparator;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
+import java.util.function.Function;
 import com.google.common.primitives.Doubles;
 import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.demo.client.ResultTable;
@@ -136,7 +143,35 @@ public final class AnswerCheck {
   private static boolean identifiesRows(ResultTable truth, List<String> columns) {
     Set<List<@Nullable String>> keys = new HashSet<>();
     return IntStream.range(0, truth.rows().size())
-        .allMatch(rowIndex -> keys.add(getValues(truth, rowIndex, columns)));
+        .mapToObj(rowIndex -> getValues(truth, rowIndex, columns))
+        .allMatch(key -> keys.add(key) || key.contains(null));
+  }
+
+  /**
+   * Returns the rows with an estimate by key. A subtotal has the same key as the group of a NULL
+   * value, so the rows of one key are ordered by their descending values.
+   */
+  private ListMultimap<List<@Nullable String>, Integer> groupRows(ResultTable source, IntPredicate isEstimated) {
+    ListMultimap<List<@Nullable String>, Integer> rows = MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
+    IntStream.range(0, source.rows().size())
+        .filter(isEstimated)
+        .forEach(rowIndex -> rows.put(getValues(source, rowIndex, keyColumns), rowIndex));
+    Comparator<Integer> order = (_, _) -> 0;
+    for (String column : boundedColumns) {
+      Function<Integer, String> getText =
+          rowIndex -> Objects.requireNonNullElse(source.getValue(rowIndex, column), "");
+      order =
+          order
+              .thenComparingDouble(
+                  rowIndex -> -Objects.requireNonNullElse(Doubles.tryParse(getText.apply(rowIndex)), 0.0))
+              .thenComparing(getText);
+    }
+    for (List<Integer> rowIndexes : Multimaps.asMap(rows).values()) {
+      if (rowIndexes.size() > 1) {
+        rowIndexes.sort(order);
+      }
+    }
+    return rows;
   }
 
   private void checkLabels() {
@@ -173,14 +208,12 @@ public final class AnswerCheck {
   }
 
   private void compareRows() {
-    Map<List<@Nullable String>, Integer> estimatedRows = new HashMap<>();
-    for (int rowIndex = 0; rowIndex < table.rows().size(); rowIndex++) {
-      if (!"possibly_missing".equals(table.getValue(rowIndex, "_status"))
-          && estimatedRows.put(getValues(table, rowIndex, keyColumns), rowIndex) != null) {
-        violations.add(
-            "P1: group %s occurs twice".formatted(getValues(table, rowIndex, keyColumns)));
-      }
-    }
+    ListMultimap<List<@Nullable String>, Integer> trueRows = groupRows(truth, _ -> true);
+    ListMultimap<List<@Nullable String>, Integer> estimatedRows =
+        groupRows(table, rowIndex -> !"possibly_missing".equals(table.getValue(rowIndex, "_status")));
+    estimatedRows.keySet().stream()
+        .filter(key -> estimatedRows.get(key).size() > Math.max(1, trueRows.get(key).size()))
+        .forEach(key -> violations.add("P1: group %s occurs twice".formatted(key)));
     if (answer.exact() && table.rows().size() != truth.rows().size()) {
       violations.add(
           "P1: an exact answer has %d rows, expected %d"
@@ -190,14 +223,31 @@ public final class AnswerCheck {
     presentRowCount = (int) estimatedRows.values().stream().filter(this::isPresent).count();
     for (int trueIndex = 0; trueIndex < truth.rows().size(); trueIndex++) {
       List<@Nullable String> key = getValues(truth, trueIndex, keyColumns);
-      Integer rowIndex = estimatedRows.get(key);
-      if (rowIndex == null && !flagsMissingGroups) {
+      int position = trueRows.get(key).indexOf(trueIndex);
+      Integer rowIndex = position < estimatedRows.get(key).size() ? estimatedRows.get(key).get(position) : null;
+      if (rowIndex == null && !flagsMissingGroups && !isListedWithOtherBoolean(trueIndex)) {
         violations.add("P5: group %s is absent without a flag".formatted(key));
       }
       absentRowCount += rowIndex == null ? 1 : 0;
       rightPresentRowCount += rowIndex != null && isPresent(rowIndex) ? 1 : 0;
       halfWidths.add(rowIndex == null ? Double.POSITIVE_INFINITY : compareRow(rowIndex, trueIndex));
     }
+  }
+
+  /** A boolean aggregate has no bounds, so an approximate row may show its other value. */
+  private boolean isListedWithOtherBoolean(int trueIndex) {
+    List<String> columns = new ArrayList<>(keyColumns);
+    while (!columns.isEmpty()
+        && Arrays.asList("t", "f").contains(truth.getValue(trueIndex, columns.getLast()))
+        && identifiesRows(truth, columns.subList(0, columns.size() - 1))) {
+      columns.removeLast();
+    }
+    List<@Nullable String> key = getValues(truth, trueIndex, columns);
+    return !answer.exact() && columns.size() < keyColumns.size() && IntStream.range(0, table.rows().size())
+        .anyMatch(
+            rowIndex ->
+                !"possibly_missing".equals(table.getValue(rowIndex, "_status"))
+                    && getValues(table, rowIndex, columns).equals(key));
   }
 
   private boolean isPresent(int rowIndex) {

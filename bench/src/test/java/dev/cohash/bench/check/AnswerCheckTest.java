@@ -51,6 +51,46 @@ class AnswerCheckTest {
         .isInfinite();
   }
 
+  @Test
+  void matchesASubtotalAndTheGroupOfNullByTheirOrder() {
+    AnswerCheck check =
+        checkApproximateAnswer(
+            parseTable("coupon,n", "a,70", ",30", ",100"),
+            "coupon,n,n_low,n_high,_status", ",101,95,105,present", "a,70,65,75,present", ",31,25,35,present");
+
+    assertThat(check.getViolations()).isEmpty();
+    assertThat(check.getWrongPresentRowCount()).isZero();
+    assertThat(check.getCoveringIntervalCount()).isEqualTo(3);
+  }
+
+  @Test
+  void countsAWrongBooleanAggregateOnlyInAPresentRow() {
+    ResultTable truth = parseTable("promo,has_bulk", "t,t", "f,t");
+    String header = "promo,has_bulk,_status";
+
+    AnswerCheck check = checkApproximateAnswer(truth, header, "t,f,uncertain", "f,f,present");
+
+    assertThat(check.getViolations()).isEmpty();
+    assertThat(check.getWrongPresentRowCount()).isOne();
+    assertThat(checkApproximateAnswer(truth, header, "t,f,uncertain").getViolations()).hasSize(1);
+  }
+
+  private static AnswerCheck checkApproximateAnswer(ResultTable truth, String header, String... rows) {
+    ResultTable table =
+        parseTable(
+            header + ",_answer,_groups_possibly_missing,_partitions_included,_load_version",
+            Stream.of(rows).map(row -> row + ",approximate,f,9,1").toArray(String[]::new));
+    return new AnswerCheck(new LabeledAnswer(table, false, 9, 10, 1, ""), truth);
+  }
+
+  private static ResultTable parseTable(String header, String... rows) {
+    return new ResultTable(
+        List.of(header.split(",", -1)),
+        Stream.of(rows)
+            .map(row -> Arrays.stream(row.split(",", -1)).map(value -> value.isEmpty() ? null : value).toList())
+            .toList());
+  }
+
   private static AnswerCheck checkAnswer(
       boolean exact, String groupsPossiblyMissing, String... rows) {
     int includedCount = exact ? 10 : 9;
@@ -58,24 +98,8 @@ class AnswerCheckTest {
         ",%s,present,%s,%d,1"
             .formatted(exact ? "exact" : "approximate", groupsPossiblyMissing, includedCount);
     ResultTable table =
-        new ResultTable(
-            List.of(
-                "region",
-                "revenue",
-                "revenue_low",
-                "revenue_high",
-                "_answer",
-                "_status",
-                "_groups_possibly_missing",
-                "_partitions_included",
-                "_load_version"),
-            Stream.of(rows)
-                .map(
-                    row ->
-                        Arrays.stream((row + label).split(",", -1))
-                            .map(value -> value.isEmpty() ? null : value)
-                            .toList())
-                .toList());
+parseTable("region,revenue,revenue_low,revenue_high,_answer,_status,_groups_possibly_missing,_partitions_included,_load_version",
+ Stream.of(rows).map(row -> row + label).toArray(String[]::new));
     return new AnswerCheck(new LabeledAnswer(table, exact, includedCount, 10, 1, ""), TRUTH);
   }
 }
