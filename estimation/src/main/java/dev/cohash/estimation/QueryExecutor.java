@@ -1,5 +1,6 @@
 package dev.cohash.estimation;
 
+import java.util.BitSet;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
@@ -225,8 +226,7 @@ public final class QueryExecutor {
         .missingPartitions()
         .forEach((reason, partitions) -> missingCounts.put(reason, partitions.cardinality()));
     if (round.skippedDataShare() > 0) {
-      missingCounts.merge(
-          MissingReason.SAMPLED, result.getCompletePartitions().cardinality(), Integer::sum);
+      missingCounts.merge(MissingReason.SAMPLED, result.getCompletePartitions().cardinality(), Integer::sum);
     }
     missingCounts.values().removeIf(count -> count == 0);
     return new RoundStatistics(
@@ -235,7 +235,7 @@ public final class QueryExecutor {
         round.isPartitioned() ? result.includedPartitions().cardinality() : 0,
         (int)
             (result.units().stream().mapToInt(SamplingUnit::bucketCount).sum()
-                * (1 - round.skippedDataShare())),
+                * (1 - round.skippedDataShare())) - (round.isDiscarded() ? 1 : 0),
         missingCounts,
         result.executionCount(),
         result.hedgeCount(),

@@ -1,5 +1,6 @@
 package dev.cohash.engine.expression;
 
+import dev.cohash.engine.expression.scalar.HistogramBins;
 import com.google.common.math.LongMath;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.expression.Call;
@@ -62,6 +63,10 @@ final class KernelSelector {
       case BIT_AND, BIT_OR, SHIFT_LEFT, SHIFT_RIGHT, COUNT_COMMON_BITS ->
           new BitwiseNode(factory, call);
       case EXTRACT -> createClockField();
+      case HISTOGRAM_BIN ->
+          getConstant(1, null) instanceof Object origin && getConstant(2, null) instanceof Long bits
+              ? new HistogramBinNode(factory, call, HistogramBins.createBins(firstType, origin, bits))
+              : null;
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS, FLOOR, CEIL, ROUND, TRUNC ->
           call.type().kind().isFloatingPoint()
               ? new FloatingPointNode(factory, call)

@@ -332,7 +332,7 @@ public final class AggregateBounder {
       Expression shifted =
           reduceTerm(
               AggregateFunction.MIN,
-              isLow ? bounder.getLowTerm(ranks) : bounder.getHighTerm(ranks),
+              isLow ? bounder.getLowTerm(ranks) : bounder.getHighTerm(ranks, term),
               DataType.DOUBLE,
               side);
       bound = isLow ? createLeast(bound, shifted) : createGreatest(bound, shifted);

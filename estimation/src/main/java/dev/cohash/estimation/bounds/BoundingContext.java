@@ -47,6 +47,7 @@ public final class BoundingContext {
   private final @Nullable Function<PlanNode, Batch> executor;
   private final double errorRate;
   private double selectedShare = 1;
+  private long simultaneousCount = 1;
 
   /**
    * @param executor null if the plan will run on the data nodes, so that no part can run now
@@ -71,6 +72,18 @@ public final class BoundingContext {
 
   public double getErrorRate() {
     return errorRate;
+  }
+
+  /** Returns a context in which {@code intervalCount} intervals share the error rate. */
+  public BoundingContext shareErrorRate(long intervalCount) {
+    BoundingContext shared = new BoundingContext(variables, properties, facts, executor, errorRate);
+    shared.simultaneousCount = Math.max(1, intervalCount);
+    return shared;
+  }
+
+  /** Returns the probability that the sampling error of one group exceeds its margins. */
+  public double getSamplingErrorRate() {
+    return errorRate / simultaneousCount;
   }
 
   public boolean requiresHardBounds() {

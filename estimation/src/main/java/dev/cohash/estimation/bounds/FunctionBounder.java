@@ -157,7 +157,7 @@ final class FunctionBounder {
       case ADD, SUBTRACT -> boundAddition();
       case MULTIPLY -> multiplyEnds(first, getEnds(1));
       case DIVIDE -> {
-        Ends quotient = multiplyEnds(first, invertEnds(getEnds(1)));
+        Ends quotient = multiplyEnds(first, invertEnds(getEnds(1), call.arguments().get(1)));
         yield call.type().kind().isInteger()
             ? roundEnds(quotient, ScalarFunction.TRUNC, 0)
             : quotient;
@@ -319,18 +319,22 @@ final class FunctionBounder {
         end -> createQuotient(applyFunction(rounding, end), factor));
   }
 
-  private Ends invertEnds(Ends ends) {
+  /** A division by zero raises an error, so only the other values of {@code divisor} matter. */
+  private Ends invertEnds(Ends ends, Expression divisor) {
     Expression low = ends.low();
     Expression high = ends.high();
     Expression spansZero = createAnd(isLess(low, ZERO), isLess(ZERO, high));
+    double limit = 1 / ValueEncoding.getMinMagnitude(divisor);
     return bindEnds(
         new Ends(
             selectCase(
                 createOr(spansZero, isEqual(high, ZERO)),
-                MINUS_INFINITY,
+                createDouble(-limit),
                 createQuotient(ONE, high)),
             selectCase(
-                createOr(spansZero, isEqual(low, ZERO)), PLUS_INFINITY, createQuotient(ONE, low))));
+                createOr(spansZero, isEqual(low, ZERO)),
+                createDouble(limit),
+                createQuotient(ONE, low))));
   }
 
   private Ends multiplyEnds(Ends left, Ends right) {

@@ -169,16 +169,20 @@ public final class QuantileBounder {
         selectCase(isLess(rank, ONE), extreme, ranks.value()));
   }
 
-  /** Returns a term whose MIN is the upper bound, or NULL if no row is likely to be missing. */
-  public Expression getHighTerm(Ranks ranks) {
+  /**
+   * Returns a term whose MIN is the upper bound, or NULL if no row is likely to be missing.
+   *
+   * @param value the greatest of the values that a ranked row stands for
+   */
+  public Expression getHighTerm(Ranks ranks, Variable value) {
     Expression rank =
         applyFunction(ScalarFunction.CEIL, createSum(getCenter(ranks), getMargin(ranks, fraction)));
-    Expression extreme = createGreatest(ranks.value(), createDouble(missing.range().high()));
+    Expression extreme = createGreatest(value, createDouble(missing.range().high()));
     return keepWhere(
         createAnd(
             mayMissRows(ranks),
             isAtMost(createLeast(rank, getRowCount(ranks)), getRunningCount(ranks))),
-        selectCase(isLess(getRowCount(ranks), rank), extreme, ranks.value()));
+        selectCase(isLess(getRowCount(ranks), rank), extreme, value));
   }
 
   private WindowCall createSumCall(Expression term, WindowCall.Frame frame) {

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import java.util.Set;
 import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.common.expression.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
@@ -164,13 +165,11 @@ record ReplicateBounder(
   }
 
   /**
-   * Returns whether {@code result} reads an extreme whose group may well lack its largest
-   * contribution. Only that group's own interval allows for this.
+   * Returns whether {@code result} reads an extreme. Its group may be the one with the largest of
+   * all errors, which replicates do not repeat.
    */
-  private boolean dependsOnOneGroup(Expression result, ReplicatePlan plan) {
-    return plan.inputs().stream()
-            .anyMatch(input -> input.getErrors().missingShare() > context.getErrorRate() / 2)
-        && !Collections.disjoint(plan.extremes(), Expressions.getVariables(result));
+  private static boolean dependsOnOneGroup(Expression result, ReplicatePlan plan) {
+    return !Collections.disjoint(plan.extremes(), Expressions.getVariables(result));
   }
 
   private Range getDomain(Expression result) {
@@ -223,10 +222,12 @@ record ReplicateBounder(
    * of all groups is reached wherever that key is.
    */
   private BoundedPlan widenExtremes(BoundedPlan rows, ReplicatePlan plan, boolean isHigh) {
-    List<Variable> extremes =
-        plan.extremes().stream().filter(output -> dependsOnOneGroup(output, plan)).toList();
+    Set<Variable> extremes = plan.extremes();
+    boolean isKeyRarelyMissing =
+        plan.inputs().stream()
+            .allMatch(input -> input.getErrors().missingShare() <= context.getErrorRate() / 2);
     Batch variant =
-        extremes.isEmpty()
+        extremes.isEmpty() || isKeyRarelyMissing
             ? null
             : runVariants(
                     () ->

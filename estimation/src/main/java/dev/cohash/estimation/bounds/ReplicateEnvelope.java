@@ -57,6 +57,7 @@ final class ReplicateEnvelope {
   private final double normalQuantile;
   private final double studentQuantile;
   private final double clusterSize;
+ private final double missingShare;
 
   ReplicateEnvelope(ReplicatePlan fullPlan, BoundingContext context, RandomGenerator random) {
     this.context = context;
@@ -78,7 +79,8 @@ final class ReplicateEnvelope {
             .mapToDouble(input -> input.getErrors().clusterSize())
             .max()
             .orElseThrow();
-    estimates = fullPlan.computeResults(GroupReplicator::getEstimates, context);
+    missingShare = plan.inputs().stream().mapToDouble(input -> input.getErrors().missingShare()).max().orElseThrow();
+ estimates = fullPlan.computeResults(GroupReplicator::getEstimates, context);
     fullValues = readValues(estimates);
     IntStream.range(0, estimates.rowCount())
         .forEach(row -> rowIndexes.put(readKeys(estimates, row), row));
@@ -89,7 +91,7 @@ final class ReplicateEnvelope {
     }
     scalingChanges = measureChanges(GroupReplicator::unscaleSparseGroups);
     commonShifts.add(measureChanges(input -> input.shiftValues(normalQuantile)));
-    commonShifts.add(measureChanges(input -> input.dropGroups(normalQuantile, random)));
+    commonShifts.add(measureCommonLoss(random));
     if (plan.inputs().stream().anyMatch(GroupReplicator::hasUnseenAmount)) {
       for (int index = 0; index < replicateCount / 2; index++) {
         boolean isHigh = index % 2 == 0;
@@ -124,11 +126,13 @@ final class ReplicateEnvelope {
       double squares = values[probe][row];
       double sum = values[probe + 2][row];
       // Noise inflates a spread, so it must be small beside the spread; a count has Σa² = Σa.
-      if (plan.measuresSpread() && squares != sum) {
-        squares -= sum * sum / values[firstProbe][row];
+      double center = plan.measuresSpread() && squares != sum ? sum / values[firstProbe][row] : 0;
+      squares -= center * sum;
+      double changedSquares = 0;
+      for (double[][] changes : replicates) {
+        double change = changes[probe + 1][row] - center * changes[firstProbe + 1][row];
+        changedSquares += change * change / replicates.size();
       }
-      double changedSquares =
-          sumChanges(probe + 1, row, change -> change * change) / replicates.size();
       if (!(changedSquares <= MAX_TURNOVER * squares)) {
         return false;
       }
@@ -136,7 +140,7 @@ final class ReplicateEnvelope {
     // If nearly all rows vanish, every replicate has the same signed sum, which may be small by
     // chance.
     double rowCount = values[firstProbe][row];
-    return rowCount >= MIN_INPUT_ROW_COUNT
+    return rowCount * plan.getTailShare() >= MIN_INPUT_ROW_COUNT
         && Math.abs(sumChanges(firstProbe, row, change -> change)) / replicates.size()
             <= MAX_TURNOVER * rowCount;
   }
@@ -171,13 +175,21 @@ final class ReplicateEnvelope {
         sampling
             .spanRange(sampling.addOffset((1 - MAX_BIAS_FACTOR) * bias))
             .spanRange(sampling.addOffset(scalingChanges[result][row]))
-            .addRange(findUnseenChanges(result, row));
+            .addRange(findUnseenChanges(result, row).scaleRange(getUnseenFactor()));
     double resolution =
         2 * ValueEncoding.getResolution(plan.results().get(result).type(), estimate);
     return changes
         .scaleRange(getSampleScale(result))
         .spanRange(new Range(-resolution, resolution))
         .addOffset(estimate);
+  }
+
+  /**
+   * A spread sums squares, which a few contributions dominate. If one large contribution is missing,
+   * z²·q further ones may be, as in the skew term of a total.
+   */
+  private double getUnseenFactor() {
+    return plan.measuresSpread() ? 1 + normalQuantile * normalQuantile * missingShare : 1;
   }
 
   /** Returns by how much the changes of all groups exceed those of the sampled ones. */
@@ -205,6 +217,20 @@ final class ReplicateEnvelope {
             .max()
             .orElseThrow();
     return Double.isNaN(largest) ? Double.POSITIVE_INFINITY : largest;
+  }
+
+  /**
+   * Returns the change if all losses of groups are one event. The few groups that a sample loses
+   * would mostly add noise, so it loses up to half of them, and the change is scaled back.
+   */
+  private double[][] measureCommonLoss(RandomGenerator random) {
+    double quantile =
+        isSampled() ? Math.max(normalQuantile, 0.5 / Math.sqrt(missingShare)) : normalQuantile;
+    double[][] changes = measureChanges(input -> input.dropGroups(quantile, random));
+    for (double[] column : changes) {
+      Arrays.setAll(column, row -> column[row] * normalQuantile / quantile);
+    }
+    return changes;
   }
 
   private double[][] measureChanges(Function<GroupReplicator, Batch> variants) {

@@ -126,6 +126,14 @@ record ReplicatePlan(
     return results.stream().anyMatch(result -> Expressions.getVariables(result).size() >= 3);
   }
 
+  /** Returns the smallest share of the input rows that lies beyond a percentile, or 1. */
+  double getTailShare() {
+    return getAggregate().calls().stream()
+        .flatMapToDouble(call -> QuantileBounder.findFraction(call).stream())
+        .map(fraction -> Math.min(fraction, 1 - fraction))
+        .reduce(1, Math::min);
+  }
+
   /**
    * Returns whether each group adds its own term to the results, so that a sample of them shows the
    * errors.

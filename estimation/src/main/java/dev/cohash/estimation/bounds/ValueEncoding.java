@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import java.util.List;
 import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.common.expression.Expressions.createIsNull;
@@ -59,6 +60,32 @@ public final class ValueEncoding {
         && target.kind().isNumber()
         && (!target.hasLongEncoding()
             || (source.hasLongEncoding() && source.scale() <= target.scale()));
+  }
+
+  /** Returns a lower bound of the magnitude of the values of {@code number} other than zero. */
+  public static double getMinMagnitude(Expression number) {
+    DataType type = number.type();
+    double byType =
+        type.kind().isNumber() && type.hasLongEncoding() ? Math.pow(10, -type.scale()) : 0;
+    if (!(number instanceof Call call) || !type.kind().isNumber()) {
+      return number instanceof Literal literal && literal.value() == null
+          ? Double.POSITIVE_INFINITY
+          : byType;
+    }
+    List<Expression> operands = call.arguments();
+    return Math.max(
+        byType,
+        switch (call.function()) {
+          case CAST -> isSmoothCast(call) ? getMinMagnitude(operands.getFirst()) : 0;
+          case NEGATE, ABS, EXACT_NUMERIC -> getMinMagnitude(operands.getFirst());
+          case CASE ->
+              operands.stream()
+                  .filter(operand -> operand.type().kind().isNumber())
+                  .mapToDouble(ValueEncoding::getMinMagnitude)
+                  .min()
+                  .orElse(0);
+          default -> 0;
+        });
   }
 
   /** Returns the encoded size of one unit of the long encoding of {@code type}. */

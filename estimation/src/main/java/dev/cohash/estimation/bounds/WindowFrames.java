@@ -7,15 +7,15 @@ import dev.cohash.common.plan.WindowCall;
 import java.util.List;
 
 /** The window frames that bounds use. */
-final class WindowFrames {
+public final class WindowFrames {
   private static final WindowCall.Bound START =
       createBound(WindowCall.BoundKind.UNBOUNDED_PRECEDING);
   private static final WindowCall.Bound CURRENT = createBound(WindowCall.BoundKind.CURRENT_ROW);
   private static final WindowCall.Bound END = createBound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING);
 
-  static final WindowCall.Frame WHOLE_PARTITION =
+  public static final WindowCall.Frame WHOLE_PARTITION =
       new WindowCall.Frame(WindowCall.Unit.ROWS, START, END);
-  static final WindowCall.Frame RUNNING =
+  public static final WindowCall.Frame RUNNING =
       new WindowCall.Frame(WindowCall.Unit.ROWS, START, CURRENT);
 
   private WindowFrames() {}

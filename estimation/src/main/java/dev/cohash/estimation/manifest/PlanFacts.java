@@ -67,7 +67,7 @@ public final class PlanFacts {
   }
 
   /** Returns the definitions of an output of a UnionAll or Expand; none for any other node. */
-  static List<Expression> getBranchValues(PlanNode node, int outputIndex) {
+  public static List<Expression> getBranchValues(PlanNode node, int outputIndex) {
     return switch (node) {
       case PlanNode.UnionAll union ->
           union.inputs().stream()

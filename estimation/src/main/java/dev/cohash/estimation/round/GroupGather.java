@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.statistics.PercentileSelector;
+import dev.cohash.estimation.bounds.Range;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
@@ -83,7 +85,7 @@ final class GroupGather implements GatherTask {
         scope.needsEstimates()
             ? MomentDesign.designMoments(source, aggregate, totals, scope.query())
             : null;
-    decomposition = new AggregateDecomposition(plain, this::isLocal, design, scope.variables());
+    decomposition = new AggregateDecomposition(plain, this::isLocal, this::findBinnedRange, design, scope.variables());
     Fragment undivided =
         scope.createFragment(
             decomposition.getFragmentPlan(), decomposition.createMergePlan(), plan.inputs());
@@ -120,8 +122,7 @@ final class GroupGather implements GatherTask {
             ? new PartitionSample(measuredSource.get(), result, design.outliers())
             : null;
     if (design == null || sample == null || sample.isComplete()) {
-      return _ ->
-          finishGroups(BoundedPlan.createCertain(decomposition.createFinalPlan(mergedRows)));
+      return interpretSelection(new PercentileSelector.Selection(mergedRows, false));
     }
     Set<Expression> smoothExpressions = design.smoothExpressions();
     Supplier<Optional<PlanNode>> candidates =
@@ -140,7 +141,9 @@ final class GroupGather implements GatherTask {
                 sample,
                 GroupGather.this::getOrigin,
                 isSummedAgain,
-                context);
+                GroupComparisons.needsSimultaneousIntervals(scope.query(), aggregate)
+                    ? context.shareErrorRate(decomposition.countGroups(mergedRows, context))
+                    : context);
         BoundedPlan seen = estimator.estimateGroups(smoothExpressions);
         BoundedPlan groups = finishGroups(seen);
         if (aggregate.keys().isEmpty()) {
@@ -172,6 +175,22 @@ final class GroupGather implements GatherTask {
                 decomposition, context.executePlan(mergedRows), sample, smoothExpressions, context);
       }
     };
+  }
+
+  /** Refines the histograms of {@code mergedRows}, which must count every bucket. */
+  Source selectPercentiles(
+      PlanNode mergedRows, BoundingContext context, PercentileSelector.RoundRunner runner) {
+    return interpretSelection(
+        new PercentileSelector(decomposition, mergedRows, fragment.inputs(), context, runner)
+            .selectPercentiles());
+  }
+
+  private Source interpretSelection(PercentileSelector.Selection selection) {
+    return context ->
+        finishGroups(
+            selection.isExact()
+                ? BoundedPlan.createCertain(decomposition.createFinalPlan(selection.mergedRows()))
+                : PercentileSelector.boundByBins(decomposition, selection.mergedRows(), context));
   }
 
   /**
@@ -242,6 +261,16 @@ final class GroupGather implements GatherTask {
 
   private AggregateCall getOrigin(AggregateCall call) {
     return bounder == null ? call : bounder.findOrigin(call).orElse(call);
+  }
+
+  /** Groups of a few root keys keep their values, so that they are proven in any answer. */
+  private Optional<Range> findBinnedRange(AggregateCall call) {
+    return source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Spanning
+            && NamedPartitions.countNamedKeys(source).isEmpty()
+        ? Optional.of(
+            source.getRange(
+                getOrigin(call).arguments().getFirst(), source.getProfile().getOverallSummary()))
+        : Optional.empty();
   }
 
   /** Returns whether each value that a DISTINCT call sees in a group is in one partition. */

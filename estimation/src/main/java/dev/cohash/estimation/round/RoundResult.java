@@ -10,6 +10,8 @@ import java.time.Duration;
  * @param isPartitioned false if the fragment read only replicated tables
  * @param rowCount the rows of the merged result
  * @param skippedDataShare the share of the data that was left out within the counted buckets
+ * @param isDiscarded whether an incomplete round left percentiles bounded by their histograms. The
+ *     units are then those of the histograms, of which the label counts one bucket less.
  */
 public record RoundResult(
     int roundNumber,
@@ -17,4 +19,5 @@ public record RoundResult(
     FragmentResult result,
     Duration elapsedTime,
     int rowCount,
-    double skippedDataShare) {}
+    double skippedDataShare,
+ boolean isDiscarded) {}

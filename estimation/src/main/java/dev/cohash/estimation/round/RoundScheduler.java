@@ -1,5 +1,6 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.statistics.PercentileSelector;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -162,16 +163,21 @@ public final class RoundScheduler {
             result,
             elapsedTime,
             rows instanceof PlanNode.Values values ? values.rows().rowCount() : 0,
-            rowSample.map(RowSample::skippedDataShare).orElse(0.0)));
+            rowSample.map(RowSample::skippedDataShare).orElse(0.0), false));
 
+    
+    boolean hasExactInputs = stages.stream().allMatch(Stage::isExact);
+    if (hasExactInputs && isComplete(result) && task instanceof GroupGather groups) {
+      SelectionRounds selection = new SelectionRounds(site, laterRoundCount, result);
+      Source relation =
+          groups.selectPercentiles(
+              rows, scope.createContext(executor::executePlan, BoundingContext.ERROR_RATE), selection);
+      return new SiteResult(relation, !selection.hasIncompleteRound);
+    }
     Source relation = task.interpretResult(result, rows, this::runReplicatedQuery);
-    if (stages.stream().allMatch(Stage::isExact)) {
+    if (hasExactInputs) {
       return new SiteResult(
-          relation,
-          !site.isPartitioned()
-              || (rowSample.isEmpty()
-                  && result.getCompletePartitions().cardinality()
-                      == scope.catalog().partitionCount()));
+          relation, !site.isPartitioned() || (rowSample.isEmpty() && isComplete(result)));
     }
     // The nodes have applied 95% intervals, from which nothing is proven.
     return new SiteResult(
@@ -180,6 +186,59 @@ public final class RoundScheduler {
                 ? Certainty.dropProofs(relation.boundRows(context), site.getReplacedNode())
                 : relation.boundRows(context),
         false);
+  }
+
+  
+
+  private boolean isComplete(FragmentResult result) {
+    return result.getCompletePartitions().cardinality() == scope.catalog().partitionCount();
+  }
+
+  /** The rounds that refine the histograms of a site whose first round counted every bucket. */
+  private final class SelectionRounds implements PercentileSelector.RoundRunner {
+    private final GatherSite site;
+    private final int laterRoundCount;
+    private final FragmentResult firstResult;
+    private int roundCount;
+    private boolean hasIncompleteRound;
+
+    SelectionRounds(GatherSite site, int laterRoundCount, FragmentResult firstResult) {
+      this.site = site;
+      this.laterRoundCount = laterRoundCount;
+      this.firstResult = firstResult;
+    }
+
+    @Override
+    public Optional<Batch> runRound(PlanNode plan, PlanNode mergePlan, List<Batch> inputs) {
+      Fragment fragment = scope.createFragment(plan, mergePlan, inputs);
+      long startNanos = System.nanoTime();
+      FragmentResult result =
+          awaitResult(
+              runner.runFragment(fragment, budget.getRoundEndNanos(startNanos, laterRoundCount)));
+      if (!scope.needsEstimates()) {
+        checkIncludedPartitions(site, result);
+      }
+      hasIncompleteRound = !isComplete(result);
+      Optional<Batch> rows =
+          hasIncompleteRound
+              ? Optional.empty()
+              : Optional.of(Engine.mergeResults(fragment, result.partialResults(), execution));
+      
+      rounds.add(
+          new RoundResult(
+              site.getRoundNumber(scope.createPropertyDeriver()) + ++roundCount,
+              true,
+              new FragmentResult(
+                  List.of(),
+                  firstResult.units(),
+                  result.missingPartitions(),
+                  result.executionCount(),
+                  result.hedgeCount()),
+              Duration.ofNanos(System.nanoTime() - startNanos),
+              rows.map(Batch::rowCount).orElse(0),
+              0, hasIncompleteRound));
+      return rows;
+    }
   }
 
   /** May run a round of its own, which counts the rows. */

@@ -1,5 +1,10 @@
 package dev.cohash.estimation.statistics;
 
+import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.Range;
+import java.util.function.Function;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.estimation.bounds.BoundingContext;
 import static dev.cohash.common.expression.Expressions.createBigint;
 import static dev.cohash.common.expression.Expressions.createCoalesce;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
@@ -39,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A DISTINCT or percentile call needs every value. For each such argument the rows are repeated
  * as a <em>value set</em>, grouped also by that value; set 0 holds the other calls. Integers that
- * are only counted are packed into {@link ValueCounters}.
+ * are only counted are packed into {@link ValueCounters}, and the values of a percentile are
+ * grouped into the bins of a {@link Histogram}.
  */
 public final class AggregateDecomposition {
   /** A column that merges: {@code partial} on the nodes, and {@code output} in the final result. */
@@ -48,16 +54,27 @@ public final class AggregateDecomposition {
   /**
    * The distinct values of one argument.
    *
-   * @param value the value, or if the set is packed, the key of its counters
+   * @param value the value, its bin, or if the set is packed, the key of its counters
    * @param rowCount the number of rows with a value, or null without moments
    */
-  record ValueSet(Variable value, boolean isPacked, @Nullable Variable rowCount) {}
+  record ValueSet(Variable value, boolean isPacked, @Nullable Histogram histogram, @Nullable Variable rowCount) {
+    Variable getLeastValue() {
+      return histogram == null ? value : histogram.min();
+    }
+
+    Variable getGreatestValue() {
+      return histogram == null ? value : histogram.max();
+    }
+  }
+
+  private record ValueSetKey(Expression argument, boolean isPacked, boolean isBinned) {}
 
   private final PlanNode.Aggregate aggregate;
   private final VariableAllocator variables;
   private final @Nullable MomentDesign design;
   private final List<AggregateCall> partitionCalls = new ArrayList<>();
-  private final Map<Expression, ValueSet> valueSets = new LinkedHashMap<>();
+  private final Map<ValueSetKey, ValueSet> valueSets = new LinkedHashMap<>();
+  private final Map<Variable, ValueSet> valueSetsByOutput = new HashMap<>();
   private final List<AggregateCall> valueCalls = new ArrayList<>();
   private final List<MergedColumn> columns = new ArrayList<>();
   private final List<Variable> partialKeys = new ArrayList<>();
@@ -68,17 +85,19 @@ public final class AggregateDecomposition {
   private final Variable valueCounters;
   private final Variable support;
   private final @Nullable Variable rowCount;
-  private final PlanNode fragmentPlan;
+  private final PlanNode.Aggregate fragmentPlan;
 
   /**
    * @param aggregate its input is the plan of one partition
    * @param isLocal tells the DISTINCT calls each of whose values is in one partition
+   * @param binnedRanges returns the range of a percentile's values, unless they must not be binned
    * @param design null if the answer must be exact, so that no moments are needed
    */
   public AggregateDecomposition(
       PlanNode.Aggregate aggregate,
       Predicate<AggregateCall> isLocal,
-      @Nullable MomentDesign design,
+ Function<AggregateCall, Optional<Range>> binnedRanges,
+ @Nullable MomentDesign design,
       VariableAllocator variables) {
     this.aggregate = aggregate;
     this.variables = variables;
@@ -87,7 +106,7 @@ public final class AggregateDecomposition {
     valueWeight = variables.createVariable("weight", DataType.BIGINT);
     valueCounters = variables.createVariable("counters", DataType.BIGINT);
     support = variables.createVariable("partitions", DataType.BIGINT);
-    aggregate.calls().forEach(call -> addCall(call, isLocal));
+    aggregate.calls().forEach(call -> addCall(call, isLocal, binnedRanges));
     // Without keys, a partition returns a row whether or not it has any input.
     rowCount =
         design != null && aggregate.keys().isEmpty() && valueSets.isEmpty() ? findRowCount() : null;
@@ -115,15 +134,18 @@ public final class AggregateDecomposition {
   }
 
   public PlanNode createMergePlan() {
+    return createMergePlan(fragmentPlan);
+  }
+
+  PlanNode createMergePlan(PlanNode.Aggregate partial) {
     List<AggregateCall> calls =
-        columns.stream()
+        partial.calls().stream()
             .map(
-                column ->
+                call ->
                     AggregateCall.createCall(
-                        copyVariable(column.partial()), column.mergeFunction(), column.partial()))
+                        copyVariable(call.output()), getMergeFunction(call.function()), call.output()))
             .toList();
-    return new PlanNode.Aggregate(
-        new PlanNode.Input(0, fragmentPlan.getOutputs()), partialKeys, calls);
+    return new PlanNode.Aggregate(new PlanNode.Input(0, partial.getOutputs()), partial.keys(), calls);
   }
 
   /** Returns the result of the Aggregate over the included partitions, with the moments. */
@@ -190,8 +212,12 @@ public final class AggregateDecomposition {
     return support;
   }
 
+  public long countGroups(PlanNode mergedRows, BoundingContext context) {
+    return context.countRows(readRows(mergedRows), hasValueSets() ? isGroupRow() : Literal.TRUE);
+  }
+
   /** Returns the predicate that holds in one row of {@link #readRows} per group. */
-  Expression isGroupRow() {
+  private Expression isGroupRow() {
     return isEqual(setIndex, createBigint(0));
   }
 
@@ -212,10 +238,33 @@ public final class AggregateDecomposition {
   }
 
   Optional<ValueSet> findValueSet(AggregateCall call) {
-    return valueCalls.stream().anyMatch(valueCall -> valueCall.output().equals(call.output()))
-        ? Optional.ofNullable(
-            valueSets.get(Reduction.getAggregatedValue(call.arguments(), call.filter())))
-        : Optional.empty();
+    return Optional.ofNullable(valueSetsByOutput.get(call.output()));
+  }
+
+  Optional<Histogram> findHistogram(AggregateCall call) {
+    return findValueSet(call).map(ValueSet::histogram);
+  }
+
+  List<Histogram> listHistograms() {
+    return valueSets.values().stream().flatMap(set -> Stream.ofNullable(set.histogram())).toList();
+  }
+
+  /**
+   * Returns a call of {@link #finishRows} for the percentile {@code call} of the greatest values of
+   * the bins. The output of {@code call} itself is that of their least values.
+   */
+  AggregateCall createUpperPercentile(AggregateCall call) {
+    return weightPercentile(call, findValueSet(call).orElseThrow().getGreatestValue())
+        .replaceOutput(copyVariable(call.output()));
+  }
+
+  private AggregateCall weightPercentile(AggregateCall call, Variable value) {
+    return AggregateCall.createCall(
+        call.output(),
+        call.function(),
+        Expressions.createCast(value, call.arguments().getFirst().type()),
+        call.arguments().get(1),
+        valueWeight);
   }
 
   Optional<Measure> findMeasure(Variable total) {
@@ -227,7 +276,7 @@ public final class AggregateDecomposition {
     return requireNonNull(products.get(Set.of(first, second)));
   }
 
-  private void addCall(AggregateCall call, Predicate<AggregateCall> isLocal) {
+  private void addCall(AggregateCall call, Predicate<AggregateCall> isLocal, Function<AggregateCall, Optional<Range>> binnedRanges) {
     boolean needsValues =
         switch (call.function()) {
           case COUNT, SUM -> call.distinct() && !isLocal.test(call);
@@ -238,38 +287,47 @@ public final class AggregateDecomposition {
       partitionCalls.add(call);
       return;
     }
+    Expression argument = call.arguments().getFirst();
+    boolean isPercentile = call.arguments().size() > 1;
+    Range binnedRange =
+        isPercentile && !ValueEncoding.isOpaque(argument.type())
+            ? binnedRanges.apply(call).orElse(null)
+            : null;
     ValueSet set =
         valueSets.computeIfAbsent(
-            Reduction.getAggregatedValue(call.arguments(), call.filter()), this::createValueSet);
+            new ValueSetKey(
+                Reduction.getAggregatedValue(
+                    List.of(binnedRange == null ? argument : Histogram.stripCast(argument)),
+                    call.filter()),
+                call.function() == AggregateFunction.COUNT && argument.type().kind().isInteger(),
+                binnedRange != null),
+            key -> createValueSet(key, binnedRange));
+    valueSetsByOutput.put(call.output(), set);
     if (set.isPacked()) {
       valueCalls.add(sumCounts(call.output(), set, ValueCounters.countValues(valueCounters)));
       return;
     }
     valueCalls.add(
-        call.arguments().size() == 1
-            ? AggregateCall.createCall(call.output(), call.function(), set.value())
-            : AggregateCall.createCall(
-                call.output(), call.function(), set.value(), call.arguments().get(1), valueWeight));
+        isPercentile
+            ? weightPercentile(call, set.getLeastValue())
+            : AggregateCall.createCall(call.output(), call.function(), set.value()));
   }
 
-  private ValueSet createValueSet(Expression argument) {
-    boolean isPacked =
-        argument.type().kind().isInteger()
-            && aggregate.calls().stream()
-                .filter(call -> call.distinct() || call.arguments().size() > 1)
-                .filter(
-                    call ->
-                        Reduction.getAggregatedValue(call.arguments(), call.filter())
-                            .equals(argument))
-                .allMatch(call -> call.function() == AggregateFunction.COUNT);
+  private ValueSet createValueSet(ValueSetKey key, @Nullable Range binnedRange) {
+    Expression argument = key.argument();
     Variable value =
-        variables.createVariable("value", isPacked ? DataType.BIGINT : argument.type());
+        variables.createVariable(
+            "value", key.isPacked() || key.isBinned() ? DataType.BIGINT : argument.type());
+    Histogram histogram =
+        binnedRange == null
+            ? null
+            : Histogram.createHistogram(argument, binnedRange, !aggregate.keys().isEmpty(), variables);
     if (design == null) {
-      return new ValueSet(value, isPacked, null);
+      return new ValueSet(value, key.isPacked(), histogram, null);
     }
     Variable count = variables.createVariable("values", DataType.BIGINT);
     partitionCalls.add(AggregateCall.createCall(count, AggregateFunction.COUNT, argument));
-    return new ValueSet(value, isPacked, count);
+    return new ValueSet(value, key.isPacked(), histogram, count);
   }
 
   /**
@@ -291,7 +349,8 @@ public final class AggregateDecomposition {
   }
 
   private boolean describesValues(Variable output) {
-    return output.equals(valueWeight) || output.equals(valueCounters);
+    return output.equals(valueWeight) || output.equals(valueCounters)
+   || listHistograms().stream().anyMatch(bins -> output.equals(bins.min()) || output.equals(bins.max()));
   }
 
   private Variable findRowCount() {
@@ -305,7 +364,7 @@ public final class AggregateDecomposition {
     return count;
   }
 
-  private PlanNode createFragmentPlan() {
+  private PlanNode.Aggregate createFragmentPlan() {
     PlanNode.Aggregate perPartition =
         valueSets.isEmpty()
             ? new PlanNode.Aggregate(aggregate.input(), aggregate.keys(), partitionCalls)
@@ -367,21 +426,29 @@ public final class AggregateDecomposition {
     }
     List<Assignment> packing = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
+ Map<Integer, Expression> binnedValues = new LinkedHashMap<>();
     List<Expression> countersBySet =
         new ArrayList<>(List.of(Expressions.createNull(DataType.BIGINT)));
     valueSets.forEach(
-        (argument, set) -> {
-          values.add(
-              set.isPacked()
-                  ? assignValue(ValueCounters.createRowKey(argument), packing)
-                  : argument);
+        (key, set) -> {
+          Expression argument = key.argument();
+          if (set.histogram() instanceof Histogram bins) {
+            binnedValues.put(values.size() + 1, argument);
+            values.add(assignValue(bins.createBin(argument, bins.bitCount()), packing));
+            outputs.add(copyVariable(bins.min()));
+            calls.add(AggregateCall.createCall(bins.min(), AggregateFunction.MIN, outputs.getLast()));
+            calls.add(AggregateCall.createCall(bins.max(), AggregateFunction.MAX, outputs.getLast()));
+          } else {
+            values.add(set.isPacked() ? assignValue(ValueCounters.createRowKey(argument), packing) : argument);
+          }
           countersBySet.add(
               set.isPacked()
                   ? assignValue(ValueCounters.createCounters(argument), packing)
                   : countersBySet.getFirst());
         });
-    if (!packing.isEmpty()) {
-      outputs.add(copyVariable(valueCounters));
+    boolean hasCounters = valueSets.values().stream().anyMatch(ValueSet::isPacked);
+ if (hasCounters) {
+ outputs.add(copyVariable(valueCounters));
       calls.add(
           AggregateCall.createCall(valueCounters, AggregateFunction.BIT_OR, outputs.getLast()));
     }
@@ -395,7 +462,10 @@ public final class AggregateDecomposition {
       for (Expression argument : arguments) {
         row.add(keepWhere(toLiteral(set == 0), argument));
       }
-      if (!packing.isEmpty()) {
+      for (Map.Entry<Integer, Expression> binned : binnedValues.entrySet()) {
+        row.add(keepWhere(toLiteral(set == binned.getKey()), binned.getValue()));
+      }
+      if (hasCounters) {
         row.add(countersBySet.get(set));
       }
       projections.add(row);

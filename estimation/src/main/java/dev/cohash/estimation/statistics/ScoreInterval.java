@@ -19,6 +19,7 @@ final class ScoreInterval {
   private static final NormalDistribution NORMAL = NormalDistribution.of(0, 1);
 
   private final double errorRate;
+  private final double samplingErrorRate;
   private final double normalQuantile;
   private final double[] quantiles = new double[MAX_DEGREES + 1];
 
@@ -26,8 +27,13 @@ final class ScoreInterval {
   private final double[] marginShares;
 
   ScoreInterval(double errorRate) {
+    this(errorRate, errorRate);
+  }
+
+  private ScoreInterval(double errorRate, double samplingErrorRate) {
     this.errorRate = errorRate;
-    normalQuantile = NORMAL.inverseSurvivalProbability(errorRate / 2);
+    this.samplingErrorRate = samplingErrorRate;
+    normalQuantile = NORMAL.inverseSurvivalProbability(samplingErrorRate / 2);
     // Up to the weight of the next level, the sampling error may exceed its share this often.
     marginShares =
         IntStream.iterate(0, level -> getLevelWeight(level) < 1, level -> level + 1)
@@ -38,7 +44,7 @@ final class ScoreInterval {
 
   /** Returns intervals at the error rate of {@code context}, or null if it requires hard bounds. */
   static @Nullable ScoreInterval createInterval(BoundingContext context) {
-    return context.requiresHardBounds() ? null : new ScoreInterval(context.getErrorRate());
+    return context.requiresHardBounds() ? null : new ScoreInterval(context.getErrorRate(), context.getSamplingErrorRate());
   }
 
   /** Returns whether an event is too rare for the interval to have to allow for it. */
@@ -49,7 +55,7 @@ final class ScoreInterval {
   double getQuantile(double degrees) {
     int index = (int) Math.clamp(degrees, 1, MAX_DEGREES);
     if (quantiles[index] == 0) {
-      quantiles[index] = TDistribution.of(index).inverseSurvivalProbability(errorRate / 2);
+      quantiles[index] = TDistribution.of(index).inverseSurvivalProbability(samplingErrorRate / 2);
     }
     return quantiles[index];
   }

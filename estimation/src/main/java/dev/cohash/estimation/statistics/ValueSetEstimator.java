@@ -39,7 +39,7 @@ final class ValueSetEstimator {
   private final BoundingContext context;
   private final @Nullable ScoreInterval interval;
 
-  /** For a distinct count, the values seen in one and in two units; else the two bounds. */
+  /** For a distinct count, the values seen in one and in two units; else the two bounds and the upper percentile. */
   private final Map<Variable, List<Variable>> helperColumns = new HashMap<>();
 
   ValueSetEstimator(
@@ -72,7 +72,8 @@ final class ValueSetEstimator {
         QuantileBounder bounder =
             new QuantileBounder(call, describeMissingRows(call, mergedRows), context);
         Variable value = context.createVariable("value", DataType.DOUBLE);
-        Measure rowMeasure = getRowMeasure(set);
+        Variable greatestValue = context.createVariable("value", DataType.DOUBLE);
+ Measure rowMeasure = getRowMeasure(set);
         // The rows of an included outlier are not scaled, so they weigh too much among the seen
         // rows.
         Expression weightError =
@@ -92,10 +93,10 @@ final class ValueSetEstimator {
             ranks.appendTo(
                 Plans.appendAssignments(
                     rows,
-                    List.of(new Assignment(value, ValueEncoding.encodeExpression(set.value())))));
+                    List.of(new Assignment(value, ValueEncoding.encodeExpression(set.getLeastValue())), new Assignment(greatestValue, ValueEncoding.encodeExpression(set.getGreatestValue())))));
         helpers =
             List.of(
-                findMinimum(bounder.getLowTerm(ranks)), findMinimum(bounder.getHighTerm(ranks)));
+                findMinimum(bounder.getLowTerm(ranks)), findMinimum(bounder.getHighTerm(ranks, greatestValue)), decomposition.createUpperPercentile(call));
       }
       extraCalls.addAll(helpers);
       helperColumns.put(call.output(), helpers.stream().map(AggregateCall::output).toList());
@@ -120,7 +121,8 @@ final class ValueSetEstimator {
       return new CallEstimate(group -> seen[group], _ -> Range.UNBOUNDED);
     }
     double[] lows = groups.readValues(helpers.getFirst());
-    double[] highs = groups.readValues(helpers.getLast());
+    double[] highs = groups.readValues(helpers.get(1));
+ double[] upperSeen = groups.readValues(helpers.getLast());
     Range missingRange = getMissingRange(call);
     return new CallEstimate(
         group -> seen[group],
@@ -128,10 +130,8 @@ final class ValueSetEstimator {
           if (Double.isNaN(seen[group])) {
             return missingRange;
           }
-          Range point = new Range(seen[group], seen[group]);
-          return Double.isNaN(lows[group])
-              ? point
-              : point.spanRange(new Range(lows[group], highs[group]));
+          Range bin = new Range(seen[group], upperSeen[group]);
+ return Double.isNaN(lows[group]) ? bin : bin.spanRange(new Range(lows[group], highs[group]));
         });
   }
 
@@ -192,7 +192,7 @@ final class ValueSetEstimator {
     }
     UnitWeights weights = sample.getRowWeights();
     long groupCount =
-        context.countRows(decomposition.readRows(mergedRows), decomposition.isGroupRow());
+        decomposition.countGroups(mergedRows, context);
     Range unseenRows =
         new UnseenAllowance(rows, weights, (int) groupCount, new double[0], interval)
             .getLargestAmount();

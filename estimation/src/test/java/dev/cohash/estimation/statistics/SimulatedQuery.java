@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import java.util.Optional;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.statistics.SimulatedSales.EXECUTION;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
@@ -108,7 +109,7 @@ final class SimulatedQuery {
             .filter(call -> call.function() == AggregateFunction.SUM)
             .toList();
     design = MomentDesign.designMoments(source, aggregate, totals, selectValues(aggregate, value));
-    decomposition = new AggregateDecomposition(aggregate, _ -> false, design, variables);
+    decomposition = new AggregateDecomposition(aggregate, _ -> false, _ -> Optional.empty(), design, variables);
     FragmentResult complete =
         runFragment(sales.drawPartitions(100, new SplittableRandom(0)), MissingReason.DOWN);
     double[][] columns =

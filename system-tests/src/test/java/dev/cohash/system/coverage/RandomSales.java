@@ -75,7 +75,9 @@ final class RandomSales {
                 "CREATE TABLE orders (order_id bigint PRIMARY KEY, customer_id bigint, store integer NOT NULL, channel text NOT NULL, order_date date NOT NULL, fee numeric(14,2)) COLOCATE WITH customers (customer_id)",
                 "CREATE TABLE lines (order_id bigint NOT NULL, line_number integer, product_id integer NOT NULL REFERENCES products, quantity integer NOT NULL,"
                     + " price numeric(10,2) NOT NULL, amount numeric(14,2) NOT NULL, rebate numeric(14,2) NOT NULL, adjustment numeric(14,2),"
-                    + " PRIMARY KEY (order_id, line_number)) COLOCATE WITH orders (order_id)"));
+                    + " PRIMARY KEY (order_id, line_number)) COLOCATE WITH orders (order_id)",
+                "CREATE TABLE refunds (order_id bigint NOT NULL, refund numeric(14,2) NOT NULL) COLOCATE WITH orders (order_id)"));
+    SplittableRandom refunds = new SplittableRandom(-seed);
     SplittableRandom random = new SplittableRandom(~seed);
     double[] prices =
         DoubleStream.generate(() -> 1 + Math.exp(random.nextGaussian(2.5, 1)))
@@ -96,6 +98,9 @@ final class RandomSales {
     }
     for (int order = 0; order < ORDER_COUNT; order++) {
       appendOrder(rows, order, prices, random);
+      while (refunds.nextDouble() < 2 * rareShare) {
+        rows.put("refunds", formatRow(order, drawRareAmount(refunds)));
+      }
       if ((order + 1) % (ORDER_COUNT / batchCount) == 0) {
         warehouse.loadBatch(Multimaps.asMap(rows));
         rows.clear();

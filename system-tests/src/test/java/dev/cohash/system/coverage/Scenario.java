@@ -36,15 +36,19 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
               FROM generate_series(1, 100000) AS g (i)) AS s1) AS s2) AS s3) AS s4
       """;
 
+  private static final int FIRST_FURTHER_QUERY_INDEX = 25;
+
   static final List<String> SCRIPT_NAMES =
       List.of(
           "b2b_dominates_product",
           "broadcast_joins",
           "cohashed_joins",
+          "bulk_orders",
           "distinct_products",
           "having_average",
           "huge_order_join",
           "margin_percent",
+          "nearly_equal_totals",
           "rare_penalties",
           "sparse_child_table",
           "sparse_rebates");
@@ -114,9 +118,9 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
     RandomSales sales = new RandomSales(seed);
     Map<String, String> queries = new LinkedHashMap<>();
     for (int index = 0; index < queryCount; index++) {
-      queries.put(
-          "random-%d/%d".formatted(seed, index),
-          new RandomSalesQuery(new SplittableRandom(seed * 1000 + index)).generateSql());
+      RandomSalesQuery generator = new RandomSalesQuery(new SplittableRandom(seed * 1000 + index));
+      queries.put("random-%d/%d".formatted(seed, index),
+          index < FIRST_FURTHER_QUERY_INDEX ? generator.generateSql() : generator.generateFurtherSql());
     }
     return new Scenario(sales.toString(), sales::loadWarehouse, queries);
   }

@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Measures the coverage and width of intervals on seeded samples, without a cluster.")
 final class SweepCommand implements Callable<Integer> {
-  private static final int RANDOM_QUERIES_PER_DATA_SET = 25;
+  private static final int RANDOM_QUERIES_PER_DATA_SET = 32;
 
   @Parameters(
       paramLabel = "SOURCE",

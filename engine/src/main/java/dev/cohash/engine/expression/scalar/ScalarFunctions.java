@@ -136,6 +136,7 @@ public final class ScalarFunctions {
       case SHIFT_LEFT -> arguments.getLong(0) << arguments.getLong(1);
       case SHIFT_RIGHT -> arguments.getLong(0) >> arguments.getLong(1);
       case COUNT_COMMON_BITS -> (long) Long.bitCount(arguments.getLong(0) & arguments.getLong(1));
+      case HISTOGRAM_BIN -> HistogramBins.applyFunction(arguments);
       case WIDTH_BUCKET -> NumberFunctions.findBucket(arguments);
       case LIKE, ILIKE, SIMILAR_TO, REGEXP_LIKE, REGEXP_REPLACE, REGEXP_MATCH, REGEXP_SUBSTRING ->
           PatternFunctions.applyFunction(arguments);

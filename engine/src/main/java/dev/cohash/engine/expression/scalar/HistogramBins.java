@@ -1,0 +1,59 @@
+package dev.cohash.engine.expression.scalar;
+
+import static java.lang.Double.doubleToRawLongBits;
+import dev.cohash.common.type.Interval;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.LongEncoding;
+import java.math.BigDecimal;
+
+/**
+ * {@code ScalarFunction.HISTOGRAM_BIN}: the exponent and the leading mantissa bits of a value's
+ * distance from the origin.
+ *
+ * @param linearLimit below this distance all bins have the same width, so that their numbers are
+ *     dense
+ */
+public record HistogramBins(double origin, double linearLimit, int shift) {
+  private static final int MANTISSA_BIT_COUNT = Double.PRECISION - 1;
+
+  public static HistogramBins createBins(DataType type, Object origin, long bitCount) {
+    return new HistogramBins(
+        encodeValue(type, origin),
+        type.hasLongEncoding() ? Math.scalb(1.0, (int) bitCount) : 0,
+        MANTISSA_BIT_COUNT - (int) bitCount);
+  }
+
+  static long applyFunction(Arguments arguments) {
+    DataType type = arguments.getType(0);
+    return createBins(type, arguments.getValue(1), arguments.getLong(2))
+        .findBin(encodeValue(type, arguments.getValue(0)));
+  }
+
+  public long findBin(long encodedValue) {
+    return findBinAt((double) encodedValue - origin);
+  }
+
+  /** NaN is in the last bin, and both zeros are in the same one. */
+  public long findBin(double value) {
+    return findBinAt(Double.isNaN(value) ? Double.NaN : value - origin + 0.0);
+  }
+
+  /** Has no branch, so that a loop over it is vectorized. */
+  private long findBinAt(double distance) {
+    double magnitude = Math.abs(distance);
+    long bits =
+        Math.max(doubleToRawLongBits(magnitude + linearLimit), doubleToRawLongBits(magnitude + magnitude));
+    return ((bits - doubleToRawLongBits(linearLimit)) >> shift)
+        ^ (doubleToRawLongBits(distance) >> (Long.SIZE - 1));
+  }
+
+  private static double encodeValue(DataType type, Object value) {
+    return switch (value) {
+      case BigDecimal decimal ->
+          decimal.scaleByPowerOfTen(type.hasLongEncoding() ? type.scale() : 0).doubleValue();
+      case Double number -> number;
+      case Interval interval -> interval.getComparisonMicros().doubleValue();
+      default -> (double) LongEncoding.encodeValue(type, value);
+    };
+  }
+}

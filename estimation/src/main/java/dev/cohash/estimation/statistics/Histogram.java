@@ -1,0 +1,62 @@
+package dev.cohash.estimation.statistics;
+
+import static dev.cohash.common.expression.Expressions.createBigint;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.expression.VariableAllocator;
+import java.math.RoundingMode;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.expression.Call;
+import dev.cohash.estimation.bounds.Range;
+
+/**
+ * The bins in which the nodes count the values of a percentile. Their number depends on the range
+ * of the values, but not on the number of rows.
+ *
+ * @param source over the input of the Aggregate
+ * @param bitCount a bin is at most 2^-bitCount times as wide as its distance from {@code origin}
+ * @param min with {@code max}, the columns of the least and the greatest value in a bin
+ */
+record Histogram(Expression source, Literal origin, int bitCount, Variable min, Variable max) {
+  /** Bins add at most 0.2% to the half-width of an approximate answer. */
+  private static final int GROUP_BIT_COUNT = 8;
+
+  /** A single group gets the bins of 32, which more often saves the second round. */
+  private static final int SINGLE_GROUP_BIT_COUNT = GROUP_BIT_COUNT + 5;
+
+  /** {@code range} only positions the bins; values may lie outside it. */
+  static Histogram createHistogram(
+      Expression source, Range range, boolean hasKeys, VariableAllocator variables) {
+    DataType type = source.type();
+    double nearestToZero = Math.max(range.low(), Math.min(0, range.high()));
+    Object origin = ValueEncoding.decodeValue(type, nearestToZero, RoundingMode.HALF_EVEN);
+    return new Histogram(
+        source,
+        new Literal(
+            type,
+            origin == null ? ValueEncoding.decodeValue(type, 0, RoundingMode.HALF_EVEN) : origin),
+        hasKeys ? GROUP_BIT_COUNT : SINGLE_GROUP_BIT_COUNT,
+        variables.createVariable("bin_min", type),
+        variables.createVariable("bin_max", type));
+  }
+
+  /** Returns {@code argument} without a cast to double, which preserves the order of numbers. */
+  static Expression stripCast(Expression argument) {
+    return argument instanceof Call call
+            && call.function() == ScalarFunction.CAST
+            && call.type().kind() == TypeKind.DOUBLE
+            && call.arguments().getFirst().type().kind().isNumber()
+        ? call.arguments().getFirst()
+        : argument;
+  }
+
+  /** Each bin of a greater {@code binBitCount} lies within one bin of a smaller one. */
+  Expression createBin(Expression value, int binBitCount) {
+    return Call.createCall(
+        DataType.BIGINT, ScalarFunction.HISTOGRAM_BIN, value, origin, createBigint(binBitCount));
+  }
+}

@@ -1,0 +1,344 @@
+package dev.cohash.estimation.statistics;
+
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.estimation.bounds.WindowFrames;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import java.util.stream.IntStream;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.estimation.bounds.BoundingContext;
+import static dev.cohash.common.expression.Expressions.createIsNotNull;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Assignment;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.estimation.bounds.RowState;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import dev.cohash.common.type.DataType;
+import java.util.Map;
+import dev.cohash.common.plan.Plans;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import dev.cohash.common.plan.AggregateCall;
+import java.util.Optional;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.estimation.bounds.BoundedValue;
+import java.util.stream.Stream;
+import java.util.OptionalDouble;
+import dev.cohash.estimation.bounds.QuantileBounder;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import dev.cohash.estimation.bounds.ProjectionBuilder;
+import static dev.cohash.common.expression.Expressions.createAnd;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.plan.SortKey;
+import static dev.cohash.common.expression.Expressions.createNull;
+import dev.cohash.common.expression.Call;
+import com.google.common.collect.Streams;
+import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import java.util.List;
+
+/**
+ * Finds exact percentiles in the histograms of all partitions. While a bin at the rank of a
+ * percentile holds several values, a further round divides it.
+ */
+public final class PercentileSelector {
+  /** A round divides its bins into about this many in all. */
+  private static final int MAX_BIN_COUNT = 1 << 17;
+
+  private static final int MIN_ADDED_BIT_COUNT = 8;
+
+  /** With at least this many bits, each value is its own bin. */
+  private static final int VALUE_BIT_COUNT = Double.PRECISION - 1;
+
+  /** Leaves most of a fragment's size limit to its other inputs. */
+  private static final int MAX_TARGET_BYTES = 4 << 20;
+
+  /** Runs a further round. */
+  public interface RoundRunner {
+    /** Returns the merged rows, or empty unless every bucket was counted in time. */
+    Optional<Batch> runRound(PlanNode plan, PlanNode mergePlan, List<Batch> inputs);
+  }
+
+  /**
+   * Merged rows with finer bins.
+   *
+   * @param isExact whether they determine every percentile
+   */
+  public record Selection(PlanNode mergedRows, boolean isExact) {}
+
+  private final AggregateDecomposition decomposition;
+  private final List<Batch> inputs;
+  private final BoundingContext context;
+  private final RoundRunner runner;
+  private final List<Variable> keys;
+  private final Variable weight;
+  private PlanNode rows;
+
+  /**
+   * @param mergedRows the result of the fragment of {@code decomposition} on every bucket
+   * @param inputs the inputs of that fragment
+   */
+  public PercentileSelector(
+      AggregateDecomposition decomposition,
+      PlanNode mergedRows,
+      List<Batch> inputs,
+      BoundingContext context,
+      RoundRunner runner) {
+    this.decomposition = decomposition;
+    this.inputs = inputs;
+    this.context = context;
+    this.runner = runner;
+    rows = mergedRows;
+    keys = mergedRows.getOutputs().subList(0, decomposition.getAggregate().keys().size());
+    weight = decomposition.getValueWeight();
+  }
+
+  public Selection selectPercentiles() {
+    for (Histogram histogram : decomposition.listHistograms()) {
+      if (!refineHistogram(histogram)) {
+        return new Selection(rows, false);
+      }
+    }
+    return new Selection(rows, true);
+  }
+
+  /** Returns the groups of {@code mergedRows}, with each percentile bounded by its bins. */
+  public static BoundedPlan boundByBins(
+      AggregateDecomposition decomposition, PlanNode mergedRows, BoundingContext context) {
+    List<AggregateCall> upperCalls = new ArrayList<>();
+    ProjectionBuilder columns = new ProjectionBuilder(context);
+    Map<Expression, BoundedValue> values = new LinkedHashMap<>();
+    for (AggregateCall call : decomposition.getAggregate().calls()) {
+      if (decomposition.findHistogram(call).isPresent()) {
+        upperCalls.add(decomposition.createUpperPercentile(call));
+        Variable estimate = context.createVariable("estimate", call.output().type());
+        columns.assignVariable(estimate, call.output());
+        values.put(
+            call.output(),
+            columns.bindValue(
+                BoundedValue.createBounded(
+                    estimate,
+                    ValueEncoding.encodeExpression(estimate),
+                    ValueEncoding.encodeExpression(upperCalls.getLast().output()))));
+      }
+    }
+    PlanNode groups = decomposition.finishRows(decomposition.readRows(mergedRows), upperCalls);
+    return new BoundedPlan(
+        columns.buildPlan(groups), values, RowState.CERTAIN, List.of(), List.of());
+  }
+
+  /** Returns false if a round was incomplete. */
+  private boolean refineHistogram(Histogram histogram) {
+    int bitCount = histogram.bitCount();
+    for (PlanNode.Values targets = findTargets(histogram);
+        targets.rows().rowCount() > 0;
+        targets = findTargets(histogram)) {
+      PlanNode.Values bins = listBins(histogram, targets, bitCount);
+      if (bitCount == VALUE_BIT_COUNT || bins.rows().toBytes().length > MAX_TARGET_BYTES) {
+        return gatherAllValues(histogram);
+      }
+      long rowCount = sumWeights(targets);
+      int finerBitCount = chooseBitCount(bitCount, targets.rows().rowCount(), rowCount);
+      Optional<PlanNode.Values> parts =
+          countValues(
+              histogram,
+              selectRows(histogram, bins, bitCount),
+              finerBitCount,
+              Stream.concat(inputs.stream(), Stream.of(bins.rows())).toList());
+      if (parts.isEmpty()) {
+        return false;
+      }
+      // An input such as the first of tied rows may differ between executions.
+      if (sumWeights(parts.get()) != rowCount) {
+        return gatherAllValues(histogram);
+      }
+      replaceBins(removeTargets(histogram, targets), parts.get());
+      bitCount = finerBitCount;
+    }
+    return true;
+  }
+
+  private static int chooseBitCount(int bitCount, int targetCount, long rowCount) {
+    int addedCount = Math.getExponent((double) MAX_BIN_COUNT / targetCount);
+    return rowCount <= MAX_BIN_COUNT
+        ? VALUE_BIT_COUNT
+        : Math.min(VALUE_BIT_COUNT, bitCount + Math.max(MIN_ADDED_BIT_COUNT, addedCount));
+  }
+
+  private boolean gatherAllValues(Histogram histogram) {
+    PlanNode input =
+        new PlanNode.Filter(
+            decomposition.getAggregate().input(), createIsNotNull(histogram.source()));
+    Optional<PlanNode.Values> values = countValues(histogram, input, VALUE_BIT_COUNT, inputs);
+    values.ifPresent(
+        all -> replaceBins(new PlanNode.Filter(rows, isAbsent(histogram.min())), all));
+    return values.isPresent();
+  }
+
+  /** Returns the keys, least value and weight of the bins that a further round must divide. */
+  private PlanNode.Values findTargets(Histogram histogram) {
+    Variable count = context.createVariable("count", DataType.DOUBLE);
+    PlanNode bins =
+        Plans.appendAssignments(
+            new PlanNode.Filter(rows, createIsNotNull(histogram.min())),
+            List.of(new Assignment(count, ValueEncoding.encodeExpression(weight))));
+    WindowCall running = createSumCall(count, WindowFrames.RUNNING);
+    WindowCall total = createSumCall(count, WindowFrames.WHOLE_PARTITION);
+    List<Expression> rankTests = new ArrayList<>();
+    for (AggregateCall call : decomposition.getAggregate().calls()) {
+      OptionalDouble fraction = QuantileBounder.findFraction(call);
+      if (fraction.isPresent() && decomposition.findHistogram(call).equals(Optional.of(histogram))) {
+        // Every kind of percentile reads only zero-based ranks that are at most 1 from this one.
+        Expression rank =
+            createProduct(
+                createDifference(total.output(), ONE), createDouble(fraction.getAsDouble()));
+        rankTests.add(
+            createAnd(
+                isLess(createDifference(running.output(), count), createSum(rank, createDouble(2))),
+                isLess(rank, createSum(running.output(), ONE))));
+      }
+    }
+    PlanNode ranked =
+        new PlanNode.Window(
+            bins, keys, List.of(new SortKey(histogram.min(), false, false)), List.of(running, total));
+    PlanNode targets =
+        new PlanNode.Filter(
+            ranked, createAnd(isLess(histogram.min(), histogram.max()), createOr(rankTests)));
+    return materializePlan(Plans.selectOutputs(targets, appendAll(keys, histogram.min(), weight)));
+  }
+
+  /** Returns the keys and the bin number of each of {@code targets}. */
+  private PlanNode.Values listBins(Histogram histogram, PlanNode targets, int bitCount) {
+    Assignment bin = assignBin(histogram.createBin(histogram.min(), bitCount));
+    return materializePlan(
+        Plans.selectOutputs(
+            Plans.appendAssignments(targets, List.of(bin)), appendAll(keys, bin.output())));
+  }
+
+  /** Returns the rows of a partition that are in {@code bins}, which it reads as its last input. */
+  private PlanNode selectRows(Histogram histogram, PlanNode.Values bins, int bitCount) {
+    PlanNode.Aggregate aggregate = decomposition.getAggregate();
+    Assignment bin = assignBin(histogram.createBin(histogram.source(), bitCount));
+    List<Expression> operands = new ArrayList<>(List.of(bin.expression()));
+    IntStream.range(0, bins.rows().rowCount())
+        .mapToObj(row -> new Literal(DataType.BIGINT, bins.rows().getValue(row, keys.size())))
+        .distinct()
+        .forEach(operands::add);
+    // The list rejects most rows before their keys are looked up.
+    PlanNode candidates =
+        Plans.appendAssignments(
+            new PlanNode.Filter(aggregate.input(), new Call(DataType.BOOLEAN, ScalarFunction.IN, operands)),
+            List.of(bin));
+    return keys.isEmpty()
+        ? candidates
+        : joinOnColumns(
+            JoinType.SEMI,
+            candidates,
+            appendAll(aggregate.keys(), bin.output()),
+            new PlanNode.Input(inputs.size(), bins.outputs()));
+  }
+
+  
+
+  /** Runs a round that returns the keys, both ends and the weight of each bin of {@code input}. */
+  private Optional<PlanNode.Values> countValues(
+      Histogram histogram, PlanNode input, int bitCount, List<Batch> roundInputs) {
+    List<Variable> groupKeys = decomposition.getAggregate().keys();
+    Variable value = context.createVariable("value", histogram.source().type());
+    Assignment bin =
+        assignBin(bitCount == VALUE_BIT_COUNT ? value : histogram.createBin(value, bitCount));
+    PlanNode values =
+        Plans.appendAssignments(
+            Plans.appendAssignments(input, List.of(new Assignment(value, histogram.source()))),
+            List.of(bin));
+    List<AggregateCall> calls =
+        List.of(
+            AggregateCall.createCall(histogram.min(), AggregateFunction.MIN, value),
+            AggregateCall.createCall(histogram.max(), AggregateFunction.MAX, value),
+            AggregateCall.createCall(weight, AggregateFunction.COUNT));
+    PlanNode.Aggregate plan =
+        new PlanNode.Aggregate(
+            new PlanNode.ForEachPartition(values, List.of()),
+            appendAll(groupKeys, bin.output()),
+            calls);
+    List<Variable> outputs = appendAll(keys, bin.output(), histogram.min(), histogram.max(), weight);
+    return runner
+        .runRound(plan, decomposition.createMergePlan(plan), roundInputs)
+        .map(batch -> new PlanNode.Values(outputs, batch));
+  }
+
+  private PlanNode removeTargets(Histogram histogram, PlanNode.Values targets) {
+    return joinOnColumns(
+        JoinType.ANTI,
+        rows,
+        appendAll(keys, histogram.min()),
+        new PlanNode.Values(
+            targets.outputs().stream()
+                .map(output -> context.createVariable(output.name(), output.type()))
+                .toList(),
+            targets.rows()));
+  }
+
+  private void replaceBins(PlanNode keptRows, PlanNode.Values addedBins) {
+    List<Assignment> columns =
+        rows.getOutputs().stream()
+            .map(
+                output ->
+                    new Assignment(
+                        output,
+                        addedBins.outputs().contains(output) ? output : createNull(output.type())))
+            .toList();
+    Batch kept = context.executePlan(keptRows);
+    Batch added = context.executePlan(new PlanNode.Project(addedBins, columns));
+    rows =
+        new PlanNode.Values(
+            rows.getOutputs(), Batch.concatenateBatches(kept.types(), List.of(kept, added)));
+  }
+
+  /** Matches {@code columns} of {@code left} with the first outputs of {@code right}. */
+  private static PlanNode joinOnColumns(
+      JoinType type, PlanNode left, List<Variable> columns, PlanNode right) {
+    List<JoinKey> joinKeys =
+        Streams.zip(
+                columns.stream(),
+                right.getOutputs().stream(),
+                (leftKey, rightKey) -> new JoinKey(leftKey, rightKey, true))
+            .toList();
+    return new PlanNode.Join(type, left, right, joinKeys, Literal.TRUE);
+  }
+
+  private static long sumWeights(PlanNode.Values bins) {
+    LongVector weights = (LongVector) bins.rows().columns().getLast();
+    return Arrays.stream(weights.values(), 0, bins.rows().rowCount()).sum();
+  }
+
+  private Assignment assignBin(Expression bin) {
+    return new Assignment(context.createVariable("bin", bin.type()), bin);
+  }
+
+  private WindowCall createSumCall(Variable term, WindowCall.Frame frame) {
+    return new WindowCall(
+        context.createVariable("rank", DataType.DOUBLE),
+        WindowCall.Function.SUM,
+        List.of(term),
+        frame);
+  }
+
+  private PlanNode.Values materializePlan(PlanNode plan) {
+    return new PlanNode.Values(plan.getOutputs(), context.executePlan(plan));
+  }
+
+  private static List<Variable> appendAll(List<Variable> first, Variable... others) {
+    return Stream.concat(first.stream(), Stream.of(others)).toList();
+  }
+}
