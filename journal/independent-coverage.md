@@ -1,7 +1,7 @@
 # Independent coverage test
 
 Commit tested: ac3645e. The data and queries are model-written, by a tester who read neither the estimation source nor
-docs/accuracy.md. Nothing below was fixed as part of this test.
+docs/accuracy.md. Nothing below was fixed as part of this test; [simultaneous-intervals.md](simultaneous-intervals.md) has the fixes of sections 2 to 4.
 
 There were 108 queries: 66 exploratory ones on three schemas (B2B accounts with refunds and guest orders; orders with heavy
 customers and rare discounts; members with long-tail items), and 42 that vary or minimize their failures. The 66 ran at 1, 5, 50, 90

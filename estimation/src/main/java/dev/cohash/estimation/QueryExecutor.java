@@ -1,6 +1,5 @@
 package dev.cohash.estimation;
 
-import java.util.BitSet;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
@@ -226,7 +225,8 @@ public final class QueryExecutor {
         .missingPartitions()
         .forEach((reason, partitions) -> missingCounts.put(reason, partitions.cardinality()));
     if (round.skippedDataShare() > 0) {
-      missingCounts.merge(MissingReason.SAMPLED, result.getCompletePartitions().cardinality(), Integer::sum);
+      missingCounts.merge(
+          MissingReason.SAMPLED, result.getCompletePartitions().cardinality(), Integer::sum);
     }
     missingCounts.values().removeIf(count -> count == 0);
     return new RoundStatistics(
@@ -234,8 +234,9 @@ public final class QueryExecutor {
         round.elapsedTime(),
         round.isPartitioned() ? result.includedPartitions().cardinality() : 0,
         (int)
-            (result.units().stream().mapToInt(SamplingUnit::bucketCount).sum()
-                * (1 - round.skippedDataShare())) - (round.isDiscarded() ? 1 : 0),
+                (result.units().stream().mapToInt(SamplingUnit::bucketCount).sum()
+                    * (1 - round.skippedDataShare()))
+            - (round.isDiscarded() ? 1 : 0),
         missingCounts,
         result.executionCount(),
         result.hedgeCount(),

@@ -1,23 +1,21 @@
 package dev.cohash.bench.check;
 
-import java.util.Comparator;
-import java.util.Arrays;
-import java.util.function.IntPredicate;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
-import java.util.function.Function;
 import com.google.common.primitives.Doubles;
 import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.demo.client.ResultTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -151,8 +149,10 @@ public final class AnswerCheck {
    * Returns the rows with an estimate by key. A subtotal has the same key as the group of a NULL
    * value, so the rows of one key are ordered by their descending values.
    */
-  private ListMultimap<List<@Nullable String>, Integer> groupRows(ResultTable source, IntPredicate isEstimated) {
-    ListMultimap<List<@Nullable String>, Integer> rows = MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
+  private ListMultimap<List<@Nullable String>, Integer> groupRows(
+      ResultTable source, IntPredicate isEstimated) {
+    ListMultimap<List<@Nullable String>, Integer> rows =
+        MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
     IntStream.range(0, source.rows().size())
         .filter(isEstimated)
         .forEach(rowIndex -> rows.put(getValues(source, rowIndex, keyColumns), rowIndex));
@@ -163,7 +163,8 @@ public final class AnswerCheck {
       order =
           order
               .thenComparingDouble(
-                  rowIndex -> -Objects.requireNonNullElse(Doubles.tryParse(getText.apply(rowIndex)), 0.0))
+                  rowIndex ->
+                      -Objects.requireNonNullElse(Doubles.tryParse(getText.apply(rowIndex)), 0.0))
               .thenComparing(getText);
     }
     for (List<Integer> rowIndexes : Multimaps.asMap(rows).values()) {
@@ -210,7 +211,8 @@ public final class AnswerCheck {
   private void compareRows() {
     ListMultimap<List<@Nullable String>, Integer> trueRows = groupRows(truth, _ -> true);
     ListMultimap<List<@Nullable String>, Integer> estimatedRows =
-        groupRows(table, rowIndex -> !"possibly_missing".equals(table.getValue(rowIndex, "_status")));
+        groupRows(
+            table, rowIndex -> !"possibly_missing".equals(table.getValue(rowIndex, "_status")));
     estimatedRows.keySet().stream()
         .filter(key -> estimatedRows.get(key).size() > Math.max(1, trueRows.get(key).size()))
         .forEach(key -> violations.add("P1: group %s occurs twice".formatted(key)));
@@ -224,7 +226,8 @@ public final class AnswerCheck {
     for (int trueIndex = 0; trueIndex < truth.rows().size(); trueIndex++) {
       List<@Nullable String> key = getValues(truth, trueIndex, keyColumns);
       int position = trueRows.get(key).indexOf(trueIndex);
-      Integer rowIndex = position < estimatedRows.get(key).size() ? estimatedRows.get(key).get(position) : null;
+      Integer rowIndex =
+          position < estimatedRows.get(key).size() ? estimatedRows.get(key).get(position) : null;
       if (rowIndex == null && !flagsMissingGroups && !isListedWithOtherBoolean(trueIndex)) {
         violations.add("P5: group %s is absent without a flag".formatted(key));
       }
@@ -243,11 +246,13 @@ public final class AnswerCheck {
       columns.removeLast();
     }
     List<@Nullable String> key = getValues(truth, trueIndex, columns);
-    return !answer.exact() && columns.size() < keyColumns.size() && IntStream.range(0, table.rows().size())
-        .anyMatch(
-            rowIndex ->
-                !"possibly_missing".equals(table.getValue(rowIndex, "_status"))
-                    && getValues(table, rowIndex, columns).equals(key));
+    return !answer.exact()
+        && columns.size() < keyColumns.size()
+        && IntStream.range(0, table.rows().size())
+            .anyMatch(
+                rowIndex ->
+                    !"possibly_missing".equals(table.getValue(rowIndex, "_status"))
+                        && getValues(table, rowIndex, columns).equals(key));
   }
 
   private boolean isPresent(int rowIndex) {

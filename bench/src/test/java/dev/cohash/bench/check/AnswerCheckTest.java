@@ -56,7 +56,10 @@ class AnswerCheckTest {
     AnswerCheck check =
         checkApproximateAnswer(
             parseTable("coupon,n", "a,70", ",30", ",100"),
-            "coupon,n,n_low,n_high,_status", ",101,95,105,present", "a,70,65,75,present", ",31,25,35,present");
+            "coupon,n,n_low,n_high,_status",
+            ",101,95,105,present",
+            "a,70,65,75,present",
+            ",31,25,35,present");
 
     assertThat(check.getViolations()).isEmpty();
     assertThat(check.getWrongPresentRowCount()).isZero();
@@ -75,7 +78,8 @@ class AnswerCheckTest {
     assertThat(checkApproximateAnswer(truth, header, "t,f,uncertain").getViolations()).hasSize(1);
   }
 
-  private static AnswerCheck checkApproximateAnswer(ResultTable truth, String header, String... rows) {
+  private static AnswerCheck checkApproximateAnswer(
+      ResultTable truth, String header, String... rows) {
     ResultTable table =
         parseTable(
             header + ",_answer,_groups_possibly_missing,_partitions_included,_load_version",
@@ -87,7 +91,11 @@ class AnswerCheckTest {
     return new ResultTable(
         List.of(header.split(",", -1)),
         Stream.of(rows)
-            .map(row -> Arrays.stream(row.split(",", -1)).map(value -> value.isEmpty() ? null : value).toList())
+            .map(
+                row ->
+                    Arrays.stream(row.split(",", -1))
+                        .map(value -> value.isEmpty() ? null : value)
+                        .toList())
             .toList());
   }
 
@@ -98,8 +106,9 @@ class AnswerCheckTest {
         ",%s,present,%s,%d,1"
             .formatted(exact ? "exact" : "approximate", groupsPossiblyMissing, includedCount);
     ResultTable table =
-parseTable("region,revenue,revenue_low,revenue_high,_answer,_status,_groups_possibly_missing,_partitions_included,_load_version",
- Stream.of(rows).map(row -> row + label).toArray(String[]::new));
+        parseTable(
+            "region,revenue,revenue_low,revenue_high,_answer,_status,_groups_possibly_missing,_partitions_included,_load_version",
+            Stream.of(rows).map(row -> row + label).toArray(String[]::new));
     return new AnswerCheck(new LabeledAnswer(table, exact, includedCount, 10, 1, ""), TRUTH);
   }
 }

@@ -107,8 +107,9 @@ public enum ScalarFunction {
   /** (value, low, high, int count) -> integer; the first three are all numeric or all float. */
   WIDTH_BUCKET,
   /**
-   * (value, origin of the same type, bigint n) -> bigint, for any type but text and arrays. It never
-   * decreases with the value, and has 2ⁿ results per doubling of the distance from the origin.
+   * (value, origin of the same type, bigint n) -> bigint, for any type but text and arrays. It
+   * never decreases with the value, and has 2ⁿ results per doubling of the distance from the
+   * origin.
    */
   HISTOGRAM_BIN,
 

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.query.ResultLease;
-import dev.cohash.rpc.simulation.NetworkFaults;
+import dev.cohash.simulation.NetworkFaults;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;

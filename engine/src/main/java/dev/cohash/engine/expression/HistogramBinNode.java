@@ -1,11 +1,11 @@
 package dev.cohash.engine.expression;
 
 import dev.cohash.common.expression.Call;
-import org.jspecify.annotations.Nullable;
-import dev.cohash.common.vector.Vector;
-import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.scalar.HistogramBins;
+import org.jspecify.annotations.Nullable;
 
 /** HISTOGRAM_BIN of a primitive value. */
 final class HistogramBinNode extends CallNode {

@@ -1,6 +1,5 @@
 package dev.cohash.engine.expression;
 
-import dev.cohash.engine.expression.scalar.HistogramBins;
 import com.google.common.math.LongMath;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.expression.Call;
@@ -13,6 +12,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.engine.expression.scalar.HistogramBins;
 import dev.cohash.engine.expression.scalar.LikePattern;
 import java.math.RoundingMode;
 import java.time.ZoneId;
@@ -63,10 +63,7 @@ final class KernelSelector {
       case BIT_AND, BIT_OR, SHIFT_LEFT, SHIFT_RIGHT, COUNT_COMMON_BITS ->
           new BitwiseNode(factory, call);
       case EXTRACT -> createClockField();
-      case HISTOGRAM_BIN ->
-          getConstant(1, null) instanceof Object origin && getConstant(2, null) instanceof Long bits
-              ? new HistogramBinNode(factory, call, HistogramBins.createBins(firstType, origin, bits))
-              : null;
+      case HISTOGRAM_BIN -> createHistogramBin();
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS, FLOOR, CEIL, ROUND, TRUNC ->
           call.type().kind().isFloatingPoint()
               ? new FloatingPointNode(factory, call)
@@ -108,6 +105,13 @@ final class KernelSelector {
       }
     }
     return null;
+  }
+
+  private @Nullable Node createHistogramBin() {
+    Object origin = getConstant(1, null);
+    return origin != null && getConstant(2, null) instanceof Long bitCount
+        ? new HistogramBinNode(factory, call, HistogramBins.createBins(firstType, origin, bitCount))
+        : null;
   }
 
   private @Nullable Node createClockField() {

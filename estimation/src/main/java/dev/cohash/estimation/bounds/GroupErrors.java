@@ -32,7 +32,13 @@ public record GroupErrors(
    * @param estimates NaN for NULL
    */
   public record Column(
-      boolean isTotal, double[] estimates, double[] standardErrors, UnseenAmounts unseen) {}
+      boolean isTotal, double[] estimates, double[] standardErrors, UnseenAmounts unseen) {
+    /** Variants must start from the integers that the estimate reads, or rounding hides a bias. */
+    Column roundEstimates() {
+      return new Column(
+          isTotal, Arrays.stream(estimates).map(Math::rint).toArray(), standardErrors, unseen);
+    }
+  }
 
   /**
    * What root keys unlike the counted ones may add to a total.

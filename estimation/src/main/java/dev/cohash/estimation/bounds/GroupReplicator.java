@@ -45,7 +45,14 @@ final class GroupReplicator {
     this.errors = errors;
     this.variables = variables;
     this.sign = sign;
-    columns = List.copyOf(errors.columns().values());
+    columns =
+        errors.columns().entrySet().stream()
+            .map(
+                entry ->
+                    entry.getKey().type().kind().isInteger()
+                        ? entry.getValue().roundEstimates()
+                        : entry.getValue())
+            .toList();
     signs =
         new DoubleVector(
             random.doubles(errors.getGroupCount()).map(draw -> draw < 0.5 ? -1 : 1).toArray(),

@@ -57,7 +57,7 @@ final class ReplicateEnvelope {
   private final double normalQuantile;
   private final double studentQuantile;
   private final double clusterSize;
- private final double missingShare;
+  private final double missingShare;
 
   ReplicateEnvelope(ReplicatePlan fullPlan, BoundingContext context, RandomGenerator random) {
     this.context = context;
@@ -79,8 +79,12 @@ final class ReplicateEnvelope {
             .mapToDouble(input -> input.getErrors().clusterSize())
             .max()
             .orElseThrow();
-    missingShare = plan.inputs().stream().mapToDouble(input -> input.getErrors().missingShare()).max().orElseThrow();
- estimates = fullPlan.computeResults(GroupReplicator::getEstimates, context);
+    missingShare =
+        plan.inputs().stream()
+            .mapToDouble(input -> input.getErrors().missingShare())
+            .max()
+            .orElseThrow();
+    estimates = fullPlan.computeResults(GroupReplicator::getEstimates, context);
     fullValues = readValues(estimates);
     IntStream.range(0, estimates.rowCount())
         .forEach(row -> rowIndexes.put(readKeys(estimates, row), row));
@@ -185,8 +189,8 @@ final class ReplicateEnvelope {
   }
 
   /**
-   * A spread sums squares, which a few contributions dominate. If one large contribution is missing,
-   * z²·q further ones may be, as in the skew term of a total.
+   * A spread sums squares, which a few contributions dominate. If one large contribution is
+   * missing, z²·q further ones may be, as in the skew term of a total.
    */
   private double getUnseenFactor() {
     return plan.measuresSpread() ? 1 + normalQuantile * normalQuantile * missingShare : 1;

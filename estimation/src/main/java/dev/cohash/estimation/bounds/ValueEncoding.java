@@ -1,6 +1,5 @@
 package dev.cohash.estimation.bounds;
 
-import java.util.List;
 import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.common.expression.Expressions.createIsNull;
@@ -30,6 +29,7 @@ import dev.cohash.common.vector.VectorBuilder;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

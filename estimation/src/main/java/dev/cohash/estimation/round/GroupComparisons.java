@@ -1,18 +1,17 @@
 package dev.cohash.estimation.round;
 
 import dev.cohash.common.expression.AggregateFunction;
-import java.util.HashSet;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.plan.PlanNode;
-import dev.cohash.estimation.manifest.PlanFacts;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
-import java.util.stream.Stream;
 import dev.cohash.common.expression.Call;
-import java.util.Set;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.TypeKind;
-import java.util.List;
+import dev.cohash.estimation.manifest.PlanFacts;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds out whether one value of a query depends on comparisons of many estimated groups, as their

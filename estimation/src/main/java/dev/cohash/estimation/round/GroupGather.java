@@ -1,7 +1,5 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.statistics.PercentileSelector;
-import dev.cohash.estimation.bounds.Range;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
@@ -22,6 +20,7 @@ import dev.cohash.estimation.bounds.AggregateBounder;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.GroupErrors;
+import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.Source;
 import dev.cohash.estimation.bounds.UnseenRows;
 import dev.cohash.estimation.manifest.NamedPartitions;
@@ -31,6 +30,7 @@ import dev.cohash.estimation.statistics.GroupErrorEstimator;
 import dev.cohash.estimation.statistics.GroupEstimator;
 import dev.cohash.estimation.statistics.MomentDesign;
 import dev.cohash.estimation.statistics.PartitionSample;
+import dev.cohash.estimation.statistics.PercentileSelector;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -85,7 +85,9 @@ final class GroupGather implements GatherTask {
         scope.needsEstimates()
             ? MomentDesign.designMoments(source, aggregate, totals, scope.query())
             : null;
-    decomposition = new AggregateDecomposition(plain, this::isLocal, this::findBinnedRange, design, scope.variables());
+    decomposition =
+        new AggregateDecomposition(
+            plain, this::isLocal, this::findBinnedRange, design, scope.variables());
     Fragment undivided =
         scope.createFragment(
             decomposition.getFragmentPlan(), decomposition.createMergePlan(), plan.inputs());

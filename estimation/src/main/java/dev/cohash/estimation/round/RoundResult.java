@@ -20,4 +20,4 @@ public record RoundResult(
     Duration elapsedTime,
     int rowCount,
     double skippedDataShare,
- boolean isDiscarded) {}
+    boolean isDiscarded) {}

@@ -1,6 +1,5 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.statistics.PercentileSelector;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -28,6 +27,7 @@ import dev.cohash.estimation.bounds.Certainty;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.RangeEvaluator;
 import dev.cohash.estimation.bounds.Source;
+import dev.cohash.estimation.statistics.PercentileSelector;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -163,15 +163,17 @@ public final class RoundScheduler {
             result,
             elapsedTime,
             rows instanceof PlanNode.Values values ? values.rows().rowCount() : 0,
-            rowSample.map(RowSample::skippedDataShare).orElse(0.0), false));
+            rowSample.map(RowSample::skippedDataShare).orElse(0.0),
+            false));
 
-    
     boolean hasExactInputs = stages.stream().allMatch(Stage::isExact);
     if (hasExactInputs && isComplete(result) && task instanceof GroupGather groups) {
       SelectionRounds selection = new SelectionRounds(site, laterRoundCount, result);
       Source relation =
           groups.selectPercentiles(
-              rows, scope.createContext(executor::executePlan, BoundingContext.ERROR_RATE), selection);
+              rows,
+              scope.createContext(executor::executePlan, BoundingContext.ERROR_RATE),
+              selection);
       return new SiteResult(relation, !selection.hasIncompleteRound);
     }
     Source relation = task.interpretResult(result, rows, this::runReplicatedQuery);
@@ -187,8 +189,6 @@ public final class RoundScheduler {
                 : relation.boundRows(context),
         false);
   }
-
-  
 
   private boolean isComplete(FragmentResult result) {
     return result.getCompletePartitions().cardinality() == scope.catalog().partitionCount();
@@ -223,7 +223,7 @@ public final class RoundScheduler {
           hasIncompleteRound
               ? Optional.empty()
               : Optional.of(Engine.mergeResults(fragment, result.partialResults(), execution));
-      
+
       rounds.add(
           new RoundResult(
               site.getRoundNumber(scope.createPropertyDeriver()) + ++roundCount,
@@ -236,7 +236,8 @@ public final class RoundScheduler {
                   result.hedgeCount()),
               Duration.ofNanos(System.nanoTime() - startNanos),
               rows.map(Batch::rowCount).orElse(0),
-              0, hasIncompleteRound));
+              0,
+              hasIncompleteRound));
       return rows;
     }
   }

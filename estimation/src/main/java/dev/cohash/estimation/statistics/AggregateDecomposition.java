@@ -1,10 +1,5 @@
 package dev.cohash.estimation.statistics;
 
-import dev.cohash.estimation.bounds.ValueEncoding;
-import dev.cohash.estimation.bounds.Range;
-import java.util.function.Function;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.estimation.bounds.BoundingContext;
 import static dev.cohash.common.expression.Expressions.createBigint;
 import static dev.cohash.common.expression.Expressions.createCoalesce;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
@@ -16,6 +11,7 @@ import static java.util.Objects.requireNonNull;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.plan.AggregateCall;
@@ -23,7 +19,10 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.Reduction;
+import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -57,7 +57,11 @@ public final class AggregateDecomposition {
    * @param value the value, its bin, or if the set is packed, the key of its counters
    * @param rowCount the number of rows with a value, or null without moments
    */
-  record ValueSet(Variable value, boolean isPacked, @Nullable Histogram histogram, @Nullable Variable rowCount) {
+  record ValueSet(
+      Variable value,
+      boolean isPacked,
+      @Nullable Histogram histogram,
+      @Nullable Variable rowCount) {
     Variable getLeastValue() {
       return histogram == null ? value : histogram.min();
     }
@@ -96,8 +100,8 @@ public final class AggregateDecomposition {
   public AggregateDecomposition(
       PlanNode.Aggregate aggregate,
       Predicate<AggregateCall> isLocal,
- Function<AggregateCall, Optional<Range>> binnedRanges,
- @Nullable MomentDesign design,
+      Function<AggregateCall, Optional<Range>> binnedRanges,
+      @Nullable MomentDesign design,
       VariableAllocator variables) {
     this.aggregate = aggregate;
     this.variables = variables;
@@ -143,9 +147,12 @@ public final class AggregateDecomposition {
             .map(
                 call ->
                     AggregateCall.createCall(
-                        copyVariable(call.output()), getMergeFunction(call.function()), call.output()))
+                        copyVariable(call.output()),
+                        getMergeFunction(call.function()),
+                        call.output()))
             .toList();
-    return new PlanNode.Aggregate(new PlanNode.Input(0, partial.getOutputs()), partial.keys(), calls);
+    return new PlanNode.Aggregate(
+        new PlanNode.Input(0, partial.getOutputs()), partial.keys(), calls);
   }
 
   /** Returns the result of the Aggregate over the included partitions, with the moments. */
@@ -276,7 +283,10 @@ public final class AggregateDecomposition {
     return requireNonNull(products.get(Set.of(first, second)));
   }
 
-  private void addCall(AggregateCall call, Predicate<AggregateCall> isLocal, Function<AggregateCall, Optional<Range>> binnedRanges) {
+  private void addCall(
+      AggregateCall call,
+      Predicate<AggregateCall> isLocal,
+      Function<AggregateCall, Optional<Range>> binnedRanges) {
     boolean needsValues =
         switch (call.function()) {
           case COUNT, SUM -> call.distinct() && !isLocal.test(call);
@@ -321,7 +331,8 @@ public final class AggregateDecomposition {
     Histogram histogram =
         binnedRange == null
             ? null
-            : Histogram.createHistogram(argument, binnedRange, !aggregate.keys().isEmpty(), variables);
+            : Histogram.createHistogram(
+                argument, binnedRange, !aggregate.keys().isEmpty(), variables);
     if (design == null) {
       return new ValueSet(value, key.isPacked(), histogram, null);
     }
@@ -349,8 +360,10 @@ public final class AggregateDecomposition {
   }
 
   private boolean describesValues(Variable output) {
-    return output.equals(valueWeight) || output.equals(valueCounters)
-   || listHistograms().stream().anyMatch(bins -> output.equals(bins.min()) || output.equals(bins.max()));
+    return output.equals(valueWeight)
+        || output.equals(valueCounters)
+        || listHistograms().stream()
+            .anyMatch(bins -> output.equals(bins.min()) || output.equals(bins.max()));
   }
 
   private Variable findRowCount() {
@@ -426,20 +439,26 @@ public final class AggregateDecomposition {
     }
     List<Assignment> packing = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
- Map<Integer, Expression> binnedValues = new LinkedHashMap<>();
+    Map<Integer, Expression> binnedValues = new LinkedHashMap<>();
     List<Expression> countersBySet =
         new ArrayList<>(List.of(Expressions.createNull(DataType.BIGINT)));
     valueSets.forEach(
         (key, set) -> {
           Expression argument = key.argument();
-          if (set.histogram() instanceof Histogram bins) {
+          Histogram bins = set.histogram();
+          if (bins != null) {
             binnedValues.put(values.size() + 1, argument);
             values.add(assignValue(bins.createBin(argument, bins.bitCount()), packing));
             outputs.add(copyVariable(bins.min()));
-            calls.add(AggregateCall.createCall(bins.min(), AggregateFunction.MIN, outputs.getLast()));
-            calls.add(AggregateCall.createCall(bins.max(), AggregateFunction.MAX, outputs.getLast()));
+            calls.add(
+                AggregateCall.createCall(bins.min(), AggregateFunction.MIN, outputs.getLast()));
+            calls.add(
+                AggregateCall.createCall(bins.max(), AggregateFunction.MAX, outputs.getLast()));
           } else {
-            values.add(set.isPacked() ? assignValue(ValueCounters.createRowKey(argument), packing) : argument);
+            values.add(
+                set.isPacked()
+                    ? assignValue(ValueCounters.createRowKey(argument), packing)
+                    : argument);
           }
           countersBySet.add(
               set.isPacked()
@@ -447,8 +466,8 @@ public final class AggregateDecomposition {
                   : countersBySet.getFirst());
         });
     boolean hasCounters = valueSets.values().stream().anyMatch(ValueSet::isPacked);
- if (hasCounters) {
- outputs.add(copyVariable(valueCounters));
+    if (hasCounters) {
+      outputs.add(copyVariable(valueCounters));
       calls.add(
           AggregateCall.createCall(valueCounters, AggregateFunction.BIT_OR, outputs.getLast()));
     }

@@ -72,7 +72,7 @@ public final class GroupErrorEstimator {
     if (supports[0] == 0 || weights.ratio() == 0) {
       return Optional.empty();
     }
- List<Variable> certainOutputs = new ArrayList<>(decomposition.getAggregate().getOutputs());
+    List<Variable> certainOutputs = new ArrayList<>(decomposition.getAggregate().getOutputs());
     Map<Variable, SampledTotal> totals = new HashMap<>();
     Map<Expression, GroupErrors.Column> columns = new LinkedHashMap<>();
     for (AggregateCall call : decomposition.getAggregate().calls()) {

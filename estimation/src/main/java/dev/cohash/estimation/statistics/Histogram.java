@@ -1,17 +1,18 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.expression.Expressions.createBigint;
-import dev.cohash.estimation.bounds.ValueEncoding;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.expression.ScalarFunction;
+
+import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Literal;
-import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
-import java.math.RoundingMode;
 import dev.cohash.common.type.DataType;
-import dev.cohash.common.expression.Call;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import java.math.RoundingMode;
 
 /**
  * The bins in which the nodes count the values of a percentile. Their number depends on the range

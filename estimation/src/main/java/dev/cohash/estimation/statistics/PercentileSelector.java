@@ -1,51 +1,52 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.expression.Expressions.createIsNotNull;
+import static dev.cohash.common.expression.Expressions.createNull;
+import static dev.cohash.common.expression.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.estimation.bounds.WindowFrames;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.vector.Batch;
-import dev.cohash.common.plan.PlanNode;
-import dev.cohash.estimation.bounds.BoundedPlan;
-import java.util.stream.IntStream;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+
+import com.google.common.collect.Streams;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Literal;
-import dev.cohash.common.plan.JoinKey;
-import dev.cohash.estimation.bounds.BoundingContext;
-import static dev.cohash.common.expression.Expressions.createIsNotNull;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.Assignment;
-import static dev.cohash.common.expression.Expressions.createDouble;
-import dev.cohash.common.plan.WindowCall;
-import dev.cohash.estimation.bounds.RowState;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
-import dev.cohash.common.type.DataType;
-import java.util.Map;
-import dev.cohash.common.plan.Plans;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
-import java.util.Optional;
-import dev.cohash.common.vector.LongVector;
-import dev.cohash.estimation.bounds.BoundedValue;
-import java.util.stream.Stream;
-import java.util.OptionalDouble;
-import dev.cohash.estimation.bounds.QuantileBounder;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
-import dev.cohash.estimation.bounds.ProjectionBuilder;
-import static dev.cohash.common.expression.Expressions.createAnd;
-import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
-import static dev.cohash.common.expression.Expressions.createNull;
-import dev.cohash.common.expression.Call;
-import com.google.common.collect.Streams;
-import static dev.cohash.common.expression.Expressions.createOr;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundedValue;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.ProjectionBuilder;
+import dev.cohash.estimation.bounds.QuantileBounder;
+import dev.cohash.estimation.bounds.RowState;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.WindowFrames;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds exact percentiles in the histograms of all partitions. While a bin at the rank of a
@@ -139,6 +140,7 @@ public final class PercentileSelector {
 
   /** Returns false if a round was incomplete. */
   private boolean refineHistogram(Histogram histogram) {
+    rows = materializePlan(rows);
     int bitCount = histogram.bitCount();
     for (PlanNode.Values targets = findTargets(histogram);
         targets.rows().rowCount() > 0;
@@ -180,8 +182,7 @@ public final class PercentileSelector {
         new PlanNode.Filter(
             decomposition.getAggregate().input(), createIsNotNull(histogram.source()));
     Optional<PlanNode.Values> values = countValues(histogram, input, VALUE_BIT_COUNT, inputs);
-    values.ifPresent(
-        all -> replaceBins(new PlanNode.Filter(rows, isAbsent(histogram.min())), all));
+    values.ifPresent(all -> replaceBins(new PlanNode.Filter(rows, isAbsent(histogram.min())), all));
     return values.isPresent();
   }
 
@@ -197,7 +198,8 @@ public final class PercentileSelector {
     List<Expression> rankTests = new ArrayList<>();
     for (AggregateCall call : decomposition.getAggregate().calls()) {
       OptionalDouble fraction = QuantileBounder.findFraction(call);
-      if (fraction.isPresent() && decomposition.findHistogram(call).equals(Optional.of(histogram))) {
+      if (fraction.isPresent()
+          && decomposition.findHistogram(call).equals(Optional.of(histogram))) {
         // Every kind of percentile reads only zero-based ranks that are at most 1 from this one.
         Expression rank =
             createProduct(
@@ -210,7 +212,10 @@ public final class PercentileSelector {
     }
     PlanNode ranked =
         new PlanNode.Window(
-            bins, keys, List.of(new SortKey(histogram.min(), false, false)), List.of(running, total));
+            bins,
+            keys,
+            List.of(new SortKey(histogram.min(), false, false)),
+            List.of(running, total));
     PlanNode targets =
         new PlanNode.Filter(
             ranked, createAnd(isLess(histogram.min(), histogram.max()), createOr(rankTests)));
@@ -237,7 +242,8 @@ public final class PercentileSelector {
     // The list rejects most rows before their keys are looked up.
     PlanNode candidates =
         Plans.appendAssignments(
-            new PlanNode.Filter(aggregate.input(), new Call(DataType.BOOLEAN, ScalarFunction.IN, operands)),
+            new PlanNode.Filter(
+                aggregate.input(), new Call(DataType.BOOLEAN, ScalarFunction.IN, operands)),
             List.of(bin));
     return keys.isEmpty()
         ? candidates
@@ -247,8 +253,6 @@ public final class PercentileSelector {
             appendAll(aggregate.keys(), bin.output()),
             new PlanNode.Input(inputs.size(), bins.outputs()));
   }
-
-  
 
   /** Runs a round that returns the keys, both ends and the weight of each bin of {@code input}. */
   private Optional<PlanNode.Values> countValues(
@@ -271,7 +275,8 @@ public final class PercentileSelector {
             new PlanNode.ForEachPartition(values, List.of()),
             appendAll(groupKeys, bin.output()),
             calls);
-    List<Variable> outputs = appendAll(keys, bin.output(), histogram.min(), histogram.max(), weight);
+    List<Variable> outputs =
+        appendAll(keys, bin.output(), histogram.min(), histogram.max(), weight);
     return runner
         .runRound(plan, decomposition.createMergePlan(plan), roundInputs)
         .map(batch -> new PlanNode.Values(outputs, batch));

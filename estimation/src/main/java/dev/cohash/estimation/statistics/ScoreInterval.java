@@ -44,7 +44,9 @@ final class ScoreInterval {
 
   /** Returns intervals at the error rate of {@code context}, or null if it requires hard bounds. */
   static @Nullable ScoreInterval createInterval(BoundingContext context) {
-    return context.requiresHardBounds() ? null : new ScoreInterval(context.getErrorRate(), context.getSamplingErrorRate());
+    return context.requiresHardBounds()
+        ? null
+        : new ScoreInterval(context.getErrorRate(), context.getSamplingErrorRate());
   }
 
   /** Returns whether an event is too rare for the interval to have to allow for it. */

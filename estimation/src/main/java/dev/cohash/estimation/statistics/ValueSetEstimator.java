@@ -39,7 +39,10 @@ final class ValueSetEstimator {
   private final BoundingContext context;
   private final @Nullable ScoreInterval interval;
 
-  /** For a distinct count, the values seen in one and in two units; else the two bounds and the upper percentile. */
+  /**
+   * For a distinct count, the values seen in one and in two units; else the two bounds and the
+   * upper percentile.
+   */
   private final Map<Variable, List<Variable>> helperColumns = new HashMap<>();
 
   ValueSetEstimator(
@@ -73,7 +76,7 @@ final class ValueSetEstimator {
             new QuantileBounder(call, describeMissingRows(call, mergedRows), context);
         Variable value = context.createVariable("value", DataType.DOUBLE);
         Variable greatestValue = context.createVariable("value", DataType.DOUBLE);
- Measure rowMeasure = getRowMeasure(set);
+        Measure rowMeasure = getRowMeasure(set);
         // The rows of an included outlier are not scaled, so they weigh too much among the seen
         // rows.
         Expression weightError =
@@ -93,10 +96,16 @@ final class ValueSetEstimator {
             ranks.appendTo(
                 Plans.appendAssignments(
                     rows,
-                    List.of(new Assignment(value, ValueEncoding.encodeExpression(set.getLeastValue())), new Assignment(greatestValue, ValueEncoding.encodeExpression(set.getGreatestValue())))));
+                    List.of(
+                        new Assignment(value, ValueEncoding.encodeExpression(set.getLeastValue())),
+                        new Assignment(
+                            greatestValue,
+                            ValueEncoding.encodeExpression(set.getGreatestValue())))));
         helpers =
             List.of(
-                findMinimum(bounder.getLowTerm(ranks)), findMinimum(bounder.getHighTerm(ranks, greatestValue)), decomposition.createUpperPercentile(call));
+                findMinimum(bounder.getLowTerm(ranks)),
+                findMinimum(bounder.getHighTerm(ranks, greatestValue)),
+                decomposition.createUpperPercentile(call));
       }
       extraCalls.addAll(helpers);
       helperColumns.put(call.output(), helpers.stream().map(AggregateCall::output).toList());
@@ -122,7 +131,7 @@ final class ValueSetEstimator {
     }
     double[] lows = groups.readValues(helpers.getFirst());
     double[] highs = groups.readValues(helpers.get(1));
- double[] upperSeen = groups.readValues(helpers.getLast());
+    double[] upperSeen = groups.readValues(helpers.getLast());
     Range missingRange = getMissingRange(call);
     return new CallEstimate(
         group -> seen[group],
@@ -131,7 +140,9 @@ final class ValueSetEstimator {
             return missingRange;
           }
           Range bin = new Range(seen[group], upperSeen[group]);
- return Double.isNaN(lows[group]) ? bin : bin.spanRange(new Range(lows[group], highs[group]));
+          return Double.isNaN(lows[group])
+              ? bin
+              : bin.spanRange(new Range(lows[group], highs[group]));
         });
   }
 
@@ -191,8 +202,7 @@ final class ValueSetEstimator {
           0, 0, 1, rows.getHardRange().high(), 0, getMissingRange(call));
     }
     UnitWeights weights = sample.getRowWeights();
-    long groupCount =
-        decomposition.countGroups(mergedRows, context);
+    long groupCount = decomposition.countGroups(mergedRows, context);
     Range unseenRows =
         new UnseenAllowance(rows, weights, (int) groupCount, new double[0], interval)
             .getLargestAmount();

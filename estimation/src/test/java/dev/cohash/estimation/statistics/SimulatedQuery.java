@@ -1,6 +1,5 @@
 package dev.cohash.estimation.statistics;
 
-import java.util.Optional;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.statistics.SimulatedSales.EXECUTION;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -109,7 +109,8 @@ final class SimulatedQuery {
             .filter(call -> call.function() == AggregateFunction.SUM)
             .toList();
     design = MomentDesign.designMoments(source, aggregate, totals, selectValues(aggregate, value));
-    decomposition = new AggregateDecomposition(aggregate, _ -> false, _ -> Optional.empty(), design, variables);
+    decomposition =
+        new AggregateDecomposition(aggregate, _ -> false, _ -> Optional.empty(), design, variables);
     FragmentResult complete =
         runFragment(sales.drawPartitions(100, new SplittableRandom(0)), MissingReason.DOWN);
     double[][] columns =

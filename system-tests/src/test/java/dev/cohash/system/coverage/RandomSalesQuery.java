@@ -35,7 +35,10 @@ record RandomSalesQuery(SplittableRandom random) {
           formatGroups(
               drawKey(),
               "%s(%s / nullif(%s, 0)) AS v"
-                  .formatted(choose("avg", "sum"), choose("amount", "price"), choose("quantity - 2", "2 * quantity - 3")),
+                  .formatted(
+                      choose("avg", "sum"),
+                      choose("amount", "price"),
+                      choose("quantity - 2", "2 * quantity - 3")),
               drawRows());
       default -> generateComparison();
     };
@@ -44,7 +47,12 @@ record RandomSalesQuery(SplittableRandom random) {
   private String generateSparseOuterJoin() {
     return formatGroups(
         choose("", "channel", "store"),
-        choose("count(*)", "count(DISTINCT order_id)", "avg(coalesce(refund, 0))", "count(refund) / count(*)::float8", "sum(fee)")
+        choose(
+                "count(*)",
+                "count(DISTINCT order_id)",
+                "avg(coalesce(refund, 0))",
+                "count(refund) / count(*)::float8",
+                "sum(fee)")
             + " AS v",
         "orders %s JOIN refunds USING (order_id) WHERE %s"
             .formatted(choose("LEFT", "FULL"), choose("true", drawOrderFilter())));
@@ -57,18 +65,27 @@ record RandomSalesQuery(SplittableRandom random) {
             .formatted(
                 formatGroups(
                     choose("order_id % 41", "order_id % 300", "order_date", MONTH, "store"),
-                    choose("sum(amount)", "sum(quantity)", "count(*)", "avg(price)", "count(DISTINCT customer_id)") + " AS t",
+                    choose(
+                            "sum(amount)",
+                            "sum(quantity)",
+                            "count(*)",
+                            "avg(price)",
+                            "count(DISTINCT customer_id)")
+                        + " AS t",
                     drawRows()));
     String test =
-        "t %s * (SELECT avg(t) FROM g)".formatted(choose("> 1.05", "> 1.3", "> 2", "< 0.95", "< 0.7"));
+        "t %s * (SELECT avg(t) FROM g)"
+            .formatted(choose("> 1.05", "> 1.3", "> 2", "< 0.95", "< 0.7"));
     return groups
         + choose(
             "SELECT min(t) AS v, max(t) AS w FROM g",
             "SELECT max(t) / avg(t) AS v, stddev(t) AS w FROM g",
-            "SELECT percentile_disc(%s) WITHIN GROUP (ORDER BY t) AS v FROM g".formatted(choose("0.05", "0.9", "0.99")),
+            "SELECT percentile_disc(%s) WITHIN GROUP (ORDER BY t) AS v FROM g"
+                .formatted(choose("0.05", "0.9", "0.99")),
             "SELECT k, t / max(t) OVER ()::float8 AS v FROM g",
             "SELECT count(*) FILTER (WHERE %s) AS v FROM g".formatted(test),
-            "SELECT CASE WHEN %s THEN 'unusual' ELSE 'usual' END AS k, count(*) AS v FROM g GROUP BY 1".formatted(test),
+            "SELECT CASE WHEN %s THEN 'unusual' ELSE 'usual' END AS k, count(*) AS v FROM g GROUP BY 1"
+                .formatted(test),
             "SELECT avg(abs(t - (SELECT avg(t) FROM g))) AS v FROM g",
             "SELECT sum(t) AS v FROM (SELECT t FROM g ORDER BY t DESC LIMIT 5) top");
   }

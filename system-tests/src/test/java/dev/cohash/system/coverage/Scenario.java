@@ -119,8 +119,11 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
     Map<String, String> queries = new LinkedHashMap<>();
     for (int index = 0; index < queryCount; index++) {
       RandomSalesQuery generator = new RandomSalesQuery(new SplittableRandom(seed * 1000 + index));
-      queries.put("random-%d/%d".formatted(seed, index),
-          index < FIRST_FURTHER_QUERY_INDEX ? generator.generateSql() : generator.generateFurtherSql());
+      queries.put(
+          "random-%d/%d".formatted(seed, index),
+          index < FIRST_FURTHER_QUERY_INDEX
+              ? generator.generateSql()
+              : generator.generateFurtherSql());
     }
     return new Scenario(sales.toString(), sales::loadWarehouse, queries);
   }

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.cohash.bench.check.ResultTable;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.type.DataType;
+import dev.cohash.demo.client.ResultTable;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;

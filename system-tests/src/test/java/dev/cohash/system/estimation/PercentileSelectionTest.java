@@ -1,25 +1,26 @@
 package dev.cohash.system.estimation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
+import dev.cohash.estimation.Answer;
+import dev.cohash.estimation.AnswerMode;
+import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import dev.cohash.bench.check.ResultTable;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.BeforeAll;
-import static java.util.Objects.requireNonNull;
-import org.junit.jupiter.api.AfterAll;
-import dev.cohash.bench.check.LabeledAnswer;
-import org.junit.jupiter.api.Test;
-import dev.cohash.common.query.MissingReason;
-import dev.cohash.estimation.AnswerMode;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.BitSet;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.cohash.estimation.Answer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Percentiles of 300,000 nearly distinct values, against a sort of all rows. */
 final class PercentileSelectionTest {

@@ -1,8 +1,9 @@
 package dev.cohash.engine.expression.scalar;
 
 import static java.lang.Double.doubleToRawLongBits;
-import dev.cohash.common.type.Interval;
+
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.LongEncoding;
 import java.math.BigDecimal;
 
@@ -42,7 +43,9 @@ public record HistogramBins(double origin, double linearLimit, int shift) {
   private long findBinAt(double distance) {
     double magnitude = Math.abs(distance);
     long bits =
-        Math.max(doubleToRawLongBits(magnitude + linearLimit), doubleToRawLongBits(magnitude + magnitude));
+        Math.max(
+            doubleToRawLongBits(magnitude + linearLimit),
+            doubleToRawLongBits(magnitude + magnitude));
     return ((bits - doubleToRawLongBits(linearLimit)) >> shift)
         ^ (doubleToRawLongBits(distance) >> (Long.SIZE - 1));
   }

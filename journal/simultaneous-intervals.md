@@ -1,0 +1,50 @@
+# Simultaneous intervals
+
+## Problem
+
+[An independent test](independent-coverage.md) found that the maximum of 41 nearly equal totals covered 39%, and that a class "large" was `present` although
+no store was large. Worst-case bounds hold only if every group's interval does. That is harmless in a sum, where one miss is offset by the slack
+of the others. But the greatest of 41 lower bounds exceeds the true maximum in 1 − 0.975⁴¹ = 65% of the samples.
+
+The random queries had missed it because all their groups are skewed. Of 13 relatives in `nearly_equal_totals.sql`, 11 failed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Divide the whole error rate by the group count G | Not built. The allowance for unseen customers would give every group the largest missing one, which is several days of a category's revenue. |
+| Divide only the error rate of the quantiles | Chosen. |
+| The same, but only for the inner end of an extreme | Not built. It is a quarter narrower, and needs the groups twice. |
+| Replicates for extremes when under 2.5% is missing | Removed: 85%. If the least estimate is alone and 3 deviations off, no replicate shows a bias. |
+
+`GroupComparisons` finds the plans in which an aggregate or window combines comparisons of estimates.
+
+## Results
+
+Coverage in percent at 1 / 50 / 99.9%, with 200 to 1,000 draws:
+
+| Query | Before | After |
+|---|---|---|
+| `min`, `max` | 61 / 40 / 85 | 99.5 / 99.5 / 100 |
+| `GROUP BY` a class of the total | 68 / 49 / 100; 43% wrong `present` rows | 99 / 98 / 100; 2% |
+| Count above a threshold | 64 / 44 / 100 | 98.5 / 99.5 / 100 |
+| Mean absolute deviation | 48 / 43 / 100 | 100 / 99 / 100 |
+| `max() OVER ()` | 69 / 39 / 97 | 99.5 / 99 / 99.4 |
+| Rows of the groups that pass a `HAVING` | 88 / 98.5 / 100 | 100 / 100 / 100 |
+| `max` of medians | 99 / 84 / 100 | 100 / 100 / 100 |
+| 98th percentile | 68 / 92.3 / 100 | 100 / 92.3 / 100 |
+
+The price is width: the extremes at 50% went from 0.7 to 1.2 times their true error, and the rows after `HAVING` at 90% from ±11% to ±36%.
+The percentile still used replicates. It now needs 8 rows beyond it, and covers 99.4%.
+
+## Other faults of aggregates of estimates
+
+| Query | Before | Cause | Fix | After |
+|---|---|---|---|---|
+| `stddev` of daily totals with rare bulk orders, 90% | 91.2% | One large missing contribution was allowed for; totals have a skew term for the next ones | That term, for spreads | 95.2%; 18% wider, and twice as wide at 50% |
+| `avg(amount / quantity)` with refunds | Open | The divisor's range spans zero | An integer divisor is at least 1 from zero | ±215% at 90%: closed, but useless |
+| Elasticity on 20 million lines, 99% | 3 of 10 rows open | The turnover of Σa² was compared with the spread Σ(a − mean)² | Center both | See below |
+| The same, 99.9% | ±6%, 10 times its error | The variant of correlated losses dropped 6% of a 3% sample of the groups, and so measured only noise | Drop half, and scale back | See below |
+| `stddev` of daily counts near 5, 90% | 82%, once the turnover was centered | Scaling and rounding take 5 to 6 but leave 4; replicates started before the rounding, and hid that bias | Start after it | 100% |
+
+On 3 million lines the elasticity is now ±3.0% at 99.9% and ±9.7% at 99%, or 2.2 and 2.6 times its true error.
