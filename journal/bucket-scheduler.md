@@ -92,7 +92,7 @@ The commit also adds `QueryBudgetTest`, `LocalAttemptTest`, `DisjointResultsTest
 | `DispatchSimulationTest`, lost partitions | No partition with a healthy replica is lost | Unchanged for the existing seeds. Half as many are added with buckets. | In the added seeds only, a fault over 1 s into a query, or damage up to 1 s earlier, reduces the check to one included partition. |
 
 The first two follow from the design: nodes now shed steps that they have not started, which are reported as `late`, and only a cut-off
-step can bias an answer. But neither test limits the number of late partitions per query any more, beyond the 1% and the first test's mean share.
+step can bias an answer. [changed-fault-tests.md](changed-fault-tests.md) reviews these changes, and has the assertions that were added for them.
 
 `SimulatedBackend` was rewritten to run steps under the production scheduler, where it had divided the cores equally among executions.
 The changes to `AdmissionFaultTest`'s existing tests, `LargeResultTest` and `PeakSimulationTest` only rename a field.

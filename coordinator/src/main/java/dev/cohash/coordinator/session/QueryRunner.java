@@ -46,10 +46,6 @@ final class QueryRunner {
   /** A write waits this long for a quorum. */
   private static final Duration MAX_QUORUM_WAIT = Duration.ofSeconds(10);
 
-  /** Runs the plans, so that a session can return at the deadline whatever its plan is doing. */
-  private static final ExecutorService PLAN_THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("plan-", 0).daemon().factory());
-
   private final SessionServices services;
   private final SessionSettings settings;
   private final String user;
@@ -273,8 +269,15 @@ final class QueryRunner {
               settings.getMaxMissingGroups(),
               new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
               query.getExecutionContext());
-      return awaitAnswer(
-          PLAN_THREADS.submit(() -> QueryExecutor.executeQuery(plan, environment)), deadlineNanos);
+      // On a timeout, closing the query stops its plan at the next chunk of rows.
+      return PlanThreads.runUntil(deadlineNanos, () -> QueryExecutor.executeQuery(plan, environment));
+    } catch (TimeoutException e) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the result could not be completed within the deadline of "
+              + settings.getValue(Setting.DEADLINE),
+          "Increase cohash.deadline.",
+          e);
     } catch (SqlException e) {
       if (e.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
           && mode == AnswerMode.EXACT
@@ -288,25 +291,6 @@ final class QueryRunner {
       throw e;
     } finally {
       runningQuery = null;
-    }
-  }
-
-  /** On a failure, closing the query stops its plan at the next chunk of rows. */
-  private Answer awaitAnswer(Future<Answer> answer, long deadlineNanos) {
-    try {
-      return Objects.requireNonNull(
-          Uninterruptibles.getUninterruptibly(
-              answer, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
-    } catch (TimeoutException e) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "the result could not be completed within the deadline of "
-              + settings.getValue(Setting.DEADLINE),
-          "Increase cohash.deadline.",
-          e);
-    } catch (ExecutionException e) {
-      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
-      throw new IllegalStateException(e);
     }
   }
 

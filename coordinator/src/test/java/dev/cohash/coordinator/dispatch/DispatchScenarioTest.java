@@ -72,6 +72,7 @@ class DispatchScenarioTest {
       cluster.simulation.runFor(ofMillis(3));
       cluster.nodes[nodeId].pauseProcess();
       assertExact(cluster.awaitQuery(query), ofMillis(300));
+      assertThat(cluster.backends[nodeId].executedStepCount).isBetween(1, 250);
       assertThat(cluster.getExecutionCount() - cluster.backends[nodeId].executedStepCount)
           .isEqualTo(PARTITION_COUNT);
     }

@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.dispatch;
 
+import dev.cohash.rpc.query.SchedulingPolicy;
+import java.util.BitSet;
 import static dev.cohash.coordinator.dispatch.SimulatedCluster.HEAVY_FRAGMENT;
 import static dev.cohash.coordinator.dispatch.SimulatedCluster.PARTITIONED_FRAGMENT;
 import static java.time.Duration.ofSeconds;
@@ -31,11 +33,12 @@ class OverloadTest {
         / PARTITION_COUNT;
   }
 
-  /** Every query has 1% of the partitions, and lacks none because of that partition's data. */
-  private static void assertUnbiasedAnswers(List<SimulatedQuery> queries) {
+  /** Every query has {@code minShare}, and lacks only partitions that no node had started. */
+  private static void assertUnbiasedAnswers(List<SimulatedQuery> queries, double minShare) {
     assertThat(queries)
-        .allMatch(query -> query.getIncludedCount() >= PARTITION_COUNT / 100)
-        .allMatch(query -> query.getMissing(MissingReason.CUT_OFF).isEmpty());
+        .allMatch(query -> query.getIncludedCount() >= minShare * PARTITION_COUNT)
+        .allMatch(query -> query.getMissing(MissingReason.CUT_OFF).isEmpty())
+        .allMatch(query -> query.getMissing(MissingReason.DOWN).isEmpty());
   }
 
   @ParameterizedTest(name = "capacity {0}/s, {1}/s for {2} s from {3} users")
@@ -53,19 +56,41 @@ class OverloadTest {
             rate, ofSeconds(seconds), index -> "user" + index % userCount, PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(seconds + 3));
     double share = getIncludedShare(queries);
-    assertUnbiasedAnswers(queries);
+    assertUnbiasedAnswers(queries, capacity / 3.0 / rate);
     assertThat(share).isGreaterThan(0.8 * capacity / rate);
     assertThat(cluster.getExecutionCount())
         .isLessThanOrEqualTo((int) (1.05 * share * PARTITION_COUNT * queries.size()));
     assertThat(cluster.runQuery().getIncludedCount()).isEqualTo(PARTITION_COUNT);
   }
 
-  @Test
-  void smallSampleOfCheapPartitionsUsesFewNodesAndCoversAllEvenly() {
+  /** Nodes stop by time, which must not favor the partitions that have little data. */
+  @ParameterizedTest(name = "{0} queries a second")
+  @CsvSource({"4", "20"})
+  void inclusionUnderOverloadIsIndependentOfAPartitionsCost(int rate) {
+    BitSet expensive = new BitSet();
+    cluster.simulation.getRandom().ints(0, PARTITION_COUNT).distinct().limit(PARTITION_COUNT / 2).forEach(expensive::set);
+    setCapacity(5);
+    cluster.configureBackends(backend -> backend.costFactor = index -> expensive.get(index) ? 4 : 1);
+    List<SimulatedQuery> queries =
+        cluster.scheduleQueries(rate, ofSeconds(20), index -> "user" + index % 20, PARTITIONED_FRAGMENT);
+    cluster.simulation.runFor(ofSeconds(23));
+    double expensiveShare =
+        queries.stream()
+            .flatMapToInt(query -> query.getResult().includedPartitions().stream())
+            .map(index -> expensive.get(index) ? 1 : 0)
+            .average()
+            .orElseThrow();
+    assertThat(queries).anyMatch(query -> !query.getMissing(MissingReason.LATE).isEmpty());
+    assertThat(expensiveShare).isBetween(0.485, 0.515);
+  }
+
+  @ParameterizedTest(name = "{0} partitions")
+  @CsvSource({"20", "40"})
+  void smallSampleUsesFourNodesAndCoversAllEvenly(int sampleSize) {
     int[] selectionCounts = new int[PARTITION_COUNT];
-    for (int sampleIndex = 0; sampleIndex < 4_000; sampleIndex++) {
+    for (int sampleIndex = 0; sampleIndex < 160_000 / sampleSize; sampleIndex++) {
       int[] indexes =
-          PlannedSample.drawByNode(cluster.state.placement(), 40, cluster.simulation.getRandom())
+          PlannedSample.drawByNode(cluster.state.placement(), sampleSize, cluster.simulation.getRandom())
               .getPartitions()
               .toIndexes();
       assertThat(Arrays.stream(indexes).map(index -> index % NODE_COUNT).distinct()).hasSize(4);
@@ -159,7 +184,7 @@ class OverloadTest {
             .average()
             .orElseThrow();
     assertThat(meanLatencyNanos).isLessThan(450e6);
-    assertUnbiasedAnswers(heavy);
+    assertUnbiasedAnswers(heavy, SchedulingPolicy.SAMPLE_FRACTION);
   }
 
   @Test

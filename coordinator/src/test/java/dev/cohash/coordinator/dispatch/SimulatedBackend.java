@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class SimulatedBackend implements QueryBackend {
   ToLongFunction<Task> stepNanos = _ -> 20_000;
 
   ToLongFunction<Task> mergeNanos = _ -> 1_000_000;
+  IntUnaryOperator costFactor = _ -> 1;
   long partitionRowCount = 1_000;
   boolean isBucketed;
 
@@ -174,7 +176,7 @@ final class SimulatedBackend implements QueryBackend {
                 groups == null ? Batch.fromRows(TYPES, rows) : SimulatedGroups.createRows(rows)));
       } else {
         executedStepCount++;
-        runStep(step, runawaySteps.contains(step) ? Long.MAX_VALUE : stepNanos.applyAsLong(task));
+        runStep(step, runawaySteps.contains(step) ? Long.MAX_VALUE : costFactor.applyAsInt(step.partitionIndex()) * stepNanos.applyAsLong(task));
       }
     }
 

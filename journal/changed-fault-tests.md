@@ -1,0 +1,40 @@
+# A review of the fault tests that changed after `bd0cb08`
+
+A fault test may be replaced only by one as strict. This review is by a model that wrote none of the changes. Where an assertion had been
+removed, it was evaluated on the new system first.
+
+## Overload: looser, and the old assertion fails
+
+`6556cce` replaced "no query lacks a partition of its planned sample" by "every query has 1%, and no partition is cut off".
+
+| Scenario of `OverloadTest` | Queries that lack a planned partition | Old limit | Partitions of 800: least / median |
+|---|--:|--:|--:|
+| Capacity 10/s, 150/s for 2 s; 300 users, and 1 | 51 and 54 of 332 | 0 | 39 / 57 |
+| Capacity 10/s, 100/s for 8 s; 1 user, and 300 | 231 and 216 of 813 | 0 | 52 / 74 |
+| Capacity 2/s, 20/s for 30 s | 593 of 605 | 0 | 39 / 79 |
+| A heavy user at 3, 5 and 7 queries a second | 31 of 36, 67 of 70, 95 of 96 | 15 | 67 / 249, 56 / 117, 52 / 109 |
+
+The old assertion cannot be restored, because it describes the deleted mechanism: the coordinator chose a sample that would finish. Now the
+nodes stop by time. But it protected two things, which the replacement did not check:
+
+| Property | Assertion now | Result |
+|---|---|---|
+| The sample is independent of the data | `inclusionUnderOverloadIsIndependentOfAPartitionsCost`: half of the partitions cost four times as much, and must be 48.5 to 51.5% of those included | 50.07% at twice the capacity, and 50.01% at 10 times |
+| No query starves, which a mean share cannot show | Every query has a third of an equal share of the capacity, and the heavy user's have the first sample of 1/16. The limit had been 8 partitions, and is now 18 to 50. | Holds |
+
+## The others
+
+| Test | Change | Verdict |
+|---|---|---|
+| `aggregatorFailureRecomputesOnlyItsOwnPartitions` | The paused node's executions were no longer counted | Looser. The new simulation counts steps and not chunks, so that node has done about 120 of its 250 when it is paused. It is again limited to 250. |
+| `smallSampleOfCheapPartitionsUsesFewNodesAndCoversAllEvenly` | Samples of 40 on 4 nodes instead of 20 on 2 | The larger sample hid a change of behavior: the old rule also gave 40 partitions 4 nodes, and the new one gives 4 to any sample. Both sizes now run. The smallest samples may pay twice the fixed cost, in exchange for not depending on one slow node. |
+| `FinalPlanDeadlineTest` | Deleted with its class | Not replaced. `PlanThreadsTest` now has a plan that never checks for cancellation, and the new `FinalPlanDeadlineTest` an endless final plan on a cluster, which is refused and then stops. `QueryBudgetTest` puts the time of the refusal before the deadline. |
+| `LostPartitionTest`, outdated copies of both replicas | Expects their rows to survive `DISCARD LOST PARTITIONS`, instead of none; ten times the rows, with a split key | Stricter |
+| `BackupTest` | Loads the first rows in one batch instead of two | As strict. The test assumed that no compaction runs between two backups, which nothing promises. Its limits are unchanged, and its later backups still run under loads. |
+| `SqlShellTest`, `WebConsoleTest` | Accept `x (low to high)` besides `x ± error`; expect `_percent_included` and grouped digits | As strict. The form depends on a random sample, and `IntervalFormatTest` fixes the rule that chooses it. |
+| `IntervalCoverageTest`'s limit of 5% with one partition missing, now in `CoverageSweepTest` | A query whose true error exceeds 4.5% may have up to four times that error; coverage and the median ratio are checked too | Looser for two slopes, of which one cannot meet 5% with honest coverage; stricter for all other queries |
+
+## What no test shows
+
+A final plan that outlasts its time is refused at the deadline. That is better than the late error of `bd0cb08`, but the query had its
+partitions, and so is owed an answer. The final plan still gets a fixed quarter of the timeout (`QueryBudget.getRoundEndNanos`).
