@@ -74,5 +74,12 @@ every `sum(CASE ...)` off the 64-bit path. Floating-point underflow gives 0 wher
 So `'$' || coalesce(amount, 0)` is `$0.00`, not `$0`. Pushing the cast to text into the branches would fix that form, but
 the text would then disagree with the value as it is displayed, and depend on which projections the planner merges.
 
+A sum of only -0 is 0, where PostgreSQL's is -0. Starting the sums at -0 would move the difference to `avg`, which is 0 in PostgreSQL
+and here divides the same sum. The two values are equal, so both stay.
+
+A `char` value is stored without padding, which its type's length restores. A combination of two lengths has no length, and that was more than
+a matter of display: `coalesce(a, b) LIKE 'a'` was true where PostgreSQL's is false. The few operations that read the padding are now
+applied to each branch of a `CASE` or `coalesce`, and refused where the branches are out of reach, as behind a `UNION`.
+
 A further 115 statements written by hand found two more results that differed: `\s` lacked the vertical tab, and
 `[[.a.]]` was read as a plain class. They also showed 14 valid forms reported as syntax errors, which now get 0A000.

@@ -130,7 +130,11 @@ public final class ArrayFunctions {
 
   private static Expression joinElements(List<Expression> arguments, Coercer coercer) {
     List<Expression> converted = new ArrayList<>(arguments);
-    if (Types.getElementType(arguments.getFirst().type()).kind() == TypeKind.TIMESTAMPTZ) {
+    DataType elementType = Types.getElementType(arguments.getFirst().type());
+    if (elementType.kind() == TypeKind.CHAR && elementType.precision() == DataType.UNSPECIFIED) {
+      throw Coercer.createPaddingError();
+    }
+    if (elementType.kind() == TypeKind.TIMESTAMPTZ) {
       // Only a cast knows the session's time zone.
       converted.set(
           0, coercer.convertValue(arguments.getFirst(), DataType.createArray(DataType.TEXT)));

@@ -9,6 +9,7 @@ import static dev.cohash.sql.type.Types.describeType;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
@@ -182,10 +183,40 @@ public final class Coercer {
     if (type.kind() == TypeKind.BOOLEAN) {
       return createCall(DataType.TEXT, ScalarFunction.LEFT, text, Constants.createInteger(1));
     }
-    return type.kind() == TypeKind.CHAR && type.precision() != DataType.UNSPECIFIED
-        ? createCall(
-            DataType.TEXT, ScalarFunction.RPAD, text, Constants.createInteger(type.precision()))
-        : text;
+    if (type.kind() != TypeKind.CHAR) {
+      return text;
+    }
+    return type.precision() == DataType.UNSPECIFIED
+        ? formatBySources(expression)
+        : createCall(
+            DataType.TEXT, ScalarFunction.RPAD, text, Constants.createInteger(type.precision()));
+  }
+
+  /** A {@code char} value has no padding, so without a length only its source determines that. */
+  private Expression formatBySources(Expression expression) {
+    return switch (expression) {
+      case Literal _ -> convertValue(expression, DataType.TEXT);
+      case Call(_, ScalarFunction function, List<Expression> arguments)
+          when function == ScalarFunction.CAST ->
+          arguments.getFirst().type().kind().isString()
+              ? formatValue(arguments.getFirst())
+              : convertValue(expression, DataType.TEXT);
+      case Call(_, ScalarFunction function, List<Expression> arguments)
+          when function == ScalarFunction.CASE || function == ScalarFunction.COALESCE ->
+          new Call(
+              DataType.TEXT,
+              function,
+              arguments.stream()
+                  .map(item -> item.type().kind() == TypeKind.CHAR ? formatValue(item) : item)
+                  .toList());
+      default -> throw createPaddingError();
+    };
+  }
+
+  public static SqlException createPaddingError() {
+    return createUnsupportedError(
+        "reading the trailing spaces of char values of different lengths",
+        "Cast the values to text, which removes them.");
   }
 
   private Expression convertUnknown(Expression expression, DataType type) {
