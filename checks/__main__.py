@@ -1,7 +1,6 @@
 """Checks Cohash's promises from outside. docs/guarantees.md describes the commands."""
 
 import argparse
-import contextlib
 import logging
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -9,9 +8,10 @@ from pathlib import Path
 from random import Random
 
 from client import parse_endpoint
+from fault_injector import FaultInjector
 from history import HistoryWriter, parse_history
 from judge import judge_promises
-from local_cluster import FaultInjector, LocalCluster
+from local_cluster import LocalCluster
 from probes import run_probes
 from recorder import Recorder, Workload
 from timeline import Tolerances, parse_faults
@@ -21,6 +21,7 @@ def record_history(arguments):
     with open(arguments.history, "x", encoding="utf-8") as history_file:
         recorder = Recorder(get_endpoints(arguments), get_workload(arguments), HistoryWriter(history_file))
         recorder.load_initial_data()
+        recorder.warm_up_cluster()
         logging.info("The initial data is loaded; faults may start.")
         recorder.run_workload()
     return True
@@ -41,20 +42,36 @@ def probe_cluster(arguments):
 def check_local_cluster(arguments):
     arguments.directory.mkdir(parents=True)
     arguments.history, arguments.timeline = arguments.directory / "history.jsonl", arguments.directory / "timeline.txt"
-    cluster = LocalCluster(arguments.cohash, arguments.directory / "cluster")
-    with contextlib.ExitStack() as stack:
-        stack.callback(cluster.run_command, "stop")
-        cluster.run_command("start", "--nodes", arguments.nodes, "--partitions", arguments.partitions)
-        probe_verdicts = run_probes(cluster.get_endpoints())
-        history = HistoryWriter(stack.enter_context(open(arguments.history, "x", encoding="utf-8")))
-        recorder = Recorder(cluster.get_endpoints(), get_workload(arguments), history)
-        recorder.load_initial_data()
-        injector = FaultInjector(cluster, Random(arguments.seed), stack.enter_context(open(arguments.timeline, "x")))
-        with ThreadPoolExecutor() as executor:
-            injection = executor.submit(injector.inject_faults, arguments.duration)
-            recorder.run_workload()
-            injection.result()
+    arguments.backup_directory = str(arguments.directory.resolve() / "backups")
+    cluster = LocalCluster(arguments.cohash, arguments.directory / "cluster", arguments.bucket_rows)
+    old_cluster = arguments.upgrade_from and LocalCluster(arguments.upgrade_from, arguments.directory / "cluster")
+    start_options = ("--nodes", arguments.nodes, "--partitions", arguments.partitions)
+    with open(arguments.history, "x", encoding="utf-8") as history_file, open(arguments.timeline, "x") as timeline_file:
+        with (old_cluster or cluster).run_processes(*start_options):
+            recorder = Recorder(cluster.get_endpoints(), get_workload(arguments), HistoryWriter(history_file))
+            injector = FaultInjector(cluster, Random(arguments.seed), timeline_file)
+            recorder.load_initial_data()
+            if old_cluster:
+                old_cluster.run_command("stop")
+                injector.interrupt_conversion()
+            recorder.warm_up_cluster()
+            probe_verdicts = run_probes(cluster.get_endpoints())
+            with ThreadPoolExecutor() as executor:
+                injection = executor.submit(injector.inject_faults, arguments.duration, arguments.aim_at_commits)
+                recorder.run_workload()
+                injection.result()
+        record_restores(recorder, arguments)
     return print_verdicts(probe_verdicts) & judge_history(arguments)
+
+
+def record_restores(recorder, arguments):
+    """Restores the last backup, and a random earlier one, into clusters of other node counts."""
+    earlier_files, last_files = recorder.backups.index_files[:-1], recorder.backups.index_files[-1:]
+    Random(arguments.seed).shuffle(earlier_files)
+    for node_count, index_file in zip((2, 3), last_files + earlier_files):
+        cluster = LocalCluster(arguments.cohash, arguments.directory / f"restored-{node_count}", arguments.bucket_rows)
+        with cluster.run_processes("--nodes", node_count, "--partitions", arguments.partitions, "--coordinators", 1):
+            recorder.record_restore(cluster.get_endpoints()[0], index_file)
 
 
 def print_verdicts(verdicts):
@@ -81,6 +98,7 @@ def get_workload(arguments):
         arguments.batch_rate,
         arguments.shipments,
         arguments.recovery_timeout,
+        arguments.backup_directory,
     )
 
 
@@ -133,6 +151,7 @@ def parse_arguments():
 
     record = add_command("record", record_history, "run the workload on a cluster, and write its history")
     record.add_argument("--history", type=Path, required=True)
+    record.add_argument("--backup-directory", help="a path that all servers share; enables backups")
     add_connection_options(record)
     add_workload_options(record)
 
@@ -150,6 +169,11 @@ def parse_arguments():
     )
     local.add_argument("--nodes", type=int, default=6, help="data nodes")
     local.add_argument("--partitions", type=int, default=400, help="partitions")
+    local.add_argument("--bucket-rows", type=int, help="put partitions of this many rows in bucket order")
+    local.add_argument("--aim-at-commits", action="store_true", help="start each fault at a step of a commit")
+    local.add_argument(
+        "--upgrade-from", type=Path, help="the executable of an earlier release, which loads the initial data"
+    )
     add_workload_options(local)
     add_tolerance_options(local, clock_margin=0.2, recovery_time=5)
     return parser.parse_args()

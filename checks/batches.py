@@ -1,13 +1,16 @@
 """Seeded freight data, and the batches that change it.
 
-A batch is a list of operations: {"action": "delete", "table", "predicate"}, or {"action": "insert" | "upsert" |
-"increment", "table", "rows"}. A row is deleted by at most one batch, and only after its insertion was
-acknowledged, so the effect of every batch depends only on the commit order.
+A batch is a list of operations: {"action": "delete", "table", "predicate"}, {"action": "update", "table",
+"assignment", "predicate"}, or {"action": "insert" | "upsert" | "increment", "table", "rows"}. A row is deleted by at
+most one batch, and only after its insertion was acknowledged, so the effect of every batch depends only on the commit
+order.
 """
 
 import itertools
 import threading
 from datetime import date, timedelta
+
+from schema import format_literal
 
 LANE_COUNT = 60
 DAY_COUNT = 360
@@ -33,6 +36,15 @@ def create_write(action, table, rows):
 
 def create_delete(table, predicate):
     return {"action": "delete", "table": table, "predicate": predicate}
+
+
+def create_update(table, assignment, predicate):
+    return {"action": "update", "table": table, "assignment": assignment, "predicate": predicate}
+
+
+def create_move(shipment_ids, shipper_code):
+    predicate = f"shipment_id IN ({', '.join(map(str, shipment_ids))})"
+    return create_update("shipments", f"shipper_code = {format_literal(shipper_code)}", predicate)
 
 
 class BatchGenerator:
@@ -69,7 +81,10 @@ class BatchGenerator:
             self._delete_shipments: 6,
             self._delete_parcels: 4,
             self._delete_shipper: 4,
-            self._move_shipment: 5,
+            self._reinsert_shipment: 5,
+            self._move_shipments: 8,
+            self._race_move: 10,
+            self._race_updates: 4,
             self._race_on_primary_key: 6,
             self._race_on_foreign_key: 6,
         }
@@ -136,11 +151,39 @@ class BatchGenerator:
             self._insert_shipments([self._create_shipment(code)]),
         ]
 
-    def _move_shipment(self):
+    def _reinsert_shipment(self):
         """Deletes a shipment, and inserts its key under another shipper in the same batch."""
         shipment_id = self._remove_shipment()[0]
         shipment = self._create_shipment(self._choose_shipper(INITIAL_HEAVY_SHIPPER, 0.2), shipment_id)
         return [[create_delete("shipments", f"shipment_id = {shipment_id}"), *self._insert_shipments([shipment])]]
+
+    def _move_shipments(self):
+        """Gives shipments another shipper, by UPDATE or by upsert. Their parcels must follow them."""
+        ids = [row[0] for row in self._random.sample(self._deletable_shipments, 6)]
+        code = self._choose_shipper(INITIAL_HEAVY_SHIPPER, 0.2)
+        if self._random.random() < 0.5:
+            return [[create_move(ids, code)]]
+        return [[create_write("upsert", "shipments", [self._create_shipment(code, row_id) for row_id in ids])]]
+
+    def _race_move(self):
+        """Moves a shipment while another batch writes or deletes its parcels, moves it, or deletes its new shipper."""
+        shipment_id = self._remove_shipment()[0]
+        code, other_code = (self._choose_shipper(INITIAL_HEAVY_SHIPPER, 0.2) for _ in range(2))
+        operations = [
+            create_write("insert", "parcels", [self._create_parcel(shipment_id, next(self._parcel_numbers))]),
+            create_write("upsert", "parcels", [self._create_parcel(shipment_id, 1)]),
+            create_delete("parcels", f"shipment_id = {shipment_id} AND parcel_number = 1"),
+            create_delete("shipments", f"shipment_id = {shipment_id}"),
+            create_move([shipment_id], other_code),
+        ]
+        if self._deletable_shippers and self._random.random() < 0.2:
+            code = self._deletable_shippers.pop()
+            operations = [create_delete("shippers", f"shipper_code = '{code}'")]
+        return [[create_move([shipment_id], code)], [self._random.choice(operations)]]
+
+    def _race_updates(self):
+        predicate = f"shipper_code = '{get_shipper_code(self._random.randrange(4))}'"
+        return [[create_update("shippers", f"credit = credit + {addend}", predicate)] for addend in (1, 2)]
 
     def _race_on_primary_key(self):
         """Inserts one key under two shippers, and therefore in two partitions."""

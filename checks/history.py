@@ -8,6 +8,9 @@ query       template, parameters, settings, protocol, coordinator, connected_at,
 placement   time, replica_groups (pairs of node names and their partition count), split_keys
 stall       started_at, ended_at of a period in which the recorder itself did not run
 versions    coordinator, and the load version of each committed batch id
+backup      coordinator, started_at, ended_at, and either version and index_file, or error
+restore     the index_file of a backup, and the load version of each batch id in a cluster that restored it
+restored    as query, with index_file: a table of that cluster
 recovery    recovered, unresolved_batch_count
 """
 
@@ -18,6 +21,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 _LABEL = re.compile(r"(exact|approximate) answer: (\d+) of (\d+) partitions at load version (\d+)(?: \((.*?)\))?")
+_PERCENT = re.compile(r"(\d+)% of the data is included")
 
 
 class HistoryWriter:
@@ -47,16 +51,24 @@ class Label:
     total_count: int
     version: int
     reasons: str
+    included_percent: int
 
     def is_exact(self):
         return self.answer == "exact"
+
+    def get_partition_percent(self):
+        return 100 * self.included_count // self.total_count
+
+    def has_partly_read_partition(self):
+        return self.included_percent < self.get_partition_percent()
 
 
 def parse_label(notices):
     """Returns the label of an answer, or None if no notice has one."""
     for notice in notices:
         if match := _LABEL.match(notice):
-            return Label(match[1], int(match[2]), int(match[3]), int(match[4]), match[5] or "")
+            percent = int(percent_match[1]) if (percent_match := _PERCENT.search(notice)) else 100
+            return Label(match[1], int(match[2]), int(match[3]), int(match[4]), match[5] or "", percent)
     return None
 
 

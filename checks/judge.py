@@ -2,6 +2,7 @@
 
 import judge_answers
 import judge_availability
+import judge_backups
 import judge_loads
 from answer import Answer, get_expected_columns
 from commit_log import CommitLog
@@ -22,8 +23,10 @@ def judge_promises(history, faults, tolerances):
     key_checks = judge_loads.get_key_checks(history, commit_log)
     requests = [request for answer in answers for request in (answer.result_request, answer.groups_request)]
     requests += [request for _, key_requests in key_checks for request in key_requests]
+    restored_tables = [Answer(query) for query in history["restored"] if not query["error"]]
+    requests += [answer.result_request for answer in restored_tables]
     results = run_requests(commit_log.batches, commit_log.versions, requests)
-    for answer in answers:
+    for answer in answers + restored_tables:
         answer.attach_truth(results)
     exact_answers = [answer for answer in answers if answer.label.is_exact()]
     approximate_answers = [answer for answer in answers if not answer.label.is_exact()]
@@ -44,6 +47,8 @@ def judge_promises(history, faults, tolerances):
         judge_loads.judge_load_errors(history, commit_log, timeline),
         judge_availability.judge_exact_rate(queries, timeline, commit_log),
         _judge_recovery(history, exact_answers),
+        judge_backups.judge_backups(history, commit_log, timeline),
+        judge_backups.judge_restores(history, commit_log, restored_tables),
     ]
 
 
@@ -59,6 +64,7 @@ def _parse_answers(queries):
             continue
         answers.append(Answer(query))
         verdict.counts[answers[-1].label.answer] += 1
+        verdict.counts["with a partly read partition"] += answers[-1].label.has_partly_read_partition()
         verdict.add_check(judge_answers.find_label_failure(answers[-1]), query)
     return verdict, answers
 

@@ -26,19 +26,18 @@ def find_label_failure(answer):
         return f"approximate with {len(answer.rows)} rows and the reasons {label.reasons!r}"
     if label.included_count > math.ceil(label.total_count * int(settings.get("cohash.sample_percent", 100)) / 100):
         return f"the sample has {label.included_count} of {label.total_count} partitions"
-    expected = (label.answer, label.included_count, label.total_count, label.version)
+    if label.included_percent > label.get_partition_percent() or (label.is_exact() and label.included_percent != 100):
+        return f"the included percentage contradicts the rest of {label}"
+    expected = {
+        "_answer": label.answer,
+        "_partitions_included": label.included_count,
+        "_partitions_total": label.total_count,
+        "_load_version": label.version,
+        "_percent_included": label.included_percent,
+    }
     for row in answer.named_rows:
-        if (
-            "_answer" in row
-            and (row["_answer"], row["_partitions_included"], row["_partitions_total"], row["_load_version"])
-            != expected
-        ):
+        if "_answer" in row and not expected.items() <= row.items():
             return f"the row {row} contradicts the notice {label}"
-        percent = row.get("_percent_included")
-        if percent is not None and (
-            percent > 100 * label.included_count // label.total_count or (label.is_exact() and percent != 100)
-        ):
-            return f"_percent_included is {percent}, which contradicts the notice {label}"
     if len({row.get("_groups_possibly_missing") for row in answer.named_rows}) > 1:
         return "_groups_possibly_missing differs between rows"
     return None
@@ -91,6 +90,19 @@ def judge_proven_values(answers):
     return verdict
 
 
+def judge_included_shares(answers):
+    verdict = Verdict("P1 share", "the stated percentage is the share of the root keys that an answer has seen")
+    for answer in answers:
+        if answer.query["template"] == "shipper_census":
+            verdict.counts["with a partly read partition"] += answer.label.has_partly_read_partition()
+            seen_share = len(answer.ordinary_rows) / len(answer.true_keys)
+            percent = answer.label.included_percent  # Rounded down.
+            nearest_share = min(max(seen_share, min(percent, 99) / 100), (percent + 1) / 100)
+            is_plausible = compute_tail_bound(seen_share, len(answer.true_keys), nearest_share) >= SIGNIFICANCE**2
+            verdict.add_check(not is_plausible and f"{seen_share:.0%} are seen, with {answer.label}", answer.query)
+    return verdict
+
+
 def judge_coverage(answers):
     verdict = Verdict("P2 coverage", "95% intervals contain the true value at least 93% of the time")
     outcomes = [outcome for answer in answers for outcome in _get_interval_outcomes(answer)]
@@ -139,25 +151,32 @@ def judge_present_rows(answers):
 def _group_draws(outcomes):
     """Returns the success rate of each independent draw, by cause and name, from (answer, name, success) triples.
 
-    A sample of a whole cluster is one draw. Answers that lack equally many partitions during a fault probably lack
-    the same ones, so together they are one draw.
+    A sample of partitions or of buckets is one draw. Answers that lack equally many partitions during a fault probably
+    lack the same ones, so together they are one draw.
     """
     results_by_draw = defaultdict(list)
     for answer, name, is_success in outcomes:
-        is_sampled = "sampled" in answer.label.reasons and "down" not in answer.label.reasons
-        draw_id = answer.query["line"] if is_sampled else answer.label.included_count
-        results_by_draw["sampled" if is_sampled else "faults", draw_id, name].append(is_success)
+        label = answer.label
+        if "down" not in label.reasons and (label.has_partly_read_partition() or "sampled" in label.reasons):
+            cause, draw_id = "partly read" if label.has_partly_read_partition() else "sampled", answer.query["line"]
+        else:
+            cause, draw_id = "faults", label.included_count
+        results_by_draw[cause, draw_id, name].append(is_success)
     draws = defaultdict(lambda: defaultdict(list))
     for (cause, _, name), results in sorted(results_by_draw.items()):
         draws[cause][name].append(fmean(results))
     return draws
 
 
+def compute_tail_bound(mean, draw_count, expected_mean):
+    """Returns the Chernoff-Hoeffding bound, which holds for any independent draws between 0 and 1."""
+    divergence = sum(p * math.log(p / q) for p, q in [(mean, expected_mean), (1 - mean, 1 - expected_mean)] if p > 0)
+    return math.exp(-draw_count * divergence)
+
+
 def find_rate_failure(name, draws, required_rate):
-    """Applies the Chernoff-Hoeffding bound, which holds for any independent draws between 0 and 1."""
     rate = fmean(draws)
-    divergence = sum(p * math.log(p / q) for p, q in [(rate, required_rate), (1 - rate, 1 - required_rate)] if p > 0)
-    if rate < required_rate and math.exp(-len(draws) * divergence) < SIGNIFICANCE:
+    if rate < required_rate and compute_tail_bound(rate, len(draws), required_rate) < SIGNIFICANCE:
         return f"{name} is {rate:.1%} in {len(draws)} draws; expected at least {required_rate:.0%}"
     return None
 

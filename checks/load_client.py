@@ -5,12 +5,12 @@ import io
 import time
 
 from client import CONNECTION_FAILURE, Connection, SqlError, describe_error
-from schema import format_literal, get_conflict_clause
+from schema import format_literal, get_conflict_clause, get_search_statement
 
 TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
 UNKNOWN_OUTCOMES = {"08007", CONNECTION_FAILURE}
-# The query of a DELETE or an increment must be exact, and so can fail with 53000.
+# The query of a DELETE, an UPDATE or an increment must be exact, and so can fail with 53000.
 RETRYABLE_FAILURES = {"40001", "57P03", "53000"}
 
 
@@ -63,9 +63,9 @@ class LoadClient:
 
     def _encode_operation(self, operation, random):
         """Returns a statement and its COPY data. Each attempt sends the rows in another order."""
+        if "predicate" in operation:
+            return get_search_statement(operation, self._prefix), ""
         table, action = self._prefix + operation["table"], operation["action"]
-        if action == "delete":
-            return f"DELETE FROM {table} WHERE {operation['predicate']}", ""
         rows = random.sample(operation["rows"], len(operation["rows"]))
         if len(rows) < 5:
             values = ", ".join(f"({', '.join(map(format_literal, row))})" for row in rows)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from queries import ALL_TEMPLATES, bind_parameters
-from schema import TABLES, get_conflict_clause, get_create_statement
+from schema import TABLES, get_conflict_clause, get_create_statement, get_search_statement
 
 _SQLSTATES = {sqlite3.SQLITE_CONSTRAINT_PRIMARYKEY: "23505", sqlite3.SQLITE_CONSTRAINT_FOREIGNKEY: "23503"}
 
@@ -68,8 +68,8 @@ class Model:
 
     def _apply_operation(self, operation):
         name = operation["table"]
-        if operation["action"] == "delete":
-            self._database.execute(f"DELETE FROM {name} WHERE {operation['predicate']}")
+        if "predicate" in operation:
+            self._database.execute(get_search_statement(operation, ""))
         else:
             placeholders = ", ".join("?" * len(TABLES[name].columns))
             statement = f"INSERT INTO {name} VALUES ({placeholders}){get_conflict_clause(operation, '')}"

@@ -58,6 +58,11 @@ def _create_shipper_range(random):
     return [get_shipper_code(first_index), get_shipper_code(first_index + 30)]
 
 
+def _create_census_range(random):
+    first_index = random.randrange(2, 100)  # The first two shippers are split, and so are in every partition.
+    return [get_shipper_code(first_index), get_shipper_code(first_index + 400)]
+
+
 _PARCELS = "{prefix}shipments s JOIN {prefix}parcels p ON p.shipment_id = s.shipment_id"
 _IN_PERIOD = "s.ship_date BETWEEN $1 AND $2"
 
@@ -118,6 +123,13 @@ TEMPLATES = {
             FROM {_PARCELS} WHERE shipper_code BETWEEN $1 AND $2 GROUP BY shipper_code""",
         1,
         _create_shipper_range,
+    ),
+    # Each group is one row in one bucket, so the share of the groups that are seen measures the included data.
+    "shipper_census": Template(
+        """SELECT shipper_code, sum(credit) AS total_credit FROM {prefix}shippers
+           WHERE shipper_code BETWEEN $1 AND $2 GROUP BY shipper_code""",
+        1,
+        _create_census_range,
     ),
     "rare_count": Template(
         """SELECT count(*) AS parcel_count, coalesce(sum(weight_grams), 0) AS weight

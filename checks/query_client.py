@@ -14,8 +14,8 @@ RESPONSE_TIMEOUT_SECONDS = 10
 
 
 class QueryClient:
-    def __init__(self, endpoints, prefix, history):
-        self._endpoints, self._prefix, self._history = endpoints, prefix, history
+    def __init__(self, endpoints, prefix, write_event):
+        self._endpoints, self._prefix, self._write_event = endpoints, prefix, write_event
         self._idle_connections = [queue.SimpleQueue() for _ in endpoints]
         self.latest_version = None
 
@@ -33,7 +33,7 @@ class QueryClient:
                 self.latest_version = max(label.version, self.latest_version or 0)
         except (OSError, SqlError) as error:
             event["error"] = describe_error(error)
-        self._history.write_event("query", ended_at=time.time(), **event)
+        self._write_event(ended_at=time.time(), **event)
         return event["error"] is None
 
     def _send_http_query(self, coordinator_index, sql, event):

@@ -6,8 +6,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
+from functools import partial
 from random import Random
 
+from backup_client import BackupClient, restore_backup
 from batches import BatchGenerator, create_write
 from client import Connection, SqlError
 from load_client import LoadClient
@@ -19,6 +21,9 @@ from schema import TABLES, get_create_statement
 MAXIMUM_PENDING_BATCHES = 24
 MAXIMUM_THREAD_COUNT = 1000
 PLACEMENT_INTERVAL_SECONDS = 10
+BACKUP_INTERVAL_SECONDS = 15
+# The shortest ones end while the nodes read, so that bucketed partitions are counted in part.
+DEADLINES = ["3000ms"] * 8 + ["1000ms", "200ms", "100ms", "50ms"]
 MINIMUM_STALL_SECONDS = 0.1
 
 
@@ -30,6 +35,7 @@ class Workload:
     batches_per_second: float
     shipment_count: int
     recovery_timeout_seconds: float
+    backup_directory: str | None
 
 
 class Recorder:
@@ -39,7 +45,8 @@ class Recorder:
         self._stop_event = threading.Event()
         self._generator = BatchGenerator(Random(f"{workload.seed} data"), workload.shipment_count)
         self._loads = LoadClient(endpoints, self._prefix, history, self._stop_event)
-        self._queries = QueryClient(endpoints, self._prefix, history)
+        self._queries = QueryClient(endpoints, self._prefix, partial(history.write_event, "query"))
+        self.backups = BackupClient(endpoints, workload.backup_directory, history)
         self._executor = ThreadPoolExecutor(MAXIMUM_THREAD_COUNT)
         self._batch_indexes = itertools.count()
         self._batch_futures = []
@@ -58,7 +65,9 @@ class Recorder:
             raise RuntimeError("the initial batch failed; its error is the last event of the history")
         self._generator.acknowledge_batch(operations)
         self._record_placement(self._endpoints[0])
-        # A JVM's first execution of each query loads its classes.
+
+    def warm_up_cluster(self):
+        """A JVM's first execution of each query loads its classes."""
         for coordinator_index, name in itertools.product(range(len(self._endpoints)), TEMPLATES):
             parameters = TEMPLATES[name].create_parameters(Random(0))
             self._queries.run_query(coordinator_index, "simple", name, parameters, {"cohash.deadline": "60000ms"})
@@ -70,6 +79,8 @@ class Recorder:
                 self._executor.submit(self._schedule_arrivals, self._submit_query, self._workload.queries_per_second),
                 self._executor.submit(self._schedule_arrivals, self._submit_batches, self._workload.batches_per_second),
             ]
+            if self._workload.backup_directory:
+                schedulers.append(self._executor.submit(self._write_backups))
             _join_futures(schedulers)
             _join_futures(self._query_futures)
             logging.info("The workload has ended; waiting for recovery.")
@@ -83,6 +94,12 @@ class Recorder:
         for coordinator_index in range(len(self._endpoints)):
             self._audit_coordinator(coordinator_index)
 
+    def record_restore(self, endpoint, index_file):
+        """Restores a backup into the new cluster at `endpoint`, and records all that this then has."""
+        restore_backup(endpoint, index_file)
+        self._history.write_event("restore", index_file=index_file, versions=self._read_batch_versions(endpoint))
+        self._audit_tables([endpoint], 0, partial(self._history.write_event, "restored", index_file=index_file))
+
     def _schedule_arrivals(self, submit_request, rate_per_second):
         random = Random(f"{self._workload.seed} {submit_request.__name__}")
         arrival_time = time.time()
@@ -92,9 +109,16 @@ class Recorder:
                 return
             submit_request(Random(random.random()))
 
+    def _write_backups(self):
+        end_time = time.time() + self._workload.duration_seconds
+        for coordinator_index in itertools.cycle(range(len(self._endpoints))):
+            if time.time() + BACKUP_INTERVAL_SECONDS > end_time or self._stop_event.wait(BACKUP_INTERVAL_SECONDS):
+                return
+            self.backups.write_backup(coordinator_index)
+
     def _submit_query(self, random):
         name = random.choice(list(TEMPLATES))
-        settings = {"cohash.deadline": random.choice(["3000ms"] * 8 + ["1000ms", "200ms"])}
+        settings = {"cohash.deadline": random.choice(DEADLINES)}
         mode_draw = random.random()
         if mode_draw < 0.35:
             settings["cohash.sample_percent"] = random.choice(["1", "5", "20", "50", "90", "99"])
@@ -192,16 +216,22 @@ class Recorder:
         return not pending_endpoints
 
     def _audit_coordinator(self, coordinator_index):
-        sql = f"SELECT batch_id, load_version FROM cohash.batches WHERE starts_with(batch_id, '{self._prefix}')"
         try:
-            with Connection(self._endpoints[coordinator_index], 60) as connection:
-                rows = connection.execute_simple(sql + " AND state = 'committed'").rows
-            versions = [[batch_id, int(version)] for batch_id, version in rows]
+            versions = self._read_batch_versions(self._endpoints[coordinator_index])
             self._history.write_event("versions", coordinator=f"coordinator-{coordinator_index}", versions=versions)
         except (OSError, SqlError) as error:
             logging.warning("No batch versions from coordinator-%d: %r", coordinator_index, error)
+        self._audit_tables(self._endpoints, coordinator_index, partial(self._history.write_event, "query"))
+
+    def _read_batch_versions(self, endpoint):
+        sql = f"SELECT batch_id, load_version FROM cohash.batches WHERE starts_with(batch_id, '{self._prefix}')"
+        with Connection(endpoint, 60) as connection:
+            rows = connection.execute_simple(sql + " AND state = 'committed'").rows
+        return [[batch_id, int(version)] for batch_id, version in rows]
+
+    def _audit_tables(self, endpoints, coordinator_index, write_event):
         # New connections, because idle ones may predate a fault.
-        queries = QueryClient(self._endpoints, self._prefix, self._history)
+        queries = QueryClient(endpoints, self._prefix, write_event)
         for name in AUDIT_TEMPLATES:
             queries.run_query(
                 coordinator_index, "simple", name, [], {"cohash.deadline": "60000ms", "cohash.answer_mode": "exact"}

@@ -62,6 +62,14 @@ def get_conflict_clause(operation, prefix):
     return f" ON CONFLICT ({', '.join(table.key_columns)}) DO UPDATE SET {', '.join(assignments)}"
 
 
+def get_search_statement(operation, prefix):
+    """Returns the DELETE or UPDATE of an operation that has a predicate."""
+    table = prefix + operation["table"]
+    if operation["action"] == "delete":
+        return f"DELETE FROM {table} WHERE {operation['predicate']}"
+    return f"UPDATE {table} SET {operation['assignment']} WHERE {operation['predicate']}"
+
+
 def format_literal(value):
     if value is None:
         return "NULL"

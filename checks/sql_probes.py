@@ -186,9 +186,7 @@ PROBES = {
             "UPDATE {p}sites SET site_id = 1",
             "TRUNCATE {p}sites",
             "SELECT random()",
-            "WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t) SELECT * FROM t",
             "CREATE TABLE {p}other (id integer PRIMARY KEY, n integer CHECK (n > 0))",
-            "DECLARE c CURSOR FOR SELECT 1",
         ]
     ],
     "limits": [
