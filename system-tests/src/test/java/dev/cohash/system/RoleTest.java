@@ -1,5 +1,6 @@
 package dev.cohash.system;
 
+import com.google.common.base.Stopwatch;
 import static dev.cohash.system.Sql.assertSqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +56,17 @@ final class RoleTest {
     try (Connection connection = DriverManager.getConnection(url, "unicode", password)) {
       assertThat(Sql.queryColumn(connection, "SELECT current_user")).containsExactly("unicode");
     }
+  }
+
+  /** The limit is a minimum, so a slow machine cannot fail it. */
+  @Test
+  void delaysLoginsAfterFiveWrongPasswords() {
+    String url = "jdbc:" + cluster.getSqlUrl().replaceFirst("//.*@", "//");
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    for (int attemptIndex = 0; attemptIndex < 10; attemptIndex++) {
+      Sql.assertSqlState("28P01", () -> DriverManager.getConnection(url, "forgetful", "wrong"));
+    }
+    assertThat(stopwatch.elapsed().toSeconds()).isGreaterThanOrEqualTo(4);
   }
 
   @Test
