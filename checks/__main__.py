@@ -50,7 +50,7 @@ def check_local_cluster(arguments):
         with (old_cluster or cluster).run_processes(*start_options):
             recorder = Recorder(cluster.get_endpoints(), get_workload(arguments), HistoryWriter(history_file))
             injector = FaultInjector(cluster, Random(arguments.seed), timeline_file)
-            recorder.load_initial_data()
+            recorder.load_initial_data(declares_cascades=not old_cluster)
             if old_cluster:
                 old_cluster.run_command("stop")
                 injector.interrupt_conversion()
@@ -172,7 +172,7 @@ def parse_arguments():
     local.add_argument("--bucket-rows", type=int, help="put partitions of this many rows in bucket order")
     local.add_argument("--aim-at-commits", action="store_true", help="start each fault at a step of a commit")
     local.add_argument(
-        "--upgrade-from", type=Path, help="the executable of an earlier release, which loads the initial data"
+        "--upgrade-from", type=Path, help="the executable of storage format 1, which loads the initial data"
     )
     add_workload_options(local)
     add_tolerance_options(local, clock_margin=0.2, recovery_time=5)

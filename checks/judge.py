@@ -34,6 +34,7 @@ def judge_promises(history, faults, tolerances):
         label_verdict,
         judge_answers.judge_exact_answers(exact_answers),
         judge_answers.judge_proven_values(approximate_answers),
+        judge_answers.judge_included_shares(approximate_answers),
         judge_answers.judge_coverage(approximate_answers),
         judge_answers.judge_present_rows(approximate_answers),
         judge_availability.judge_deadlines(queries, timeline),

@@ -22,9 +22,8 @@ class Evaluate:
     select_rows: bool = True
 
     def run(self, model):
-        return model.run_query(
-            bind_parameters(ALL_TEMPLATES[self.template].get_sql("", self.select_rows), self.parameters)
-        )
+        sql = ALL_TEMPLATES[self.template].get_sql("", self.select_rows, for_sqlite=True)
+        return model.run_query(bind_parameters(sql, self.parameters))
 
 
 @dataclass(frozen=True)

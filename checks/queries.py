@@ -1,11 +1,15 @@
-"""Query templates. Cohash and SQLite run the same text."""
+"""Query templates. Cohash and SQLite run the same text, except for `_SLOW_PREDICATE`."""
 
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from batches import DAY_COUNT, get_date, get_shipper_code
+from batches import DAY_COUNT, LANE_COUNT, get_date, get_shipper_code
 from schema import TABLES, format_literal
+
+# Holds for every shipper, after up to 216,000 comparisons, so that the nodes run out of time. The oracle omits it.
+_SLOW_PREDICATE = """NOT EXISTS (SELECT 1 FROM {prefix}lanes x, {prefix}lanes y, {prefix}lanes z
+                                 WHERE z.lane_id < $3 AND (x.lane_id + y.lane_id + z.lane_id) % credit < 0)"""
 
 
 @dataclass(frozen=True)
@@ -24,16 +28,19 @@ class Template:
     limit: int | None = None
     has_proven_groups: bool = True
 
-    def get_sql(self, prefix, select_rows=True):
+    def get_sql(self, prefix, select_rows=True, for_sqlite=False):
         sort_keys = [self.order] if self.order else []
         sort_keys += [f"{position} NULLS FIRST" for position in range(1, self.key_count + 1)]
         clauses = [
-            self.sql.format(prefix=prefix),
+            (self.sql.replace(_SLOW_PREDICATE, "TRUE") if for_sqlite else self.sql).format(prefix=prefix),
             self.selection if select_rows else "",
             f"ORDER BY {', '.join(sort_keys)}" if sort_keys else "",
             f"LIMIT {self.limit}" if self.limit and select_rows else "",
         ]
         return " ".join(" ".join(clauses).split())
+
+    def is_slow(self):
+        return _SLOW_PREDICATE in self.sql
 
     def selects_on_estimates(self):
         return bool(self.selection or self.limit or not self.has_proven_groups)
@@ -60,7 +67,7 @@ def _create_shipper_range(random):
 
 def _create_census_range(random):
     first_index = random.randrange(2, 100)  # The first two shippers are split, and so are in every partition.
-    return [get_shipper_code(first_index), get_shipper_code(first_index + 400)]
+    return [get_shipper_code(first_index), get_shipper_code(first_index + 1500), LANE_COUNT]
 
 
 _PARCELS = "{prefix}shipments s JOIN {prefix}parcels p ON p.shipment_id = s.shipment_id"
@@ -126,10 +133,16 @@ TEMPLATES = {
     ),
     # Each group is one row in one bucket, so the share of the groups that are seen measures the included data.
     "shipper_census": Template(
-        """SELECT shipper_code, sum(credit) AS total_credit FROM {prefix}shippers
-           WHERE shipper_code BETWEEN $1 AND $2 GROUP BY shipper_code""",
+        f"""SELECT shipper_code, sum(credit) AS total_credit FROM {{prefix}}shippers
+            WHERE shipper_code BETWEEN $1 AND $2 AND {_SLOW_PREDICATE} GROUP BY shipper_code""",
         1,
         _create_census_range,
+    ),
+    "slow_credit": Template(
+        f"""SELECT industry, count(*) AS shipper_count, avg(credit) AS mean_credit FROM {{prefix}}shippers
+            WHERE credit BETWEEN $1 AND $2 AND {_SLOW_PREDICATE} GROUP BY industry""",
+        1,
+        lambda random: [random.randint(1, 100), random.randint(900, 2000), random.randint(1, LANE_COUNT)],
     ),
     "rare_count": Template(
         """SELECT count(*) AS parcel_count, coalesce(sum(weight_grams), 0) AS weight

@@ -22,8 +22,6 @@ MAXIMUM_PENDING_BATCHES = 24
 MAXIMUM_THREAD_COUNT = 1000
 PLACEMENT_INTERVAL_SECONDS = 10
 BACKUP_INTERVAL_SECONDS = 15
-# The shortest ones end while the nodes read, so that bucketed partitions are counted in part.
-DEADLINES = ["3000ms"] * 8 + ["1000ms", "200ms", "100ms", "50ms"]
 MINIMUM_STALL_SECONDS = 0.1
 
 
@@ -52,14 +50,15 @@ class Recorder:
         self._batch_futures = []
         self._query_futures = []
 
-    def load_initial_data(self):
-        """Requires a healthy cluster."""
+    def load_initial_data(self, declares_cascades=True):
+        """Requires a healthy cluster. The tables of storage format 1 cascade without declaring it, and stay so."""
         self._history.write_event(
             "header", prefix=self._prefix, coordinator_count=len(self._endpoints), **vars(self._workload)
         )
         with Connection(self._endpoints[0], 60) as connection:
             for name in TABLES:
-                connection.execute_simple(get_create_statement(name, self._prefix))
+                sql = get_create_statement(name, self._prefix)
+                connection.execute_simple(sql if declares_cascades else sql.replace(" ON DELETE CASCADE", ""))
         operations = self._generator.create_initial_batch()
         if not self._loads.load_batch(self._register_batch(operations), operations, Random(0)):
             raise RuntimeError("the initial batch failed; its error is the last event of the history")
@@ -118,7 +117,8 @@ class Recorder:
 
     def _submit_query(self, random):
         name = random.choice(list(TEMPLATES))
-        settings = {"cohash.deadline": random.choice(DEADLINES)}
+        deadlines = ["400ms"] if TEMPLATES[name].is_slow() else ["3000ms"] * 8 + ["1000ms", "200ms"]
+        settings = {"cohash.deadline": random.choice(deadlines)}
         mode_draw = random.random()
         if mode_draw < 0.35:
             settings["cohash.sample_percent"] = random.choice(["1", "5", "20", "50", "90", "99"])

@@ -1,7 +1,7 @@
 """Shows that the judge accepts a recorded history, and detects each kind of doctored one.
 
-The fixture is the history and timeline of `python3 checks local --seed 55 --nodes 4 --partitions 200 --shipments 1500
---duration 100 --query-rate 6 --batch-rate 0.5`.
+The fixture is the history and timeline of `python3 checks local --seed 55 --nodes 4 --partitions 16 --bucket-rows 1
+--shipments 1500 --duration 120 --query-rate 6 --batch-rate 0.5`.
 """
 
 import lzma
@@ -134,7 +134,7 @@ class DoctoredHistoryTest(unittest.TestCase):
 
     def test_detects_lost_row(self):
         self.history["batch"][0]["operations"][0]["rows"].append([999, "lost", 1])
-        self.assertEqual(self.get_violations() - {"P5 missing"}, {"P1 exact", "recovery"})
+        self.assertEqual(self.get_violations() - {"P5 missing"}, {"P1 exact", "recovery", "restore"})
 
     def test_detects_stored_batch_that_failed(self):
         self.find_single_commit()["error"] = {"sqlstate": "40001", "message": "nothing was loaded"}
@@ -174,6 +174,34 @@ class DoctoredHistoryTest(unittest.TestCase):
     def test_detects_load_failure_in_healthy_cluster(self):
         self.history["load"].append(self.history["load"][0] | {"error": {"sqlstate": "57P03", "message": "no quorum"}})
         self.assertEqual(self.get_violations(), {"loads continue"})
+
+    def test_detects_overstated_percentage(self):
+        for query in self.find_answers("approximate", "shipper_census"):
+            del query["rows"][1:]
+        self.assertEqual(self.get_violations(), {"P1 share"})
+
+    def test_detects_percentage_that_contradicts_the_notice(self):
+        set_columns(self.find_answers("approximate")[0], ["_percent_included"], "100")
+        self.assertEqual(self.get_violations(), {"P1 label"})
+
+    def test_detects_lost_move(self):
+        for event in self.history["batch"]:
+            if event["operations"][0].get("assignment", "").startswith("shipper_code"):
+                event["operations"][0]["assignment"] = "shipper_code = 'S000002'"
+        self.assertLessEqual({"P1 exact", "recovery"}, self.get_violations())
+
+    def test_detects_stale_backup(self):
+        first_backup = next(backup for backup in self.history["backup"] if not backup["error"])
+        first_backup["started_at"] = self.history["query"][-1]["sent_at"]
+        self.assertEqual(self.get_violations(), {"backup"})
+
+    def test_detects_row_lost_by_restore(self):
+        self.history["restored"][-1]["rows"].pop()
+        self.assertEqual(self.get_violations(), {"restore"})
+
+    def test_detects_batch_id_lost_by_restore(self):
+        self.history["restore"][0]["versions"].pop()
+        self.assertEqual(self.get_violations(), {"restore"})
 
     def test_detects_truncated_history(self):
         self.history["query"].pop()

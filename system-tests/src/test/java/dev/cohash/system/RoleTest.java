@@ -1,9 +1,9 @@
 package dev.cohash.system;
 
-import com.google.common.base.Stopwatch;
 import static dev.cohash.system.Sql.assertSqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;

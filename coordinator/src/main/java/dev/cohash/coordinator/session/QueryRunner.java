@@ -1,9 +1,5 @@
 package dev.cohash.coordinator.session;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -27,14 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -270,7 +260,8 @@ final class QueryRunner {
               new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
               query.getExecutionContext());
       // On a timeout, closing the query stops its plan at the next chunk of rows.
-      return PlanThreads.runUntil(deadlineNanos, () -> QueryExecutor.executeQuery(plan, environment));
+      return PlanThreads.runUntil(
+          deadlineNanos, () -> QueryExecutor.executeQuery(plan, environment));
     } catch (TimeoutException e) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,

@@ -1,16 +1,16 @@
 package dev.cohash.coordinator.dispatch;
 
-import dev.cohash.rpc.query.SchedulingPolicy;
-import java.util.BitSet;
 import static dev.cohash.coordinator.dispatch.SimulatedCluster.HEAVY_FRAGMENT;
 import static dev.cohash.coordinator.dispatch.SimulatedCluster.PARTITIONED_FRAGMENT;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.rpc.query.SchedulingPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,11 +68,19 @@ class OverloadTest {
   @CsvSource({"4", "20"})
   void inclusionUnderOverloadIsIndependentOfAPartitionsCost(int rate) {
     BitSet expensive = new BitSet();
-    cluster.simulation.getRandom().ints(0, PARTITION_COUNT).distinct().limit(PARTITION_COUNT / 2).forEach(expensive::set);
+    cluster
+        .simulation
+        .getRandom()
+        .ints(0, PARTITION_COUNT)
+        .distinct()
+        .limit(PARTITION_COUNT / 2)
+        .forEach(expensive::set);
     setCapacity(5);
-    cluster.configureBackends(backend -> backend.costFactor = index -> expensive.get(index) ? 4 : 1);
+    cluster.configureBackends(
+        backend -> backend.costFactor = index -> expensive.get(index) ? 4 : 1);
     List<SimulatedQuery> queries =
-        cluster.scheduleQueries(rate, ofSeconds(20), index -> "user" + index % 20, PARTITIONED_FRAGMENT);
+        cluster.scheduleQueries(
+            rate, ofSeconds(20), index -> "user" + index % 20, PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofSeconds(23));
     double expensiveShare =
         queries.stream()
@@ -90,7 +98,8 @@ class OverloadTest {
     int[] selectionCounts = new int[PARTITION_COUNT];
     for (int sampleIndex = 0; sampleIndex < 160_000 / sampleSize; sampleIndex++) {
       int[] indexes =
-          PlannedSample.drawByNode(cluster.state.placement(), sampleSize, cluster.simulation.getRandom())
+          PlannedSample.drawByNode(
+                  cluster.state.placement(), sampleSize, cluster.simulation.getRandom())
               .getPartitions()
               .toIndexes();
       assertThat(Arrays.stream(indexes).map(index -> index % NODE_COUNT).distinct()).hasSize(4);

@@ -176,7 +176,11 @@ final class SimulatedBackend implements QueryBackend {
                 groups == null ? Batch.fromRows(TYPES, rows) : SimulatedGroups.createRows(rows)));
       } else {
         executedStepCount++;
-        runStep(step, runawaySteps.contains(step) ? Long.MAX_VALUE : costFactor.applyAsInt(step.partitionIndex()) * stepNanos.applyAsLong(task));
+        runStep(
+            step,
+            runawaySteps.contains(step)
+                ? Long.MAX_VALUE
+                : costFactor.applyAsInt(step.partitionIndex()) * stepNanos.applyAsLong(task));
       }
     }
 

@@ -27,11 +27,13 @@ class FinalPlanDeadlineTest {
       WHERE n + a < b * c""";
 
   @Test
-  void endlessFinalPlanIsRefusedAndStopped(@TempDir Path directory) throws IOException, SQLException {
+  void endlessFinalPlanIsRefusedAndStopped(@TempDir Path directory)
+      throws IOException, SQLException {
     try (TestCluster cluster = SalesFixture.startCluster(directory);
         Connection connection = cluster.openConnection()) {
       execute(connection, "SET cohash.deadline = '5s'");
-      assertSqlState("53000", () -> execute(connection, ENDLESS_FINAL_PLAN)).hasMessageContaining("could not be completed");
+      assertSqlState("53000", () -> execute(connection, ENDLESS_FINAL_PLAN))
+          .hasMessageContaining("could not be completed");
       await().atMost(Duration.ofMinutes(1)).until(() -> !isPlanRunning());
       execute(connection, "RESET cohash.deadline");
       assertThat(queryColumn(connection, "SELECT count(*) FROM sales")).containsExactly("4000");
