@@ -66,6 +66,13 @@ final class ResultEncoder {
           memory.releaseBytes(byteCount);
         }
       }
+      case StatementResult.DeclareCursor _,
+          StatementResult.FetchRows _,
+          StatementResult.CloseCursor _ ->
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "cursors are not available over HTTP",
+              "Use a PostgreSQL client.");
       case StatementResult.CopyIn _, StatementResult.CopyOut _ ->
           throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED,

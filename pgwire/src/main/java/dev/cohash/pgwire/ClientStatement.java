@@ -25,6 +25,11 @@ public interface ClientStatement {
   Optional<List<ResultColumn>> describeResult(
       @Nullable List<@Nullable Object> parameters, long receiptNanos);
 
+  /** Returns the cursor of a FETCH, whose columns only the connection knows. */
+  default Optional<String> findFetchedCursorName() {
+    return Optional.empty();
+  }
+
   /** Executes the statement with boxed values of {@link #getParameterTypes}. */
   StatementResult execute(List<@Nullable Object> parameters, long receiptNanos);
 }

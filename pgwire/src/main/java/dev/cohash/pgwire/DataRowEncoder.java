@@ -3,6 +3,7 @@ package dev.cohash.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.format.BinaryFormat;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;

@@ -2,9 +2,8 @@ package dev.cohash.pgwire;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.BinaryFormat;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** One message from the client, read field by field. A short body is a protocol violation. */
@@ -43,7 +42,7 @@ final class FrontendMessage {
     while (end < body.limit() && body.get(end) != 0) {
       end++;
     }
-    String value = decodeUtf8(takeBytes(end - body.position()));
+    String value = BinaryFormat.decodeUtf8(takeBytes(end - body.position()));
     takeBytes(1);
     return value;
   }
@@ -56,18 +55,6 @@ final class FrontendMessage {
 
   ByteBuffer readRemainder() {
     return takeBytes(body.remaining());
-  }
-
-  static String decodeUtf8(ByteBuffer bytes) {
-    try {
-      return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
-    } catch (CharacterCodingException e) {
-      throw new SqlException(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "invalid byte sequence for encoding \"UTF8\"",
-          null,
-          e);
-    }
   }
 
   private ByteBuffer takeBytes(int length) {

@@ -121,17 +121,16 @@ final class MessageWriter {
     finishMessage('C');
   }
 
-  void writeCopyInResponse(int columnCount) throws IOException {
-    writeCopyResponse('G', columnCount);
+  void writeCopyInResponse(int columnCount, boolean isBinary) throws IOException {
+    writeCopyResponse('G', columnCount, isBinary);
   }
 
-  void writeCopyOutResponse(int columnCount) throws IOException {
-    writeCopyResponse('H', columnCount);
+  void writeCopyOutResponse(int columnCount, boolean isBinary) throws IOException {
+    writeCopyResponse('H', columnCount, isBinary);
   }
 
   /** Bypasses the body buffer, which would keep the size of the longest line while idle. */
-  void writeCopyData(String line) throws IOException {
-    byte[] bytes = line.getBytes(UTF_8);
+  void writeCopyData(byte[] bytes) throws IOException {
     output.writeByte('d');
     output.writeInt(Integer.BYTES + bytes.length);
     output.write(bytes);
@@ -148,10 +147,12 @@ final class MessageWriter {
     finishMessage('N');
   }
 
-  private void writeCopyResponse(char type, int columnCount) throws IOException {
-    body.writeByte(0); // Text, overall and for each column.
+  private void writeCopyResponse(char type, int columnCount, boolean isBinary) throws IOException {
+    body.writeBoolean(isBinary);
     body.writeShort(columnCount);
-    body.write(new byte[columnCount * Short.BYTES]);
+    for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+      body.writeShort(isBinary ? 1 : 0);
+    }
     finishMessage(type);
   }
 

@@ -128,7 +128,11 @@ public final class PgServer implements AutoCloseable {
       socket.setKeepAlive(true);
       try {
         switch (handshake.readRequest()) {
-          case Handshake.CancelRequest(long cancelKey) -> sessionFactory.cancelStatement(cancelKey);
+          case Handshake.CancelRequest(long cancelKey) -> {
+            sessionFactory.cancelStatement(cancelKey);
+            // libpq reports a failure unless TLS ends with close_notify.
+            handshake.getSocket().shutdownOutput();
+          }
           case Handshake.SessionRequest request ->
               serveSession(handshake.getSocket(), connection, request.parameters(), authenticated);
         }
@@ -154,7 +158,8 @@ public final class PgServer implements AutoCloseable {
     String user = parameters.getOrDefault("user", "");
     MessageReader reader = new MessageReader(connection.openInput(socket));
     MessageWriter writer = new MessageWriter(connection.openOutput(socket));
-    authenticator.authenticateUser(user, socket.getInetAddress(), reader, writer);
+    authenticator.authenticateUser(
+        user, socket.getInetAddress(), ChannelBinding.fromSocket(socket), reader, writer);
     authenticated.complete(true);
     writer.writeAuthentication(0, "");
     writer.flush();

@@ -5,6 +5,7 @@ import dev.cohash.common.error.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 
 /**
@@ -52,6 +53,10 @@ final class PreparedObjects<T> {
 
   T getObject(String name) {
     return getEntry(name).object();
+  }
+
+  Optional<T> findObject(String name) {
+    return Optional.ofNullable(entries.get(name)).map(Entry::object);
   }
 
   /** Adds {@code byteCount}, which may be negative, to the memory that an object holds. */

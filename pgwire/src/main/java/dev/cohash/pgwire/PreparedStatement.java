@@ -2,6 +2,7 @@ package dev.cohash.pgwire;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.BinaryFormat;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
@@ -82,7 +83,7 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
       } else if (formats.isBinary(values.size())) {
         values.add(BinaryFormat.decodeValue(type, bytes));
       } else {
-        values.add(TextFormat.parseValue(type, FrontendMessage.decodeUtf8(bytes), timeZone));
+        values.add(TextFormat.parseValue(type, BinaryFormat.decodeUtf8(bytes), timeZone));
       }
     }
     return values;

@@ -1,5 +1,7 @@
 package dev.cohash.pgwire;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.ResultColumn;
@@ -23,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * After an error in the extended protocol, messages are discarded until Sync. An implicit
  * transaction commits before the last CommandComplete of a Query, or at Sync. A portal ends with
- * its transaction, or at a rollback to a savepoint that precedes it. The unnamed statement ends at
- * the next Query, or Parse of that name, even one that fails.
+ * its transaction, unless it is a committed cursor WITH HOLD, or at a rollback to a savepoint that
+ * precedes it. The unnamed statement ends at the next Query, or Parse of that name, even one that
+ * fails.
  */
 final class QueryProtocol {
   private static final int MAX_STATEMENT_COUNT = 1024;
@@ -93,6 +96,12 @@ final class QueryProtocol {
       } catch (RuntimeException | StackOverflowError e) {
         watcher.checkTermination();
         session.abortTransaction();
+        portals
+            .listObjects()
+            .forEach(portal -> portal.precedesFailure |= portal.savepointCount >= savepointCount);
+        if (isIdle()) {
+          changeSavepointCount(0, true);
+        }
         writer.writeError("ERROR", StatementFailures.toSqlException(e));
         writer.flush();
         discardingUntilSync = true;
@@ -141,7 +150,7 @@ final class QueryProtocol {
         receiptNanos = null; // The client may now take any time.
         writer.flush();
       }
-      case 'S' -> session.commitImplicitTransaction();
+      case 'S' -> commitImplicitTransaction();
       case 'c', 'f' -> {} // The remainder of a COPY that failed.
       default ->
           throw new FatalProtocolException(
@@ -155,7 +164,7 @@ final class QueryProtocol {
     statements.removeObject(PreparedObjects.UNNAMED);
     List<ClientStatement> parsed = session.parseStatements(sql, List.of());
     if (parsed.isEmpty()) {
-      session.commitImplicitTransaction();
+      commitImplicitTransaction();
       writer.writeSignal(Signal.EMPTY_QUERY);
     }
     for (int index = 0; index < parsed.size(); index++) {
@@ -164,7 +173,7 @@ final class QueryProtocol {
       StatementResult result = executeStatement(parsed.get(index), List.of());
       String tag = transferResult(result, ValueFormats.ALL_TEXT, true);
       if (index == parsed.size() - 1) {
-        session.commitImplicitTransaction();
+        commitImplicitTransaction();
       }
       writer.writeCommandComplete(tag);
     }
@@ -184,11 +193,7 @@ final class QueryProtocol {
   private void bindPortal(FrontendMessage message) throws IOException {
     String portalName = message.readString();
     PreparedStatement prepared = statements.getObject(message.readString());
-    if (prepared.statement() == null) {
-      session.getTransactionStatus().checkNotFailed();
-    } else {
-      prepared.statement().checkTransactionStatus();
-    }
+    checkTransactionStatus(prepared.statement());
     if (portalName.isEmpty()) {
       portals.removeObject(portalName);
     }
@@ -206,20 +211,41 @@ final class QueryProtocol {
     if (kind == 'S') {
       PreparedStatement prepared = statements.getObject(name);
       writer.writeParameterDescription(prepared.getParameterOids(startClock()));
-      describeResult(prepared.statement(), null, ValueFormats.ALL_TEXT);
+      writeDescription(describeResult(prepared.statement(), null), ValueFormats.ALL_TEXT);
     } else {
       Portal portal = portals.getObject(name);
-      describeResult(portal.statement, portal.parameters, portal.resultFormats);
+      writeDescription(
+          portal.result == null
+              ? describeResult(portal.statement, portal.parameters)
+              : describeCursor(portal),
+          portal.resultFormats);
     }
   }
 
-  private void describeResult(
-      @Nullable ClientStatement statement,
-      @Nullable List<@Nullable Object> parameters,
-      ValueFormats formats)
+  private Optional<List<ResultColumn>> describeResult(
+      @Nullable ClientStatement statement, @Nullable List<@Nullable Object> parameters) {
+    if (statement == null) {
+      return Optional.empty();
+    }
+    return statement
+        .findFetchedCursorName()
+        .flatMap(portals::findObject)
+        .flatMap(this::describeCursor)
+        .or(() -> statement.describeResult(parameters, startClock()));
+  }
+
+  /** Returns the columns that a FETCH from {@code portal} has. */
+  private Optional<List<ResultColumn>> describeCursor(Portal portal) {
+    if (portal.result != null) {
+      return Optional.of(portal.result.columns());
+    }
+    return portal.statement == null
+        ? Optional.empty()
+        : portal.statement.describeResult(portal.parameters, startClock());
+  }
+
+  private void writeDescription(Optional<List<ResultColumn>> columns, ValueFormats formats)
       throws IOException {
-    Optional<List<ResultColumn>> columns =
-        statement == null ? Optional.empty() : statement.describeResult(parameters, startClock());
     if (columns.isPresent()) {
       writer.writeRowDescription(columns.get(), formats);
     } else {
@@ -229,37 +255,28 @@ final class QueryProtocol {
 
   private void executePortal(String name, int maxRowCount) throws IOException {
     Portal portal = portals.getObject(name);
-    if (portal.statement == null) {
+    if (portal.statement == null && portal.result == null) {
       writer.writeSignal(Signal.EMPTY_QUERY);
       return;
     }
-    portal.statement.checkTransactionStatus();
-    if (portal.result == null) {
-      if (portal.hasStarted) {
-        throw new SqlException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
-      }
-      portal.hasStarted = true;
-      StatementResult result = executeStatement(portal.statement, portal.parameters);
-      if (!(result instanceof StatementResult.Rows rows)) {
-        writer.writeCommandComplete(transferResult(result, portal.resultFormats, false));
-        return;
-      }
-      portals.resizeObject(name, rows.rows().estimateHeapBytes());
-      portal.result = rows;
+    checkTransactionStatus(portal.precedesFailure ? null : portal.statement);
+    StatementResult outcome = runPortal(name);
+    if (!(outcome instanceof StatementResult.Rows result)) {
+      writer.writeCommandComplete(transferResult(outcome, portal.resultFormats, false));
+      return;
     }
-    StatementResult.Rows result = portal.result;
-    int start = portal.sentRowCount;
+    int start = Math.min(portal.position, result.rows().rowCount());
     int remainingCount = result.rows().rowCount() - start;
     boolean isSuspended = maxRowCount > 0 && maxRowCount <= remainingCount;
-    portal.sentRowCount += isSuspended ? maxRowCount : remainingCount;
-    String tag =
-        sender.sendRows(
-            result, start, portal.sentRowCount, portal.resultFormats, session.getTimeZone());
+    int end = start + (isSuspended ? maxRowCount : remainingCount);
+    portal.position = isSuspended ? end : end + 1;
+    String tag = sender.sendRows(result, start, end, portal.resultFormats, session.getTimeZone());
     if (isSuspended) {
       writer.writeSignal(Signal.PORTAL_SUSPENDED);
     } else {
       writer.writeCommandComplete(tag);
+    }
+    if (!isSuspended && !portal.isScrollable) {
       // The portal may last as long as its transaction, and needs its rows no more.
       portals.resizeObject(name, -result.rows().estimateHeapBytes());
       portal.result =
@@ -267,17 +284,58 @@ final class QueryProtocol {
               result.commandName(),
               result.columns(),
               Batch.fromRows(result.rows().types(), List.of()));
-      portal.sentRowCount = 0;
+      portal.position = 1;
       portals.resizeObject(name, portal.result.rows().estimateHeapBytes());
     }
+  }
+
+  private void checkTransactionStatus(@Nullable ClientStatement statement) {
+    if (statement == null) {
+      session.getTransactionStatus().checkNotFailed();
+    } else {
+      statement.checkTransactionStatus();
+    }
+  }
+
+  /** Executes a portal's statement, unless the portal has its rows. */
+  private StatementResult runPortal(String name) {
+    Portal portal = portals.getObject(name);
+    if (portal.result != null) {
+      return portal.result;
+    }
+    if (portal.hasStarted) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
+    }
+    portal.hasStarted = true;
+    StatementResult result = executeStatement(requireNonNull(portal.statement), portal.parameters);
+    if (result instanceof StatementResult.Rows rows) {
+      portals.resizeObject(name, rows.rows().estimateHeapBytes());
+      portal.result = rows;
+    }
+    return result;
+  }
+
+  /** Any portal of a query is a cursor, also one that Bind created. */
+  private StatementResult fetchRows(StatementResult.FetchRows fetch) {
+    Portal cursor = portals.getObject(fetch.cursorName());
+    if (describeCursor(cursor).isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "portal \"%s\" is not a query".formatted(fetch.cursorName()));
+    }
+    StatementResult _ = runPortal(fetch.cursorName());
+    return cursor.fetchRows(fetch);
   }
 
   private StatementResult executeStatement(
       ClientStatement statement, List<@Nullable Object> parameters) {
     long startNanos = startClock();
     receiptNanos = null;
-    return watcher.watchStatement(
-        () -> statement.execute(parameters, startNanos), session::cancelStatement);
+    StatementResult result =
+        watcher.watchStatement(
+            () -> statement.execute(parameters, startNanos), session::cancelStatement);
+    return result instanceof StatementResult.FetchRows fetch ? fetchRows(fetch) : result;
   }
 
   /** Transfers all of {@code result}, and returns its command tag. */
@@ -317,21 +375,66 @@ final class QueryProtocol {
         yield tag;
       }
       case StatementResult.Discard _ -> {
-        session.commitImplicitTransaction();
+        commitImplicitTransaction();
         statements.removeObjects((name, _) -> !name.isEmpty());
-        changeSavepointCount(0, true);
+        portals.removeObjects((_, _) -> true);
         yield "DISCARD ALL";
       }
+      case StatementResult.DeclareCursor cursor -> {
+        portals.addObject(
+            cursor.name(),
+            new Portal(cursor, savepointCount),
+            cursor.rows().rows().estimateHeapBytes());
+        yield "DECLARE CURSOR";
+      }
+      case StatementResult.FetchRows _ ->
+          throw new IllegalStateException("executeStatement did not resolve FETCH");
+      case StatementResult.CloseCursor(String name) -> {
+        if (name == null) {
+          portals.removeObjects((_, _) -> true);
+          yield "CLOSE CURSOR ALL";
+        }
+        Portal _ = portals.getObject(name);
+        portals.removeObject(name);
+        yield "CLOSE CURSOR";
+      }
       case StatementResult.TransactionControl control -> {
+        if (control.tag().equals("COMMIT")) {
+          holdCursors();
+        }
         changeSavepointCount(control.savepointCount(), control.closesPortals());
         yield control.tag();
       }
     };
   }
 
+  private boolean isIdle() {
+    return session.getTransactionStatus() == ClientSession.TransactionStatus.IDLE;
+  }
+
+  private void commitImplicitTransaction() {
+    session.commitImplicitTransaction();
+    if (isIdle()) {
+      holdCursors();
+      changeSavepointCount(0, true);
+    }
+  }
+
+  private void holdCursors() {
+    for (Portal portal : portals.listObjects()) {
+      if (portal.lifetime == Portal.Lifetime.HOLDABLE) {
+        portal.lifetime = Portal.Lifetime.SESSION;
+      }
+    }
+  }
+
   private void changeSavepointCount(int count, boolean closesPortals) {
     savepointCount = count;
-    portals.removeObjects((_, portal) -> closesPortals && portal.savepointCount >= count);
+    portals.removeObjects(
+        (_, portal) ->
+            closesPortals
+                && portal.savepointCount >= count
+                && portal.lifetime != Portal.Lifetime.SESSION);
     for (Portal portal : portals.listObjects()) {
       portal.savepointCount = Math.min(portal.savepointCount, count);
     }
@@ -347,9 +450,7 @@ final class QueryProtocol {
   private void sendReady() throws IOException {
     discardingUntilSync = false;
     receiptNanos = null;
-    if (session.getTransactionStatus() == ClientSession.TransactionStatus.IDLE) {
-      changeSavepointCount(0, true);
-    }
+
     for (Map.Entry<String, String> setting : session.getReportedSettings().entrySet()) {
       if (!setting.getValue().equals(reportedSettings.put(setting.getKey(), setting.getValue()))) {
         writer.writeParameterStatus(setting.getKey(), setting.getValue());

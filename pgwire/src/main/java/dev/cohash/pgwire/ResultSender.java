@@ -4,6 +4,7 @@ import dev.cohash.pgwire.MessageWriter.Signal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.ZoneId;
+import java.util.Set;
 
 /** Transfers the rows of a result. Each method returns the command tag that completes it. */
 final class ResultSender {
@@ -21,11 +22,13 @@ final class ResultSender {
       throws IOException {
     formats.checkValueCount(result.columns().size());
     writer.writeDataRows(new DataRowEncoder(result, formats, timeZone), start, end);
-    return result.commandName().equals("SELECT") ? "SELECT " + (end - start) : result.commandName();
+    return Set.of("SELECT", "FETCH").contains(result.commandName())
+        ? result.commandName() + " " + (end - start)
+        : result.commandName();
   }
 
   String receiveCopyData(StatementResult.CopyIn copy) throws IOException {
-    writer.writeCopyInResponse(copy.columnCount());
+    writer.writeCopyInResponse(copy.columnCount(), copy.isBinary());
     writer.flush();
     CopyInputStream input = new CopyInputStream(reader);
     try {
@@ -39,9 +42,9 @@ final class ResultSender {
   }
 
   String sendCopyData(StatementResult.CopyOut copy) throws IOException {
-    writer.writeCopyOutResponse(copy.rows().columns().size());
-    while (copy.lines().hasNext()) {
-      writer.writeCopyData(copy.lines().next());
+    writer.writeCopyOutResponse(copy.rows().columns().size(), copy.isBinary());
+    while (copy.messages().hasNext()) {
+      writer.writeCopyData(copy.messages().next());
     }
     writer.writeSignal(Signal.COPY_DONE);
     return "COPY " + copy.rows().rowCount();

@@ -2,6 +2,7 @@ package dev.cohash.pgwire;
 
 import com.google.common.hash.Hashing;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.BinaryFormat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -12,16 +13,18 @@ import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The server's side of a SCRAM-SHA-256 exchange, without channel binding. Thread-safe. */
+/** The server's side of a SCRAM-SHA-256 exchange. Thread-safe. */
 final class ScramAuthenticator {
-  private static final String MECHANISM = "SCRAM-SHA-256";
+
   private static final int SASL = 10;
   private static final int SASL_CONTINUE = 11;
   private static final int SASL_FINAL = 12;
   private static final Pattern CLIENT_FIRST =
-      Pattern.compile("[ny],,(?<bare>n=[^,]*,r=(?<nonce>[^,]+).*)");
+      Pattern.compile(
+          "(?<header>(?:[ny]|p=tls-server-end-point),,)(?<bare>n=[^,]*,r=(?<nonce>[^,]+).*)");
   private static final Pattern CLIENT_FINAL =
-      Pattern.compile("(?<signed>c=[^,]+,r=(?<nonce>[^,]+).*),p=(?<proof>[A-Za-z0-9+/]{43}=)");
+      Pattern.compile(
+          "(?<signed>c=(?<binding>[^,]+),r=(?<nonce>[^,]+).*),p=(?<proof>[A-Za-z0-9+/]{43}=)");
 
   private final SecureRandom random = new SecureRandom();
   private final byte[] unknownUserKey = createRandomBytes(32);
@@ -33,17 +36,22 @@ final class ScramAuthenticator {
 
   /** Returns if the client proves that it knows the password of {@code user}. */
   void authenticateUser(
-      String user, InetAddress address, MessageReader reader, MessageWriter writer)
+      String user,
+      InetAddress address,
+      ChannelBinding binding,
+      MessageReader reader,
+      MessageWriter writer)
       throws IOException {
     ScramVerifier verifier =
         sessionFactory.findVerifier(user).orElseGet(() -> createUnknownUserVerifier(user));
-    writer.writeAuthentication(SASL, MECHANISM + "\0\0");
+    writer.writeAuthentication(SASL, String.join("\0", binding.listMechanisms()) + "\0\0");
     FrontendMessage initialResponse = readResponse(reader, writer);
-    ByteBuffer firstBytes =
-        initialResponse.readString().equals(MECHANISM) ? initialResponse.readValue() : null;
+    String mechanism = initialResponse.readString();
+    ByteBuffer firstBytes = initialResponse.readValue();
     Matcher clientFirst =
         matchMessage(CLIENT_FIRST, firstBytes == null ? ByteBuffer.allocate(0) : firstBytes);
 
+    String expectedBinding = binding.computeAttribute(mechanism, clientFirst.group("header"));
     Base64.Encoder base64 = Base64.getEncoder();
     String nonce = clientFirst.group("nonce") + base64.encodeToString(createRandomBytes(18));
     String serverFirst =
@@ -61,6 +69,7 @@ final class ScramAuthenticator {
     }
     boolean isPasswordValid =
         clientFinal.group("nonce").equals(nonce)
+            && clientFinal.group("binding").equals(expectedBinding)
             && MessageDigest.isEqual(
                 Hashing.sha256().hashBytes(clientKey).asBytes(), verifier.storedKey());
     sessionFactory.getLoginThrottle().finishLogin(user, address, isPasswordValid);
@@ -90,10 +99,10 @@ final class ScramAuthenticator {
   }
 
   private static Matcher matchMessage(Pattern pattern, ByteBuffer message) throws IOException {
-    Matcher matcher = pattern.matcher(FrontendMessage.decodeUtf8(message));
+    Matcher matcher = pattern.matcher(BinaryFormat.decodeUtf8(message));
     if (!matcher.matches()) {
       throw new FatalProtocolException(
-          SqlState.PROTOCOL_VIOLATION, "malformed " + MECHANISM + " message");
+          SqlState.PROTOCOL_VIOLATION, "malformed SCRAM-SHA-256 message");
     }
     return matcher;
   }

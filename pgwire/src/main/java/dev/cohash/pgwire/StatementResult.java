@@ -1,5 +1,6 @@
 package dev.cohash.pgwire;
 
+import dev.cohash.common.query.CursorMotion;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.vector.Batch;
 import java.io.IOException;
@@ -13,14 +14,15 @@ public sealed interface StatementResult {
   /** A statement without rows; {@code tag} is PostgreSQL's command tag. */
   record Command(String tag) implements StatementResult {}
 
-  /** {@code commandName} is SELECT, SHOW or EXPLAIN. */
+  /** {@code commandName} is SELECT, FETCH, SHOW or EXPLAIN. */
   record Rows(String commandName, List<ResultColumn> columns, Batch rows)
       implements StatementResult {}
 
-  record CopyIn(int columnCount, CopyReader reader) implements StatementResult {}
+  record CopyIn(int columnCount, boolean isBinary, CopyReader reader) implements StatementResult {}
 
-  /** {@code lines} formats the header, if any, and {@code rows}. */
-  record CopyOut(Batch rows, Iterator<String> lines) implements StatementResult {}
+  /** {@code messages} formats the header, if any, and {@code rows}. */
+  record CopyOut(Batch rows, boolean isBinary, Iterator<byte[]> messages)
+      implements StatementResult {}
 
   /**
    * COMMIT, ROLLBACK or a statement about a savepoint.
@@ -34,6 +36,17 @@ public sealed interface StatementResult {
 
   /** A null {@code statementName} means every named prepared statement. */
   record Deallocate(String tag, @Nullable String statementName) implements StatementResult {}
+
+  /** A cursor that {@code isHoldable} outlives the commit of its transaction. */
+  record DeclareCursor(String name, Rows rows, boolean isScrollable, boolean isHoldable)
+      implements StatementResult {}
+
+  /** FETCH, or MOVE if {@code discardsRows}. */
+  record FetchRows(String cursorName, CursorMotion motion, boolean discardsRows)
+      implements StatementResult {}
+
+  /** A null {@code name} means every portal. */
+  record CloseCursor(@Nullable String name) implements StatementResult {}
 
   /** DISCARD ALL, which ends every portal and every named prepared statement. */
   record Discard() implements StatementResult {}

@@ -67,7 +67,7 @@ final class FakeDatabase implements SessionFactory {
     @Override
     public StatementResult execute(List<Object> parameters, long receiptNanos) {
       if (sql.equals("copy")) {
-        return new StatementResult.CopyIn(1, input -> input.readAllBytes().length);
+        return new StatementResult.CopyIn(1, false, input -> input.readAllBytes().length);
       }
       int rowCount = sql.equals("large") ? LARGE_ROW_COUNT : 2;
       return new StatementResult.Rows(

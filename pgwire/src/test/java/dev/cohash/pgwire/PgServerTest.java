@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.BinaryFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.io.ByteArrayInputStream;

@@ -11,11 +11,11 @@ import dev.cohash.sql.syntax.Command;
 public record ParsedStatement(String sql, int parameterCount, Command command) {
   /** What a session must know of a statement before it is bound. */
   public enum Category {
-    /** SELECT, EXPLAIN and COPY TO. */
+    /** SELECT, EXPLAIN, DECLARE and COPY TO. */
     QUERY,
     /** DDL, INSERT, UPDATE, DELETE and COPY FROM. */
     WRITE,
-    /** SET, SHOW, RESET, BEGIN, SAVEPOINT, RELEASE, DEALLOCATE and DISCARD. */
+    /** Statements that use only the state of the session, such as SET, BEGIN and FETCH. */
     SESSION,
     /** COMMIT and ROLLBACK, also to a savepoint: what a failed transaction accepts. */
     TRANSACTION_END
@@ -32,13 +32,18 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
           Command.Explain _,
           Command.Utility(Statement.Show _) ->
           true;
+
       default -> false;
     };
   }
 
   public Category category() {
     return switch (command) {
-      case Command.Query _, Command.SignalSessions _, Command.Explain _, Command.CopyTo _ ->
+      case Command.Query _,
+          Command.SignalSessions _,
+          Command.Explain _,
+          Command.CopyTo _,
+          Command.DeclareCursor _ ->
           Category.QUERY;
       case Command.Utility(Statement.Commit _),
           Command.Utility(Statement.Rollback _),
@@ -63,6 +68,7 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
           Command.Update _,
           Command.Truncate _,
           Command.CreateView _,
+          Command.CreateIndex _,
           Command.Drop _ ->
           Category.WRITE;
     };

@@ -2,10 +2,12 @@ package dev.cohash.sql;
 
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.CursorMotion;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,11 @@ public sealed interface Statement {
   record CreateTemporaryTable(Table table, boolean ifNotExists, @Nullable QueryPlan source)
       implements Statement {}
 
-  /** DROP TABLE of names among which there is no permanent table. */
-  record DropTemporaryTables(List<String> names, boolean ifExists) implements Statement {}
+  record CreateTemporaryView(View view, boolean orReplace) implements Statement {}
+
+  /** DROP TABLE, or DROP VIEW if {@code views}, of names among which none is permanent. */
+  record DropTemporaryTables(boolean views, List<String> names, boolean ifExists, boolean cascade)
+      implements Statement {}
 
   record Query(QueryPlan plan) implements Statement {}
 
@@ -74,6 +79,9 @@ public sealed interface Statement {
   /** SET. A null {@code value} means DEFAULT; a list of values is joined with ", ". */
   record Set(String name, @Nullable String value, boolean local) implements Statement {}
 
+  /** A query that calls set_config. The columns in {@code assignments} become the new values. */
+  record SetFromQuery(QueryPlan plan, Map<Integer, Set> assignments) implements Statement {}
+
   /**
    * SET TRANSACTION, or SET SESSION CHARACTERISTICS if {@code sessionDefault}. {@code readOnly} is
    * null if the statement does not mention it.
@@ -99,6 +107,19 @@ public sealed interface Statement {
   record RollbackToSavepoint(String name) implements Statement {}
 
   record Deallocate(@Nullable String name) implements Statement {}
+
+  record DeclareCursor(String name, QueryPlan plan, boolean isScrollable, boolean isHoldable)
+      implements Statement {}
+
+  /** FETCH, or MOVE if {@code discardsRows}. */
+  record FetchRows(String cursorName, CursorMotion motion, boolean discardsRows)
+      implements Statement {}
+
+  /** A null {@code name} means ALL. */
+  record CloseCursor(@Nullable String name) implements Statement {}
+
+  /** A statement whose effect no query could observe. */
+  record NoOperation(String tag, List<String> notices) implements Statement {}
 
   record DecommissionNode(int nodeId) implements Statement {}
 

@@ -1,5 +1,8 @@
 package dev.cohash.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.coordinator.Coordinator;
@@ -125,6 +128,19 @@ public final class TestCluster implements AutoCloseable {
     Properties properties = new Properties();
     properties.setProperty("options", "-c cohash.deadline=2min");
     return SqlUrl.openConnection(getSqlUrl(), properties);
+  }
+
+  /**
+   * Runs a program, which finds the cluster in COHASH_URL and must succeed, and returns its output.
+   */
+  public String runClient(String... command) throws IOException, InterruptedException {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("COHASH_URL", getSqlUrl());
+    builder.environment().put("PGOPTIONS", "-c cohash.deadline=2min");
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as("%s", output).isZero();
+    return output;
   }
 
   public void startNode(int nodeId) {

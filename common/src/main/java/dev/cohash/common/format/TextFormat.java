@@ -2,6 +2,7 @@ package dev.cohash.common.format;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
@@ -83,7 +84,9 @@ public final class TextFormat {
       case TIMESTAMPTZ -> DateTimeText.formatInstant((Instant) value, zone);
       case INTERVAL -> IntervalText.formatInterval((Interval) value);
       case ARRAY ->
-          ArrayText.formatArray(requireNonNull(type.elementType()), (List<?>) value, zone);
+          type.equals(DataType.INT2VECTOR)
+              ? Joiner.on(' ').skipNulls().join((List<?>) value)
+              : ArrayText.formatArray(requireNonNull(type.elementType()), (List<?>) value, zone);
     };
   }
 

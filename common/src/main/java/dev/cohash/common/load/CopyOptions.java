@@ -21,7 +21,8 @@ public record CopyOptions(
 
   public enum Format {
     TEXT,
-    CSV
+    CSV,
+    BINARY
   }
 
   /** Whether the first line holds column names; MATCH also checks them on input. */
@@ -29,5 +30,9 @@ public record CopyOptions(
     ABSENT,
     PRESENT,
     MATCH
+  }
+
+  public boolean isBinary() {
+    return format == Format.BINARY;
   }
 }

@@ -34,6 +34,11 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   /** The id of a catalog object: a bigint whose precision is 32 unsigned bits. */
   public static final DataType OID = new DataType(TypeKind.BIGINT, Integer.SIZE, 0, null);
 
+  /**
+   * The catalog's array of column numbers, whose text is separated by spaces. Only a result type.
+   */
+  public static final DataType INT2VECTOR = new DataType(TypeKind.ARRAY, 0, 0, SMALLINT);
+
   private static DataType createPlain(TypeKind kind) {
     return new DataType(kind, UNSPECIFIED, 0, null);
   }

@@ -27,6 +27,7 @@ public enum PgType {
   NAME("name", 19, 1003, 64, DataType.TEXT),
   CHAR("char", 18, 1002, 1, DataType.TEXT);
 
+  private static final int INT2VECTOR_OID = 22;
   private static final int VARLENA_HEADER_BYTES = 4;
 
   private final String typeName;
@@ -77,12 +78,16 @@ public enum PgType {
   }
 
   public static int getTypeOid(DataType type) {
+    if (type.equals(DataType.INT2VECTOR)) {
+      return INT2VECTOR_OID;
+    }
     return type.kind() == TypeKind.ARRAY ? fromDataType(type).arrayOid : fromDataType(type).oid;
   }
 
   /** Returns {@code pg_attribute.atttypmod}: -1 for a type without modifiers. */
   public static int getTypeModifier(DataType type) {
-    if (type.precision() == DataType.UNSPECIFIED || type.equals(DataType.OID)) {
+    if (type.precision() == DataType.UNSPECIFIED
+        || !(type.kind() == TypeKind.NUMERIC || type.kind().isString())) {
       return -1;
     }
     return VARLENA_HEADER_BYTES

@@ -26,6 +26,7 @@ import dev.cohash.sql.QueryEvaluator;
 import dev.cohash.sql.SqlParser;
 import dev.cohash.sql.Statement;
 import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.syntax.Command;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -245,6 +246,14 @@ public final class Session implements ClientSession {
     }
 
     @Override
+    public Optional<String> findFetchedCursorName() {
+      return parsed.command() instanceof Command.Utility(Statement.FetchRows fetch)
+              && !fetch.discardsRows()
+          ? Optional.of(fetch.cursorName())
+          : Optional.empty();
+    }
+
+    @Override
     public void checkTransactionStatus() {
       if (parsed.category() != ParsedStatement.Category.TRANSACTION_END) {
         transaction.checkNotFailed();
@@ -318,6 +327,9 @@ public final class Session implements ClientSession {
             SqlState.FEATURE_NOT_SUPPORTED,
             "cached plan must not change result type",
             "The schema or cohash.answer_mode changed. Prepare the statement again.");
+      }
+      if (parsed.category() == ParsedStatement.Category.WRITE) {
+        transaction.recordWrite();
       }
       return executor.executeStatement(
           statement,

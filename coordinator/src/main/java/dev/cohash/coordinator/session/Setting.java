@@ -41,6 +41,7 @@ enum Setting {
   SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", SettingValues.requireInteger(-15, 3)),
   STATEMENT_TIMEOUT("statement_timeout", "0", UnaryOperator.identity()),
+  JIT("jit", "off", SettingValues::normalizeBoolean),
   LOCK_TIMEOUT("lock_timeout", "0", UnaryOperator.identity()),
   IDLE_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout", "0", UnaryOperator.identity()),
   DEFAULT_ISOLATION(

@@ -8,10 +8,12 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.Answer;
+import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadService;
@@ -29,6 +31,7 @@ import dev.cohash.pgwire.StatementResult;
 import dev.cohash.pgwire.StatementResult.Command;
 import dev.cohash.sql.RoleStatement;
 import dev.cohash.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -90,6 +93,8 @@ final class StatementExecutor {
       case Statement.Query query ->
           Optional.of(QueryExecutor.describeColumns(query.plan(), settings.getAnswerMode()));
       case Statement.SignalSessions signal -> Optional.of(SignalSender.describeColumns(signal));
+      case Statement.SetFromQuery set ->
+          Optional.of(QueryExecutor.describeColumns(set.plan(), AnswerMode.EXACT));
       case Statement.Explain _ -> Optional.of(EXPLAIN_COLUMNS);
       case Statement.Show show -> Optional.of(showSettings(show.name()).columns());
       default -> Optional.empty();
@@ -98,11 +103,23 @@ final class StatementExecutor {
 
   StatementResult executeStatement(Statement statement, Execution execution) {
     return switch (statement) {
-      case Statement.Query query -> {
-        Answer answer =
-            announceLabel(
-                queryRunner.runQuery(query.plan(), execution.read(), execution.receiptNanos()));
-        yield new StatementResult.Rows("SELECT", answer.columns(), answer.rows());
+      case Statement.Query query -> selectRows(query.plan(), execution);
+      case Statement.DeclareCursor cursor -> {
+        if (!cursor.isHoldable() && !execution.inStatementList()) {
+          transaction.checkInBlock("DECLARE CURSOR");
+        }
+        yield new StatementResult.DeclareCursor(
+            cursor.name(),
+            selectRows(cursor.plan(), execution),
+            cursor.isScrollable(),
+            cursor.isHoldable());
+      }
+      case Statement.FetchRows fetch ->
+          new StatementResult.FetchRows(fetch.cursorName(), fetch.motion(), fetch.discardsRows());
+      case Statement.CloseCursor close -> new StatementResult.CloseCursor(close.name());
+      case Statement.NoOperation(String tag, List<String> notices) -> {
+        sendNotices(notices, List.of());
+        yield new Command(tag);
       }
       case Statement.SignalSessions signal ->
           signalSender.sendSignals(
@@ -140,8 +157,10 @@ final class StatementExecutor {
       case Statement.ChangeRoles change -> changeRoles(change.statement(), execution);
       case Statement.CreateTemporaryTable create ->
           temporaryWriter.createTable(create, execution.read());
+      case Statement.CreateTemporaryView create -> temporaryWriter.createView(create);
       case Statement.DropTemporaryTables drop -> temporaryWriter.dropTables(drop);
       case Statement.Set set -> setValue(set, execution);
+      case Statement.SetFromQuery set -> setFromQuery(set, execution);
       case Statement.SetTransaction set -> {
         setReadOnly(set.readOnly(), set.sessionDefault());
         yield new Command("SET");
@@ -213,6 +232,12 @@ final class StatementExecutor {
         tag, transaction.getSavepointCount(), closesPortals);
   }
 
+  private StatementResult.Rows selectRows(QueryPlan plan, Execution execution) {
+    Answer answer =
+        announceLabel(queryRunner.runQuery(plan, execution.read(), execution.receiptNanos()));
+    return new StatementResult.Rows("SELECT", answer.columns(), answer.rows());
+  }
+
   private Answer announceLabel(Answer answer) {
     if (answer.label() != null) {
       noticeListener.accept(Notice.createNotice(answer.label().formatNotice()));
@@ -230,8 +255,9 @@ final class StatementExecutor {
     List<String> columnNames = answer.columns().stream().map(ResultColumn::name).toList();
     return new StatementResult.CopyOut(
         answer.rows(),
+        copy.options().isBinary(),
         new CopyFormatter(copy.options(), settings.getTimeZone())
-            .formatLines(columnNames, answer.rows())
+            .formatMessages(columnNames, answer.rows())
             .iterator());
   }
 
@@ -240,6 +266,7 @@ final class StatementExecutor {
     LoadBatch batch = transaction.getBatch();
     return new StatementResult.CopyIn(
         copy.columnIndexes().size(),
+        copy.options().isBinary(),
         input ->
             batch.copyRows(
                 input,
@@ -381,6 +408,24 @@ final class StatementExecutor {
     }
     settings.setValue(setting, set.value(), set.local());
     return new Command("SET");
+  }
+
+  private StatementResult setFromQuery(Statement.SetFromQuery statement, Execution execution) {
+    Answer answer = queryRunner.runExactQuery(statement.plan(), execution.read());
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (List<@Nullable Object> selected : answer.rows().toRows()) {
+      List<@Nullable Object> row = new ArrayList<>(selected);
+      statement
+          .assignments()
+          .forEach(
+              (index, set) -> {
+                StatementResult _ = setValue(set, execution);
+                row.set(index, settings.getValue(Setting.parseName(set.name())));
+              });
+      rows.add(row);
+    }
+    return new StatementResult.Rows(
+        "SELECT", answer.columns(), Batch.fromRows(answer.rows().types(), rows));
   }
 
   private StatementResult resetValue(@Nullable String name) {

@@ -1,5 +1,8 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
@@ -9,6 +12,9 @@ import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
 import dev.cohash.pgwire.StatementResult.Command;
 import dev.cohash.sql.Statement;
+import dev.cohash.sql.SystemTable;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -28,13 +34,32 @@ record TemporaryTableWriter(
           "relation \"%s\" already exists".formatted(name));
       return new Command("CREATE TABLE");
     }
-    tables.createTable(create.table());
+    tables.createTable(create.table(), null);
     if (create.source() == null) {
       return new Command("CREATE TABLE");
     }
     Batch rows = queryRunner.runExactQuery(create.source(), read).rows();
     tables.appendRows(name, rows);
     return new Command("SELECT " + rows.rowCount());
+  }
+
+  StatementResult createView(Statement.CreateTemporaryView create) {
+    View view = create.view();
+    if (!create.orReplace() && tables.containsTable(view.name())) {
+      throw new SqlException(
+          SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(view.name()));
+    }
+    checkKind(List.of(view.name()), true);
+    tables.createTable(
+        new Table(
+            Statement.TEMPORARY_TABLE_ID,
+            view.name(),
+            view.columns(),
+            List.of(),
+            List.of(),
+            new Distribution.Replicated()),
+        view);
+    return new Command("CREATE VIEW");
   }
 
   StatementResult dropTables(Statement.DropTemporaryTables drop) {
@@ -46,8 +71,46 @@ record TemporaryTableWriter(
             "table \"%s\" does not exist".formatted(name));
       }
     }
-    tables.dropTables(drop.names());
-    return new Command("DROP TABLE");
+    checkKind(drop.names(), drop.views());
+    dropWithDependents(drop.names(), drop.cascade());
+    return new Command(drop.views() ? "DROP VIEW" : "DROP TABLE");
+  }
+
+  private void checkKind(List<String> names, boolean expectsViews) {
+    for (SystemTable table : tables.listTables()) {
+      if (names.contains(table.name()) && (table.view() != null) != expectsViews) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE,
+            "\"%s\" is not a %s".formatted(table.name(), expectsViews ? "view" : "table"));
+      }
+    }
+  }
+
+  private void dropWithDependents(List<String> names, boolean cascade) {
+    List<String> qualifiedNames =
+        tables.listTables().stream()
+            .filter(table -> names.contains(table.name()))
+            .map(SystemTable::getQualifiedName)
+            .toList();
+    tables.dropTables(names);
+    List<String> dependents =
+        tables.listTables().stream()
+            .filter(
+                table ->
+                    table.view() != null
+                        && !Collections.disjoint(table.view().dependencies(), qualifiedNames))
+            .map(SystemTable::name)
+            .toList();
+    if (dependents.isEmpty()) {
+      return;
+    }
+    if (!cascade) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop %s, on which the temporary views %s depend".formatted(names, dependents),
+          "Use CASCADE to drop them too.");
+    }
+    dropWithDependents(dependents, true);
   }
 
   StatementResult insertRows(Statement.Insert insert, StateRead read) {
@@ -74,7 +137,9 @@ record TemporaryTableWriter(
           return rowCount.sum();
         };
     return new StatementResult.CopyIn(
-        copy.columnIndexes().size(), input -> tables.readInput(input, reader));
+        copy.columnIndexes().size(),
+        copy.options().isBinary(),
+        input -> tables.readInput(input, reader));
   }
 
   private void skipOrFail(boolean skip, SqlState sqlState, String message) {

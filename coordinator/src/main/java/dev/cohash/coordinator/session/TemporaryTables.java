@@ -2,9 +2,11 @@ package dev.cohash.coordinator.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Booleans;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
@@ -19,13 +21,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The temporary tables of one session. They are in the coordinator's memory, and a query carries
- * their rows to the nodes. A rollback undoes their changes.
+ * The temporary tables and views of one session. They are in the coordinator's memory, and a query
+ * carries their rows to the nodes. A rollback undoes their changes.
  */
 final class TemporaryTables {
   static final int MAX_TABLE_COUNT = 100;
@@ -42,7 +45,7 @@ final class TemporaryTables {
   /** The bytes of the committed tables and of everything that the transaction has added. */
   private int reservedBytes;
 
-  private record Contents(Table table, Batch rows, int byteCount) {}
+  private record Contents(Table table, Batch rows, int byteCount, @Nullable View view) {}
 
   TemporaryTables(ClientMemory.Account memory) {
     this.memory = memory;
@@ -56,7 +59,8 @@ final class TemporaryTables {
                     SystemCatalog.TEMPORARY_SCHEMA,
                     contents.table().name(),
                     contents.table().columns(),
-                    contents.rows()::toRows))
+                    contents.rows()::toRows,
+                    contents.view()))
         .toList();
   }
 
@@ -69,12 +73,19 @@ final class TemporaryTables {
     return changed;
   }
 
-  void createTable(Table table) {
-    checkLimit(tables.size() + 1L, MAX_TABLE_COUNT, "tables in a session");
-    int byteCount = reserveBytes(table.toString().length());
+  /**
+   * Creates or replaces an empty table, or {@code view} with the name and columns of {@code table}.
+   */
+  void createTable(Table table, @Nullable View view) {
+    checkLimit(
+        Sets.union(tables.keySet(), Set.of(table.name())).size(),
+        MAX_TABLE_COUNT,
+        "tables in a session");
+    int byteCount =
+        reserveBytes((long) table.toString().length() + Objects.toString(view, "").length());
     tables.put(
         table.name(),
-        new Contents(table, Batch.fromRows(table.getColumnTypes(), List.of()), byteCount));
+        new Contents(table, Batch.fromRows(table.getColumnTypes(), List.of()), byteCount, view));
   }
 
   void dropTables(List<String> names) {
@@ -99,7 +110,7 @@ final class TemporaryTables {
         Batch.concatenateBatches(table.getColumnTypes(), List.of(contents.rows(), newRows));
     checkNotNull(table, newRows);
     checkPrimaryKey(table, rows);
-    tables.put(name, new Contents(table, rows, contents.byteCount() + byteCount));
+    tables.put(name, new Contents(table, rows, contents.byteCount() + byteCount, null));
   }
 
   void endTransaction(boolean committed) {

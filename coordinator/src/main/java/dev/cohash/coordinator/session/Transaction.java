@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,7 +36,12 @@ final class Transaction {
   private @Nullable Instant startTime;
   private @Nullable LoadBatch batch;
 
-  private record Savepoint(String name, Instant startTime, Runnable restoreSettings) {}
+  /** Changes whenever the uncommitted writes may. */
+  private long writeRevision;
+
+  /** {@code writeRevision} is null if the savepoint precedes every write. */
+  private record Savepoint(
+      String name, Instant startTime, Runnable restoreSettings, @Nullable Long writeRevision) {}
 
   Transaction(
       SessionSettings settings,
@@ -119,21 +125,31 @@ final class Transaction {
     status = TransactionStatus.IN_TRANSACTION;
   }
 
-  /** A savepoint precedes every write, so rolling back to it discards the whole batch. */
+  /** Called before a statement that may write. */
+  void recordWrite() {
+    writeRevision++;
+  }
+
+  private boolean hasCurrentWrites(Savepoint savepoint) {
+    return Objects.equals(savepoint.writeRevision(), writeRevision);
+  }
+
   void createSavepoint(String name) {
     checkInBlock("SAVEPOINT");
-    if (batch != null || temporaryTables.isChanged() || schemaChanges.hasDeferredChanges()) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "SAVEPOINT after a write is not supported",
-          "A transaction is one load batch, which commits or fails as a whole.");
-    }
+
     if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most %d savepoints".formatted(MAX_SAVEPOINT_COUNT));
     }
-    savepoints.add(new Savepoint(name, getStartTime(), settings.saveTransactionValues()));
+    boolean hasWrites =
+        batch != null || temporaryTables.isChanged() || schemaChanges.hasDeferredChanges();
+    savepoints.add(
+        new Savepoint(
+            name,
+            getStartTime(),
+            settings.saveTransactionValues(),
+            hasWrites ? writeRevision : null));
   }
 
   /** Removes the latest savepoint called {@code name} and those after it, and returns it. */
@@ -154,11 +170,19 @@ final class Transaction {
     Savepoint _ = removeSavepoints(name);
   }
 
+  /** Discards all writes or none, since a batch cannot be undone in part. */
   void rollBackToSavepoint(String name) {
     checkInBlock("ROLLBACK TO SAVEPOINT");
     Savepoint savepoint = removeSavepoints(name);
     savepoints.add(savepoint);
-    abortWork();
+    if (savepoint.writeRevision() == null) {
+      abortWork();
+    } else if (!hasCurrentWrites(savepoint)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "ROLLBACK TO a savepoint between two writes is not supported",
+          "A transaction is one load batch, which commits or fails as a whole. Use ROLLBACK.");
+    }
     status = TransactionStatus.IN_TRANSACTION;
     startTime = savepoint.startTime();
     savepoint.restoreSettings().run();
@@ -210,8 +234,15 @@ final class Transaction {
     }
   }
 
-  /** Discards the work so far. An explicit transaction then accepts only its end. */
+  /**
+   * Discards the work so far, unless a savepoint has it. An explicit transaction then accepts only
+   * its end.
+   */
   void abortWork() {
+    if (savepoints.stream().anyMatch(this::hasCurrentWrites)) {
+      status = TransactionStatus.FAILED;
+      return;
+    }
     if (schemaChanges.hasAppliedChange()) {
       sendWarning(
           SqlState.WARNING,

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * part of another character in UTF-8.
  */
 final class BlockCutter {
-  private static final int BLOCK_BYTES = 1 << 20;
+  static final int BLOCK_BYTES = 1 << 20;
 
-  private static final int MAX_RECORD_BYTES = 64 << 20;
+  static final int MAX_RECORD_BYTES = 64 << 20;
   private static final int INCOMPLETE = -1;
 
   record Block(byte[] bytes, long firstLineNumber, int recordCount) {}

@@ -1,5 +1,7 @@
 package dev.cohash.load.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.vector.Batch;
@@ -19,8 +21,15 @@ public final class CopyFormatter {
     this.timeZone = timeZone;
   }
 
+  /** Returns the contents of the CopyData messages. */
+  public Stream<byte[]> formatMessages(List<String> columnNames, Batch rows) {
+    return options.isBinary()
+        ? BinaryCopy.formatMessages(rows)
+        : formatLines(columnNames, rows).map(line -> line.getBytes(UTF_8));
+  }
+
   /** Returns the header, if the options ask for one, and a line per row. */
-  public Stream<String> formatLines(List<String> columnNames, Batch rows) {
+  Stream<String> formatLines(List<String> columnNames, Batch rows) {
     Stream<String> header =
         options.header() == CopyOptions.Header.ABSENT
             ? Stream.empty()

@@ -48,6 +48,11 @@ public final class CopyParser {
       CopyOptions options,
       Consumer<CopyBlock> blockConsumer)
       throws IOException {
+    int maxRecordCount = Math.ceilDiv(MAX_BLOCK_VALUE_COUNT, table.columns().size());
+    if (options.isBinary()) {
+      new BinaryCopy(input, table, columnIndexes).cutInput(maxRecordCount, blockConsumer);
+      return;
+    }
     if (options.format() == CopyOptions.Format.CSV && options.escape() != options.quote()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -72,10 +77,10 @@ public final class CopyParser {
             new SequenceInputStream(
                 new ByteArrayInputStream(prefix, start, prefix.length - start), input),
             options,
-            Math.ceilDiv(MAX_BLOCK_VALUE_COUNT, table.columns().size()));
-    CopyBlock.Layout layout = new CopyBlock.Layout(table, columnIndexes, options, header);
+            maxRecordCount);
+    TextBlock.Layout layout = new TextBlock.Layout(table, columnIndexes, options, header);
     for (BlockCutter.Block block = cutter.readBlock(); block != null; block = cutter.readBlock()) {
-      blockConsumer.accept(new CopyBlock(layout, block));
+      blockConsumer.accept(new TextBlock(layout, block));
     }
   }
 

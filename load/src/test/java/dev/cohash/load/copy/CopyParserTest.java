@@ -64,7 +64,7 @@ class CopyParserTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Format.class)
+  @EnumSource(names = {"TEXT", "CSV"})
   void readsBackWhatItFormats(Format format) throws IOException {
     List<String> names =
         Arrays.asList(
@@ -97,7 +97,7 @@ class CopyParserTest {
 
   /** Any text is split into the same records and lines whether or not it is cut at each record. */
   @ParameterizedTest
-  @EnumSource(Format.class)
+  @EnumSource(names = {"TEXT", "CSV"})
   void cutsWhereTheSplittersEndRecords(Format format) throws IOException {
     List<String> tokens =
         List.of(
@@ -150,7 +150,7 @@ class CopyParserTest {
   @ValueSource(
       strings = {"1,a\n2,b\r3,c\n", "1,a\r2,b\n", "1,a\r\n2,b\r3,c\r\n", "1,a\r2,b\n3,c\r"})
   void refusesALineBreakThatWouldSplitARow(String text) {
-    for (Format format : Format.values()) {
+    for (Format format : List.of(Format.TEXT, Format.CSV)) {
       CopyOptions options = createOptions(format, Header.ABSENT);
       assertThatThrownBy(
               () -> parseRows(text.replace(',', options.delimiter()).getBytes(UTF_8), options))
@@ -168,7 +168,7 @@ class CopyParserTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Format.class)
+  @EnumSource(names = {"TEXT", "CSV"})
   void readsBackBlankTextAndByteOrderMarks(Format format) throws IOException {
     Table table =
         new Table(
@@ -256,6 +256,7 @@ class CopyParserTest {
     boolean isMalformed = false;
     try {
       switch (options.format()) {
+        case BINARY -> throw new IllegalArgumentException("the binary format has no splitter");
         case CSV ->
             new CsvSplitter(
                     options, CsvSplitter.Dialect.POSTGRESQL, header, records, firstLineNumber)

@@ -22,7 +22,8 @@ statement
     | CREATE temporary? TABLE (IF NOT EXISTS)? qualifiedName nameList? AS query
       distribution?                                                                # createTableAs
     | ALTER TABLE (IF EXISTS)? qualifiedName alteration                            # alterTable
-    | CREATE (OR REPLACE)? VIEW qualifiedName nameList? AS query                   # createView
+    | CREATE (OR REPLACE)? temporary? VIEW qualifiedName nameList? AS query        # createView
+    | CREATE INDEX ((IF NOT EXISTS)? name)? ON qualifiedName nameList              # createIndex
     | DROP (TABLE | VIEW) (IF EXISTS)? qualifiedName (',' qualifiedName)*
       (CASCADE | RESTRICT)?                                                        # drop
     | (CREATE | ALTER) (ROLE | USER) name WITH? roleOption*                        # defineRole
@@ -39,6 +40,11 @@ statement
     | SAVEPOINT name                                                               # savepoint
     | RELEASE SAVEPOINT? name                                                      # release
     | DEALLOCATE PREPARE? (ALL | name)                                             # deallocate
+    | DECLARE name INSENSITIVE? (NO? SCROLL)? CURSOR ((WITH | WITHOUT) HOLD)?
+      FOR query (FOR READ ONLY)?                                                   # declare
+    | (FETCH | MOVE) cursorMotion? (FROM | IN)? name                               # fetch
+    | CLOSE (ALL | name)                                                           # close
+    | UNLISTEN ('*' | name)                                                        # unlisten
     | DECOMMISSION NODE NUMBER                                                     # decommission
     | DISCARD ALL                                                                  # discard
     | DISCARD LOST PARTITIONS NUMBER (',' NUMBER)*                                 # discardPartitions
@@ -46,6 +52,11 @@ statement
     | BACKUP TO string                                                             # backup
     | RESTORE FROM string                                                          # restore
     | PURGE DELETED ROWS                                                           # purge
+    ;
+
+cursorMotion
+    : NEXT | PRIOR | FIRST | LAST | FORWARD | BACKWARD | (FORWARD | BACKWARD)? ALL
+    | (FORWARD | BACKWARD | ABSOLUTE | RELATIVE)? ('+' | '-')? NUMBER
     ;
 
 onConflict
@@ -245,7 +256,8 @@ unreservedKeyword
     | TEMP | TEMPORARY | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNCOMMITTED
     | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR
     | ZONE | ACCEPT | LOST | PARTITIONS | BACKUP | RESTORE | PURGE | DELETED
-    | ACTION | NO | RENAME | TRUNCATE
+    | ACTION | NO | RENAME | TRUNCATE | ABSOLUTE | BACKWARD | CLOSE | CURSOR | DECLARE | FORWARD
+    | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN
     ;
 
 reservedKeyword

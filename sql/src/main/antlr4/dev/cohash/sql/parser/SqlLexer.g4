@@ -69,6 +69,9 @@ WRITE: 'write'; YEAR: 'year'; ZONE: 'zone';
 ACCEPT: 'accept'; LOST: 'lost'; PARTITIONS: 'partitions';
 BACKUP: 'backup'; RESTORE: 'restore'; PURGE: 'purge'; DELETED: 'deleted';
 ACTION: 'action'; NO: 'no'; RENAME: 'rename'; TRUNCATE: 'truncate';
+ABSOLUTE: 'absolute'; BACKWARD: 'backward'; CLOSE: 'close'; CURSOR: 'cursor'; DECLARE: 'declare';
+FORWARD: 'forward'; HOLD: 'hold'; INDEX: 'index'; INSENSITIVE: 'insensitive'; MOVE: 'move';
+PRIOR: 'prior'; RELATIVE: 'relative'; SCROLL: 'scroll'; UNLISTEN: 'unlisten';
 
 SEMICOLON: ';'; COMMA: ','; DOT: '.'; DOUBLE_COLON: '::'; ARROW: '=>'; COLON_EQUAL: ':=';
 LEFT_PARENTHESIS: '('; RIGHT_PARENTHESIS: ')'; LEFT_BRACKET: '['; RIGHT_BRACKET: ']'; COLON: ':';

@@ -11,7 +11,6 @@ import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.type.DataType;
@@ -71,10 +70,11 @@ final class CallBinder {
       throw Field.createRoleError(role.get());
     }
     if (SetFunction.isSetFunction(name)) {
-      return scope
-          .getSelectCalls(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions")
-          .setFunctionRows()
-          .addFunction(bindSetFunction(call), false);
+      SetFunctionRows rows =
+          scope
+              .getSelectCalls(SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions")
+              .setFunctionRows();
+      return rows.addFunction(bindSetFunction(call, rows), false);
     }
     List<ParsedExpression> arguments = call.arguments();
     if (name.equals("nullif") && arguments.size() == 2) {
@@ -90,20 +90,16 @@ final class CallBinder {
         context.getFunctionContext());
   }
 
-  SetFunction bindSetFunction(FunctionCall call) {
+  SetFunction bindSetFunction(FunctionCall call, SetFunctionRows rows) {
     checkScalarSyntax(call);
     List<Expression> arguments =
         new ExpressionBinder(
                 context, scope.clause() == Clause.SELECT ? scope.enterClause(Clause.HAVING) : scope)
             .bindExpressions(call.arguments());
-    // The row count and the values would both hold the subquery's plan.
-    if (arguments.stream()
-        .anyMatch(argument -> Expressions.containsMatch(argument, Subquery.class::isInstance))) {
-      throw createUnsupportedError(
-          "a subquery in an argument of " + call.name(),
-          "Move the subquery to the FROM clause, before the function.");
-    }
-    return SetFunction.resolveCall(call.name().name(), arguments, context.getFunctionContext());
+    return SetFunction.resolveCall(
+        call.name().name(),
+        arguments.stream().map(rows::extractSubquery).toList(),
+        context.getFunctionContext());
   }
 
   /** Returns the arguments of an aggregate call: none for {@code count(*)}. */

@@ -14,6 +14,7 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.sql.BindContext;
 import dev.cohash.sql.QueryEvaluator;
 import dev.cohash.sql.Statement;
+import dev.cohash.sql.SystemTable;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
@@ -31,7 +32,15 @@ public final class CommandBinder {
   public Statement bindCommand(Command command) {
     return switch (command) {
       case Command.Utility utility -> utility.statement();
-      case Command.Query query -> new Statement.Query(bindResult(query.query()));
+      case Command.Query query ->
+          new SettingCalls(context).bindQuery(query.query(), this::bindResult);
+      case Command.DeclareCursor cursor ->
+          new Statement.DeclareCursor(
+              cursor.name(),
+              bindResult(cursor.query()),
+              cursor.isScrollable(),
+              cursor.isHoldable());
+      case Command.CreateIndex create -> bindCreateIndex(create);
       case Command.SignalSessions signal ->
           new Statement.SignalSessions(bindResult(signal.query()), signal.signals());
       case Command.Explain explain ->
@@ -60,6 +69,15 @@ public final class CommandBinder {
     };
   }
 
+  /** An index that is not unique changes no result, and pandas creates one by default. */
+  private Statement bindCreateIndex(Command.CreateIndex create) {
+    SchemaNames.resolveColumns(context.resolveTarget(create.table()), create.columnNames());
+    return new Statement.NoOperation(
+        "CREATE INDEX",
+        List.of(
+            "no index is created: queries use the primary key, the join index and block statistics"));
+  }
+
   private Statement bindDrop(Command.Drop drop) {
     List<QualifiedName> others =
         drop.names().stream().filter(name -> context.findTemporaryTable(name).isEmpty()).toList();
@@ -68,9 +86,10 @@ public final class CommandBinder {
             .anyMatch(
                 name ->
                     SchemaNames.isUserSchema(name)
-                        && context.getCatalog().findTable(name.name()).isPresent());
+                        && (context.getCatalog().findTable(name.name()).isPresent()
+                            || context.getCatalog().findView(name.name()).isPresent()));
     boolean namesTemporaryTable = others.size() < drop.names().size();
-    if (!drop.views() && namesTemporaryTable && namesPermanentTable) {
+    if (namesTemporaryTable && namesPermanentTable) {
       throw createUnsupportedError(
           "dropping temporary and permanent tables together", "Use two statements.");
     }
@@ -81,12 +100,14 @@ public final class CommandBinder {
             .findRole(context.getFunctionContext().session().userName())
             .filter(role -> role.accessLevel() == AccessLevel.ADMIN)
             .isPresent();
-    if (!drop.views() && (namesTemporaryTable || !(namesPermanentTable || isAdmin))) {
+    if (namesTemporaryTable || !(namesPermanentTable || isAdmin)) {
       return new Statement.DropTemporaryTables(
+          drop.views(),
           drop.names().stream()
               .map(name -> others.contains(name) ? name.toString() : name.name())
               .toList(),
-          drop.ifExists());
+          drop.ifExists(),
+          drop.cascade());
     }
     List<String> names = drop.names().stream().map(SchemaNames::getUserObjectName).toList();
     return new Statement.ChangeCatalog(
@@ -132,7 +153,10 @@ public final class CommandBinder {
   }
 
   private Statement bindCreateView(Command.CreateView create) {
-    String name = SchemaNames.getUserObjectName(create.name());
+    String name =
+        create.temporary()
+            ? SchemaNames.getTemporaryName(create.name())
+            : SchemaNames.getUserObjectName(create.name());
     if (!context.getParameters().getTypes().isEmpty()) {
       throw createUnsupportedError("a parameter in a view", "Write the value in the query.");
     }
@@ -140,8 +164,9 @@ public final class CommandBinder {
         bindDefiningQuery(create.query(), create.columnNames()).fields().stream()
             .map(field -> new Column(field.name(), field.value().type(), true))
             .toList();
-    if (context.readsTemporaryTable()) {
-      throw createUnsupportedError("a view of a temporary table", "Use a WITH query.");
+    if (context.readsTemporaryTable() && !create.temporary()) {
+      throw createUnsupportedError(
+          "a permanent view of a temporary table", "Use CREATE TEMP VIEW.");
     }
     View view =
         new View(
@@ -150,6 +175,14 @@ public final class CommandBinder {
             create.querySql(),
             context.getDependencyColumnCounts(),
             context.getFunctionContext().session().getInputSettings());
+    if (create.temporary()) {
+      context
+          .findTemporaryTable(create.name())
+          .filter(_ -> create.orReplace())
+          .map(SystemTable::view)
+          .ifPresent(existing -> checkReplacement(existing, view));
+      return new Statement.CreateTemporaryView(view, create.orReplace());
+    }
     if (create.orReplace()) {
       context.getCatalog().findView(name).ifPresent(existing -> checkReplacement(existing, view));
     }

@@ -76,9 +76,14 @@ final class CopyBinder {
         switch (takeKeyword("format", "text")) {
           case "text" -> Format.TEXT;
           case "csv" -> Format.CSV;
-          case "binary" -> throw createUnsupportedError("binary COPY", "Use FORMAT csv or text.");
-          default -> throw createValueError("format", "text or csv");
+          case "binary" -> Format.BINARY;
+          default -> throw createValueError("format", "text, csv or binary");
         };
+    if (format == Format.BINARY
+        && !Collections.disjoint(Set.of("delimiter", "null", "header"), options.keySet())) {
+      throw createError(
+          SqlState.SYNTAX_ERROR, "cannot specify DELIMITER, NULL or HEADER in BINARY mode");
+    }
     boolean csv = format == Format.CSV;
     if (!csv && !Collections.disjoint(CSV_OPTIONS, options.keySet())) {
       throw createUnsupportedError(

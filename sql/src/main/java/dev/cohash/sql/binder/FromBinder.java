@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
@@ -113,11 +114,16 @@ final class FromBinder {
       return nameSource(name.name(), projectQuery(commonTable.bindReference()));
     }
 
-    // A view means the same in every session.
-    Optional<SystemTable> temporaryTable = context.findTemporaryTable(name);
-    if (temporaryTable.isPresent() && outer.view() == null) {
-      context.recordTemporaryTable();
-      return bindSystemTable(temporaryTable.get());
+    // A name in a view keeps the meaning that it had when the view was created.
+    Optional<SystemTable> temporaryTable =
+        context
+            .findTemporaryTable(name)
+            .filter(
+                table ->
+                    outer.view() == null
+                        || outer.view().dependencies().contains(table.getQualifiedName()));
+    if (temporaryTable.isPresent()) {
+      return bindTemporaryTable(temporaryTable.get());
     }
     Optional<SystemTable> systemTable =
         context.getFunctionContext().systemCatalog().findTable(name);
@@ -127,8 +133,17 @@ final class FromBinder {
     Optional<View> view =
         context.getCatalog().findView(name.name()).filter(_ -> SchemaNames.isUserSchema(name));
     return view.isPresent()
-        ? bindView(view.get())
+        ? bindView(
+            view.get(), getVisibleColumnCount(name.name(), view.get().columns().size()), false)
         : bindTable(SchemaNames.resolveTable(context.getCatalog(), name));
+  }
+
+  private Source bindTemporaryTable(SystemTable table) {
+    context.recordTemporaryTable();
+    int columnCount = getVisibleColumnCount(table.getQualifiedName(), table.columns().size());
+    return table.view() == null
+        ? bindSystemTable(table)
+        : bindView(table.view(), columnCount, true);
   }
 
   private Source bindSystemTable(SystemTable table) {
@@ -154,7 +169,7 @@ final class FromBinder {
             table.primaryKey().stream().<Expression>map(outputs::get).toList()));
   }
 
-  private Source bindView(View view) {
+  private Source bindView(View view, int columnCount, boolean isTemporary) {
     Command command = SqlParser.parseStatements(view.querySql()).getFirst().command();
     BoundQuery query =
         context
@@ -164,9 +179,20 @@ final class FromBinder {
                 () ->
                     new QueryBinder(context)
                         .bindQuery(((Command.Query) command).query(), Scope.createRoot(view)));
+    // The catalog does not know a temporary view, so it lets the view's tables change.
+    if (isTemporary
+        && !Lists.transform(
+                query.fields(),
+                field -> context.getCoercer().convertForOutput(field.value()).type())
+            .equals(Lists.transform(view.columns(), Column::type))) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the columns that temporary view \"%s\" reads have changed".formatted(view.name()),
+          "Drop the view, and create it again.");
+    }
     List<Field> fields =
         Field.renameFields(query.fields(), view.columnNames(), "view \"" + view.name() + "\"")
-            .subList(0, getVisibleColumnCount(view.name(), view.columnNames().size()));
+            .subList(0, columnCount);
     return nameSource(view.name(), projectQuery(new BoundQuery(query.plan(), fields)));
   }
 
@@ -193,7 +219,7 @@ final class FromBinder {
         new Field(
             alias,
             returnsSet
-                ? rows.addFunction(binder.bindSetFunction(call), true)
+                ? rows.addFunction(binder.bindSetFunction(call, rows), true)
                 : binder.bindCall(call)));
     if (function.withOrdinality()) {
       fields.add(

@@ -33,7 +33,7 @@ record SelectCalls(
 
   /** Returns the expressions that window and set-returning functions read. */
   List<Expression> getWindowInputs() {
-    List<Expression> inputs = new ArrayList<>(setFunctionRows.getRowCounts());
+    List<Expression> inputs = new ArrayList<>(setFunctionRows.listInputs());
     for (Window window : windows.keySet()) {
       inputs.addAll(window.arguments());
       inputs.addAll(window.order().partitionBy());

@@ -9,7 +9,9 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Produces the rows of set-returning functions that run in step, by a join with the positions 1, 2,
@@ -32,6 +35,7 @@ import java.util.stream.LongStream;
 final class SetFunctionRows {
   private final StatementContext context;
   private final List<Expression> rowCounts = new ArrayList<>();
+  private final List<Assignment> subqueryArguments = new ArrayList<>();
   private final Supplier<Variable> position;
 
   SetFunctionRows(StatementContext context) {
@@ -43,8 +47,20 @@ final class SetFunctionRows {
     return position.get();
   }
 
-  List<Expression> getRowCounts() {
-    return rowCounts;
+  /** Returns the expressions that read the input. */
+  List<Expression> listInputs() {
+    return Stream.concat(rowCounts.stream(), subqueryArguments.stream().map(Assignment::expression))
+        .toList();
+  }
+
+  /** Replaces an argument that has a subquery by a variable, which expressions may repeat. */
+  Expression extractSubquery(Expression argument) {
+    if (!Expressions.containsMatch(argument, Subquery.class::isInstance)) {
+      return argument;
+    }
+    Variable variable = context.deriveVariable("argument", argument.type(), List.of(argument));
+    subqueryArguments.add(new Assignment(variable, argument));
+    return variable;
   }
 
   boolean isReadBy(Set<Variable> variables) {
@@ -65,11 +81,17 @@ final class SetFunctionRows {
             Expressions.createNull(value.type()));
   }
 
-  /** Repeats each row of {@code input} once per position; {@code rewrite} adapts the arguments. */
-  PlanNode repeatRows(PlanNode input, UnaryOperator<Expression> rewrite) {
+  /** Repeats each row of {@code source} once per position; {@code rewrite} adapts the arguments. */
+  PlanNode repeatRows(PlanNode source, UnaryOperator<Expression> rewrite) {
     if (rowCounts.isEmpty()) {
-      return input;
+      return source;
     }
+    PlanNode input =
+        Plans.appendAssignments(
+            source,
+            subqueryArguments.stream()
+                .map(item -> new Assignment(item.output(), rewrite.apply(item.expression())))
+                .toList());
     Expression rowCount =
         rewrite.apply(Expressions.createSelection(ScalarFunction.GREATEST, rowCounts));
     Optional<Literal> constant = Constants.findConstant(rowCount);

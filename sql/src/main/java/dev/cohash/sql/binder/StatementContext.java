@@ -1,9 +1,11 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -123,6 +125,9 @@ final class StatementContext {
 
   /** Resolves the table that a statement writes; a temporary table hides a permanent one. */
   Table resolveTarget(QualifiedName name) {
+    if (findTemporaryTable(name).map(SystemTable::view).isPresent()) {
+      throw createError(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a view, not a table", name);
+    }
     return findTemporaryTable(name)
         .map(table -> TableBinder.createTemporaryTable(table.name(), table.columns(), List.of()))
         .orElseGet(() -> SchemaNames.resolveTable(getCatalog(), name));

@@ -88,6 +88,27 @@ final class CatalogFunctions {
     addConstant(table, "pg_encoding_to_char", createText("UTF8"), INTEGER);
     addConstant(table, "pg_client_encoding getdatabaseencoding", createText("UTF8"));
     addConstant(table, "pg_is_in_recovery", Literal.FALSE);
+    // Connection pools call it. No function takes an advisory lock.
+    addConstant(table, "pg_advisory_unlock_all", createText(""));
+    table.addOverload(
+        "pg_my_temp_schema",
+        (_, context) ->
+            new Literal(
+                DataType.OID,
+                context
+                    .systemCatalog()
+                    .getSchemaOids()
+                    .getOrDefault(SystemCatalog.TEMPORARY_SCHEMA, 0L)));
+    table.addOverload(
+        "set_config",
+        (_, _) -> {
+          throw createUnsupportedError(
+              "this use of set_config",
+              "Use SET, or make it a whole select item of a query without other clauses.");
+        },
+        TEXT,
+        TEXT,
+        BOOLEAN);
     table.addOverload(
         "current_user session_user current_role user",
         (_, context) -> createText(context.session().userName()));

@@ -10,6 +10,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Ascii;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.query.CursorMotion;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.RoleStatement;
 import dev.cohash.sql.Statement;
@@ -40,6 +41,15 @@ final class CommandBuilder {
       case SqlGrammar.QueryStatementContext query ->
           SignalCalls.buildQueryCommand(queries.buildQuery(query.query()));
       case SqlGrammar.ExplainContext explain -> buildExplain(explain);
+      case SqlGrammar.DeclareContext declare ->
+          new Command.DeclareCursor(
+              readName(declare.name()),
+              queries.buildQuery(declare.query()),
+              declare.NO() == null,
+              declare.WITH() != null);
+      case SqlGrammar.CreateIndexContext create ->
+          new Command.CreateIndex(
+              readQualifiedName(create.qualifiedName()), readNames(create.nameList()));
       case SqlGrammar.InsertContext insert -> buildInsert(insert);
       case SqlGrammar.UpdateContext update -> {
         QualifiedName table = readQualifiedName(update.qualifiedName());
@@ -87,6 +97,7 @@ final class CommandBuilder {
           new Command.CreateView(
               readQualifiedName(create.qualifiedName()),
               create.REPLACE() != null,
+              create.temporary() != null,
               readNames(create.nameList()),
               queries.buildQuery(create.query()),
               Tokens.getSourceText(create.query()));
@@ -134,6 +145,12 @@ final class CommandBuilder {
           new Statement.ReleaseSavepoint(readName(release.name()));
       case SqlGrammar.DeallocateContext deallocate ->
           new Statement.Deallocate(deallocate.ALL() != null ? null : readName(deallocate.name()));
+      case SqlGrammar.FetchContext fetch ->
+          new Statement.FetchRows(
+              readName(fetch.name()), readMotion(fetch.cursorMotion()), fetch.MOVE() != null);
+      case SqlGrammar.CloseContext close ->
+          new Statement.CloseCursor(close.ALL() != null ? null : readName(close.name()));
+      case SqlGrammar.UnlistenContext _ -> new Statement.NoOperation("UNLISTEN", List.of());
       case SqlGrammar.DecommissionContext decommission ->
           new Statement.DecommissionNode(readInteger(decommission.NUMBER()));
       case SqlGrammar.DiscardPartitionsContext discard ->
@@ -147,6 +164,24 @@ final class CommandBuilder {
           new Statement.AcceptPartitions(readDistinctIntegers(accept.NUMBER()));
       case SqlGrammar.DiscardContext _ -> new Statement.Discard();
       default -> throw new IllegalArgumentException("unhandled " + context.getClass());
+    };
+  }
+
+  private static CursorMotion readMotion(SqlGrammar.@Nullable CursorMotionContext motion) {
+    if (motion == null) {
+      return new CursorMotion(CursorMotion.Kind.SCAN, 1);
+    }
+    long magnitude =
+        motion.ALL() != null
+            ? CursorMotion.ALL_ROWS
+            : motion.NUMBER() == null ? 1 : readInteger(motion.NUMBER());
+    long count = motion.MINUS() == null ? magnitude : -magnitude;
+    return switch (motion.start.getType()) {
+      case SqlLexer.FIRST, SqlLexer.ABSOLUTE -> new CursorMotion(CursorMotion.Kind.ABSOLUTE, count);
+      case SqlLexer.LAST -> new CursorMotion(CursorMotion.Kind.ABSOLUTE, -count);
+      case SqlLexer.RELATIVE -> new CursorMotion(CursorMotion.Kind.RELATIVE, count);
+      case SqlLexer.PRIOR, SqlLexer.BACKWARD -> new CursorMotion(CursorMotion.Kind.SCAN, -count);
+      default -> new CursorMotion(CursorMotion.Kind.SCAN, count);
     };
   }
 

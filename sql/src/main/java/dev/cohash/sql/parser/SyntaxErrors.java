@@ -22,9 +22,8 @@ final class SyntaxErrors {
   /** The statements of which the grammar has no form. */
   private static final Set<String> STATEMENT_WORDS =
       splitWords(
-          "analyze call checkpoint close cluster comment declare do execute fetch grant import"
-              + " listen load lock merge move notify prepare reassign refresh reindex"
-              + " revoke security unlisten vacuum");
+          "analyze call checkpoint cluster comment do execute grant import listen load lock"
+              + " merge notify prepare reassign refresh reindex revoke security vacuum");
 
   /** The statements of which the grammar has few forms, which their first words select. */
   private static final Set<String> DEFINITION_WORDS = splitWords("create alter drop discard");
@@ -58,6 +57,8 @@ final class SyntaxErrors {
           .put("USING \\( [^()]* \\) AS", "an alias of USING columns")
           .put("SELECT FROM", "an empty select list")
           .put("ROWS FROM", "ROWS FROM")
+          .put("DECLARE .* (BINARY|ASENSITIVE)", "this cursor option")
+          .put("CREATE INDEX .*", "CREATE INDEX with more than a list of columns")
           .put("BETWEEN ASYMMETRIC", "ASYMMETRIC, which is the default,")
           .put("(NUMERIC|DECIMAL) \\( \\d+ , -", "a negative scale")
           .buildOrThrow();

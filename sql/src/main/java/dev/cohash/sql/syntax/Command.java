@@ -20,6 +20,11 @@ public sealed interface Command {
 
   record Explain(ParsedQuery query, boolean analyze) implements Command {}
 
+  record DeclareCursor(String name, ParsedQuery query, boolean isScrollable, boolean isHoldable)
+      implements Command {}
+
+  record CreateIndex(QualifiedName table, List<String> columnNames) implements Command {}
+
   record Insert(
       QualifiedName table,
       String alias,
@@ -118,6 +123,7 @@ public sealed interface Command {
   record CreateView(
       QualifiedName name,
       boolean orReplace,
+      boolean temporary,
       List<String> columnNames,
       ParsedQuery query,
       String querySql)

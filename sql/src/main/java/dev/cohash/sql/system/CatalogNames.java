@@ -21,6 +21,10 @@ import java.util.TreeMap;
 
 /** Converts between object names and ids, with lookup tables that become array literals. */
 public final class CatalogNames implements ObjectNames {
+  /** The types that only functions return, which clients name when they list functions. */
+  private static final Map<Long, String> RESULT_TYPE_NAMES =
+      Map.of(2249L, "record", 2278L, "void", 2279L, "trigger");
+
   private final SystemCatalog catalog;
 
   public CatalogNames(SystemCatalog catalog) {
@@ -86,6 +90,10 @@ public final class CatalogNames implements ObjectNames {
         oids.put("_" + type.getTypeName(), (long) type.getArrayOid());
       }
     }
+    if (referenceType.equals(PseudoTypes.REGTYPE) || referenceType.equals(PseudoTypes.REGPROC)) {
+      Map.copyOf(oids)
+          .forEach((text, oid) -> oids.put(SystemCatalog.SYSTEM_SCHEMA + "." + text, oid));
+    }
     return createLookup(
         name instanceof Literal(_, String text) && !text.contains("\"")
             ? createText(text.toLowerCase(Locale.ROOT))
@@ -104,7 +112,10 @@ public final class CatalogNames implements ObjectNames {
       catalog.getRelations().forEach(item -> names.put(item.oid(), item.getDisplayName()));
     } else if (referenceType.equals(PseudoTypes.REGNAMESPACE)) {
       catalog.getSchemaOids().forEach((name, oid) -> names.put(oid, name));
+    } else if (referenceType.equals(PseudoTypes.REGPROC)) {
+      TypeFunctions.NAMES.forEach(name -> names.put(TypeFunctions.getOid(name), name));
     } else {
+      names.putAll(RESULT_TYPE_NAMES);
       for (PgType type : PgType.values()) {
         String name =
             PgType.fromDataType(type.getDataType()) == type

@@ -126,17 +126,19 @@ final class PgCatalogRows {
           case UUID -> "U";
           default -> kind.isNumber() ? "N" : kind.isString() ? "S" : "D";
         };
+
     return Stream.of(
-        createNamedRow(type.getOid(), "typname", type.getTypeName())
+        TypeFunctions.createRow(TypeFunctions.getPrefix(type))
+            .setValue("oid", type.getOid())
+            .setValue("typname", type.getTypeName())
             .setValue("typlen", type.getByteLength())
             .setValue("typcategory", category)
-            .setValue("typarray", type.getArrayOid())
-            .setValue("typinput", type.getTypeName() + "in"),
-        createNamedRow(type.getArrayOid(), "typname", "_" + type.getTypeName())
+            .setValue("typarray", type.getArrayOid()),
+        TypeFunctions.createRow(TypeFunctions.ARRAY_PREFIX)
+            .setValue("oid", type.getArrayOid())
+            .setValue("typname", "_" + type.getTypeName())
             .setValue("typcategory", "A")
-            .setValue("typelem", type.getOid())
-            .setValue("typinput", "array_in")
-            .setValue("typreceive", "array_recv"));
+            .setValue("typelem", type.getOid()));
   }
 
   private static Row describeConstraint(Constraint constraint) {

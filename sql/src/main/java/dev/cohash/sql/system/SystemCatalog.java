@@ -83,10 +83,16 @@ public final class SystemCatalog {
     List<Relation> relations = new ArrayList<>();
     Set<String> systemNames = new HashSet<>();
     for (SystemTable table : streamSystemTables().toList()) {
-      if (systemNames.add(table.schemaName() + "." + table.name())) {
+      if (systemNames.add(table.getQualifiedName())) {
         long oid = FIRST_SYSTEM_TABLE_OID + relations.size();
         relations.add(
-            new Relation(oid, table.schemaName(), table.name(), "r", table.columns(), null));
+            new Relation(
+                oid,
+                table.schemaName(),
+                table.name(),
+                table.view() == null ? "r" : "v",
+                table.columns(),
+                null));
       }
     }
     for (Table table : session.catalog().tables()) {

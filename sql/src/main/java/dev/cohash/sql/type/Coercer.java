@@ -71,6 +71,9 @@ public final class Coercer {
 
   /** Returns {@code expression} in a type that a client can receive. */
   public Expression convertForOutput(Expression expression) {
+    if (expression.type().equals(PseudoTypes.VECTOR)) {
+      return Expressions.createCast(expression, DataType.INT2VECTOR);
+    }
     return PseudoTypes.isPseudoType(expression.type())
         ? convertValue(expression, DataType.TEXT)
         : expression;
@@ -229,9 +232,7 @@ public final class Coercer {
     if (PseudoTypes.isObjectReference(type)) {
       return objectNames.createReference(createText(text), type);
     }
-    if (type.equals(PseudoTypes.REGPROC)) {
-      return createText(text.substring(text.lastIndexOf('.') + 1));
-    }
+
     if (type.equals(PseudoTypes.VECTOR)) {
       throw createUnsupportedError("an int2vector or oidvector literal", "Use an array.");
     }

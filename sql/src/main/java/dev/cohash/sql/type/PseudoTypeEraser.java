@@ -50,7 +50,7 @@ public final class PseudoTypeEraser {
   }
 
   private static DataType eraseType(DataType type) {
-    if (type.elementType() != null) {
+    if (type.elementType() != null && !type.equals(DataType.INT2VECTOR)) {
       return DataType.createArray(eraseType(type.elementType()));
     }
     return PseudoTypes.isPseudoType(type) ? Types.removeModifiers(type) : type;

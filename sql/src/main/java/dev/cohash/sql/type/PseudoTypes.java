@@ -16,15 +16,13 @@ public final class PseudoTypes {
 
   public static final DataType REGTYPE = new DataType(TypeKind.BIGINT, -4, 0, null);
   public static final DataType REGNAMESPACE = new DataType(TypeKind.BIGINT, -5, 0, null);
+  public static final DataType REGPROC = new DataType(TypeKind.BIGINT, -8, 0, null);
 
   /** An array whose subscripts start at 0, and whose text is separated by spaces. */
   public static final DataType VECTOR = new DataType(TypeKind.ARRAY, -6, 0, DataType.BIGINT);
 
   /** The record (x, n) that {@code _pg_expandarray} returns, as an array of two elements. */
   public static final DataType ARRAY_ENTRY = new DataType(TypeKind.ARRAY, -7, 0, DataType.BIGINT);
-
-  /** The name of a function, without its schema. */
-  public static final DataType REGPROC = new DataType(TypeKind.TEXT, -8, 0, null);
 
   private PseudoTypes() {}
 
@@ -33,6 +31,6 @@ public final class PseudoTypes {
   }
 
   public static boolean isObjectReference(DataType type) {
-    return type.equals(REGCLASS) || type.equals(REGTYPE) || type.equals(REGNAMESPACE);
+    return isPseudoType(type) && type.kind() == TypeKind.BIGINT;
   }
 }

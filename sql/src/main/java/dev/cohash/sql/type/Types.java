@@ -74,6 +74,7 @@ public final class Types {
   public static DataType removeModifiers(DataType type) {
     return switch (type.kind()) {
       case NUMERIC -> DataType.NUMERIC;
+      case BIGINT -> type.equals(DataType.OID) ? type : DataType.BIGINT;
       case ARRAY -> DataType.createArray(removeModifiers(getElementType(type)));
       default -> new DataType(type.kind(), DataType.UNSPECIFIED, 0, null);
     };

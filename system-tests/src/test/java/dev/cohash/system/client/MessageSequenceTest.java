@@ -53,6 +53,21 @@ class MessageSequenceTest {
           "DEALLOCATE ALL",
           "DISCARD ALL");
 
+  private static final List<String> CURSOR_STATEMENTS =
+      List.of(
+          "DECLARE c SCROLL CURSOR FOR VALUES (1), (2)",
+          "DECLARE c SCROLL CURSOR WITH HOLD FOR VALUES (1), (2)",
+          "MOVE c",
+          "MOVE c",
+          "CLOSE c",
+          "INSERT",
+          "BEGIN",
+          "COMMIT",
+          "ROLLBACK",
+          "SAVEPOINT a",
+          "ROLLBACK TO a",
+          "SELEC");
+
   private static TestCluster cluster;
   private static int nextSequenceId;
 
@@ -102,19 +117,23 @@ class MessageSequenceTest {
   void repliesToRandomSequencesAsPostgresDoes() throws IOException, GeneralSecurityException {
     try (PostgresServer postgres = new PostgresServer()) {
       createTable(postgres.getSqlUrl());
-      compareRandomSequences(postgres.getSqlUrl());
+      compareRandomSequences(postgres.getSqlUrl(), RANDOM_STATEMENTS, "-");
+      // PostgreSQL 15 may drop the connection at an Execute of the unnamed portal of a failed
+      // Query.
+      compareRandomSequences(postgres.getSqlUrl(), CURSOR_STATEMENTS, "q");
     }
   }
 
-  private void compareRandomSequences(String postgresUrl)
+  private void compareRandomSequences(
+      String postgresUrl, List<String> statements, String portalName)
       throws IOException, GeneralSecurityException {
     List<String> differences = new ArrayList<>();
     for (int seed = 0; seed < Integer.getInteger("sequence.count", 2000); seed++) {
-      String record = generateSequence(new Random(seed));
+      String record = generateSequence(new Random(seed), statements, portalName);
       int sequenceId = nextSequenceId++;
       String actual = runRecord(cluster.getSqlUrl(), record, sequenceId);
       String expected = runRecord(postgresUrl, record, sequenceId);
-      // Cohash refuses a savepoint after a write.
+      // Cohash refuses a rollback to a savepoint between two writes.
       if (!normalizeErrors(actual).equals(normalizeErrors(expected))
           && !actual.contains("error 0A000")) {
         differences.add(expected + actual.substring(record.length()) + " (Cohash)\n");
@@ -135,15 +154,16 @@ class MessageSequenceTest {
         .replaceAll("error (55000|25P02|34000|3B001), ready E", "error, ready E");
   }
 
-  private static String generateSequence(Random random) {
+  private static String generateSequence(
+      Random random, List<String> statements, String portalName) {
     List<String> messages = new ArrayList<>();
     if (random.nextBoolean()) {
       messages.add("Query BEGIN");
     }
     for (int count = random.nextInt(2, 9); count > 0; count--) {
-      String sql = RANDOM_STATEMENTS.get(random.nextInt(RANDOM_STATEMENTS.size()));
+      String sql = statements.get(random.nextInt(statements.size()));
       String statement = random.nextBoolean() ? "-" : "s";
-      String portal = random.nextBoolean() ? "-" : "p";
+      String portal = random.nextBoolean() ? portalName : "p";
       String parse = "Parse %s %s".formatted(statement, sql);
       String bind = "Bind %s %s".formatted(portal, statement);
       String execute = "Execute %s %d".formatted(portal, random.nextInt(3));
@@ -153,8 +173,7 @@ class MessageSequenceTest {
             case 2 ->
                 List.of(
                     "Query %s; %s"
-                        .formatted(
-                            RANDOM_STATEMENTS.get(random.nextInt(RANDOM_STATEMENTS.size())), sql));
+                        .formatted(statements.get(random.nextInt(statements.size())), sql));
             case 3, 4 -> List.of(parse, bind, execute);
             case 5, 6 -> List.of(parse, bind);
             case 7 -> List.of(bind, execute);

@@ -17,11 +17,14 @@ import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.TransportException;
 import dev.cohash.system.Sql;
 import dev.cohash.system.TestCluster;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -117,7 +120,7 @@ class TlsTest {
         Connection connection =
             SqlUrl.openConnection(
                 cluster.getSqlUrl()
-                    + "?sslmode=verify-full&sslrootcert="
+                    + "?channelBinding=require&sslmode=verify-full&sslrootcert="
                     + credentials.getCertificateFile(Credentials.SERVER_NAME))) {
       Sql.execute(
           connection,
@@ -126,6 +129,8 @@ class TlsTest {
       assertThat(Sql.queryColumn(connection, "SELECT sum(n) FROM numbers")).containsExactly("3");
       assertSqlState(
           "28000", () -> SqlUrl.openConnection(cluster.getSqlUrl() + "?sslmode=disable"));
+      assertThat(sendScramHeader(cluster, "n,,")).contains("r=nonce");
+      assertThat(sendScramHeader(cluster, "y,,")).contains("channel binding negotiation error");
     }
   }
 
@@ -145,6 +150,20 @@ class TlsTest {
 
     assertThat(exitCode).isOne();
     assertThat(errors.toString()).contains("refusing to listen on 0.0.0.0 without --credentials");
+  }
+
+  /** Returns the reply to a first message of SCRAM-SHA-256, without -PLUS, inside TLS. */
+  private static String sendScramHeader(TestCluster cluster, String header) throws IOException {
+    SslContext context =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(credentials.getCertificateFile(Credentials.SERVER_NAME).toFile())
+            .build();
+    try (WireClient client =
+        new WireClient(URI.create(cluster.getSqlUrl()), ((JdkSslContext) context).context())) {
+      assertThat(client.readDescription()).isEqualTo("R");
+      return client.startScram(header);
+    }
   }
 
   private static ChannelSecurity toSecurity(SslContext clientContext) {

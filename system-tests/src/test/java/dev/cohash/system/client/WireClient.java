@@ -18,30 +18,42 @@ import java.util.List;
 import java.util.Map;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
+import javax.net.ssl.SSLContext;
 
 /** Sends single messages of the PostgreSQL protocol, in orders that no driver chooses. */
 final class WireClient implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 120_000;
+  private static final int SSL_REQUEST = 80_877_103;
+  private static final String CLIENT_FIRST = "n=,r=nonce";
 
   private record Reply(char type, byte[] body) {}
 
-  private final Socket socket;
+  private Socket socket;
   private final DataInputStream input;
 
   /** Logs in, by SCRAM or without a password, and waits until the server is ready. */
   WireClient(String url) throws IOException, GeneralSecurityException {
-    URI uri = URI.create(url);
+    this(URI.create(url), null);
+    if (ByteBuffer.wrap(readReply().body()).getInt() != 0) {
+      provePassword(Splitter.on(':').splitToList(URI.create(url).getUserInfo()).getLast());
+    }
+    readUntilReady();
+  }
+
+  /** Sends only the startup packet, inside TLS unless {@code tls} is null. */
+  WireClient(URI uri, SSLContext tls) throws IOException {
     List<String> credentials = Splitter.on(':').splitToList(uri.getUserInfo());
     socket = new Socket(uri.getHost(), uri.getPort());
+    if (tls != null) {
+      sendMessage("", SSL_REQUEST);
+      socket.getInputStream().skipNBytes(1);
+      socket = tls.getSocketFactory().createSocket(socket, uri.getHost(), uri.getPort(), true);
+    }
     socket.setSoTimeout(TIMEOUT_MILLIS);
     socket.setTcpNoDelay(true);
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     sendMessage(
         "", 3 << 16, "user", credentials.getFirst(), "database", uri.getPath().substring(1), "");
-    if (ByteBuffer.wrap(readReply().body()).getInt() != 0) {
-      provePassword(credentials.getLast());
-    }
-    readUntilReady();
   }
 
   /** Sends a message, with a NUL after each string. The startup packet has no {@code type}. */
@@ -111,11 +123,15 @@ final class WireClient implements AutoCloseable {
     return new Reply(type, input.readNBytes(input.readInt() - 4));
   }
 
+  /** Sends the client's first message after the GS2 {@code header}, and returns the server's. */
+  String startScram(String header) throws IOException {
+    byte[] message = (header + CLIENT_FIRST).getBytes(UTF_8);
+    sendMessage("p", "SCRAM-SHA-256", message.length, message);
+    return new String(readReply().body(), UTF_8).substring(4);
+  }
+
   private void provePassword(String password) throws IOException, GeneralSecurityException {
-    String clientFirst = "n=,r=nonce";
-    sendMessage(
-        "p", "SCRAM-SHA-256", clientFirst.length() + 3, ("n,," + clientFirst).getBytes(UTF_8));
-    String serverFirst = new String(readReply().body(), UTF_8).substring(4);
+    String serverFirst = startScram("n,,");
     Map<String, String> fields =
         Splitter.on(',').withKeyValueSeparator(Splitter.on('=').limit(2)).split(serverFirst);
     PBEKeySpec key =
@@ -132,7 +148,7 @@ final class WireClient implements AutoCloseable {
     byte[] signature =
         computeHmac(
             Hashing.sha256().hashBytes(proof).asBytes(),
-            String.join(",", clientFirst, serverFirst, clientFinal));
+            String.join(",", CLIENT_FIRST, serverFirst, clientFinal));
     for (int index = 0; index < proof.length; index++) {
       proof[index] ^= signature[index];
     }

@@ -1,6 +1,5 @@
 package dev.cohash.system.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -123,7 +122,8 @@ final class CatalogClientTest {
   void sqlAlchemyReflectsSchema() throws IOException, InterruptedException {
     // Distributions install their Python packages for this interpreter.
     assumeTrue(canRun("/usr/bin/python3 -c 'import pandas, psycopg2, sqlalchemy'"));
-    assertThat(runCommand("/usr/bin/python3", "src/test/resources/clients/reflect_schema.py"))
+    assertThat(
+            cluster.runClient("/usr/bin/python3", "src/test/resources/clients/reflect_schema.py"))
         .contains(
             "line_items ['order_id BIGINT', 'line_number SMALLINT', 'product_id INTEGER',"
                 + " 'amount NUMERIC(12, 2)'] ['order_id', 'line_number']"
@@ -201,18 +201,9 @@ final class CatalogClientTest {
   }
 
   private static String runPsql(String command) throws IOException, InterruptedException {
-    return runCommand("psql", "--no-psqlrc", "--command", command, cluster.getSqlUrl())
+    return cluster
+        .runClient("psql", "--no-psqlrc", "--command", command, cluster.getSqlUrl())
         .replaceAll(" *\\| *", "|");
-  }
-
-  private static String runCommand(String... command) throws IOException, InterruptedException {
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().put("COHASH_URL", cluster.getSqlUrl());
-    builder.environment().put("PGOPTIONS", "-c cohash.deadline=2min");
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
-    return output;
   }
 
   private static boolean canRun(String shellCommand) throws IOException, InterruptedException {

@@ -37,7 +37,7 @@ public final class PostgresServer implements AutoCloseable {
         "-l",
         directory.resolve("log").toString(),
         "-o",
-        "-F -h 127.0.0.1 -p %d -k %s".formatted(port, directory),
+        "-F -c TimeZone=UTC -h 127.0.0.1 -p %d -k %s".formatted(port, directory),
         "start");
   }
 

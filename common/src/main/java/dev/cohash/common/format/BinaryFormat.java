@@ -1,4 +1,4 @@
-package dev.cohash.pgwire;
+package dev.cohash.common.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -9,7 +9,6 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.LongEncoding;
@@ -19,6 +18,8 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's big-endian binary format of each type. Dates and timestamps count from 2000. */
-final class BinaryFormat {
+public final class BinaryFormat {
   private static final int EPOCH_DAYS = 10_957;
   private static final long EPOCH_MICROS = EPOCH_DAYS * Interval.MICROS_PER_DAY;
   private static final BigInteger NUMERIC_BASE = BigInteger.valueOf(10_000);
@@ -38,7 +39,7 @@ final class BinaryFormat {
 
   private BinaryFormat() {}
 
-  static byte[] encodeValue(DataType type, Object value) {
+  public static byte[] encodeValue(DataType type, Object value) {
     ByteArrayDataOutput output = ByteStreams.newDataOutput(16);
     switch (type.kind()) {
       case BOOLEAN -> output.writeBoolean((Boolean) value);
@@ -69,7 +70,10 @@ final class BinaryFormat {
     return output.toByteArray();
   }
 
-  static Object decodeValue(DataType type, ByteBuffer input) {
+  /**
+   * Returns the boxed value of all of {@code input}, checked against the modifiers of {@code type}.
+   */
+  public static Object decodeValue(DataType type, ByteBuffer input) {
     String message =
         "incorrect binary data of %d bytes for type %s".formatted(input.remaining(), type);
     try {
@@ -86,6 +90,18 @@ final class BinaryFormat {
     }
   }
 
+  public static String decodeUtf8(ByteBuffer bytes) {
+    try {
+      return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
+    } catch (CharacterCodingException e) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\"",
+          null,
+          e);
+    }
+  }
+
   private static Object readValue(DataType type, ByteBuffer input) {
     return switch (type.kind()) {
       case BOOLEAN -> input.get() != 0;
@@ -94,11 +110,10 @@ final class BinaryFormat {
       case UUID -> new UUID(input.getLong(), input.getLong()).toString();
       case BIGINT ->
           type.equals(DataType.OID) ? Integer.toUnsignedLong(input.getInt()) : input.getLong();
-      case NUMERIC -> readNumeric(input);
+      case NUMERIC -> TextFormat.fitValue(type, readNumeric(input));
       case REAL -> (double) input.getFloat();
       case DOUBLE -> input.getDouble();
-      case TEXT, VARCHAR, CHAR ->
-          TextFormat.parseValue(type, FrontendMessage.decodeUtf8(input), ZoneOffset.UTC);
+      case TEXT, VARCHAR, CHAR -> TextFormat.parseValue(type, decodeUtf8(input), ZoneOffset.UTC);
       case DATE -> decodeTime(type, input.getInt(), Integer.MAX_VALUE, EPOCH_DAYS);
       case TIMESTAMP, TIMESTAMPTZ ->
           decodeTime(type, input.getLong(), Long.MAX_VALUE, EPOCH_MICROS);
