@@ -1,5 +1,6 @@
 package dev.cohash.cli.load;
 
+import java.util.Objects;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -23,7 +24,7 @@ final class FileRows {
 
   private final List<Integer> loadedFieldIndexes = new ArrayList<>();
   private final List<Integer> unnamedFieldIndexes = new ArrayList<>();
-  private final ValueReader valueReader;
+  private final ValueReader valueReader; private final FileOptions options;
 
   /** Spaces around the names show that the file pads its fields. */
   private final boolean isPadded;
@@ -32,7 +33,7 @@ final class FileRows {
 
   FileRows(RowSource source, Table table, FileOptions options) {
     this.source = source;
-    this.table = table;
+    this.table = table; this.options = options;
     valueReader = new ValueReader(options, source.getNumberStyle());
     List<String> names = source.getFieldNames();
     isPadded =
@@ -83,13 +84,13 @@ final class FileRows {
   long readRows(RowSource.RowListener listener, Consumer<SqlException> errorListener)
       throws IOException {
     @Nullable String[] values = new String[loadedFieldIndexes.size()];
-    source.readRows(
-        layout,
-        (lineNumber, fields) -> {
-          if (convertFields(lineNumber, fields, values, errorListener)) {
-            rowCount++;
-            listener.acceptRow(lineNumber, values);
-          }
+    boolean isCsv = source.getNumberStyle() != RowSource.NumberStyle.TYPED;
+TotalRowDetector totals = new TotalRowDetector(listColumns());
+source.readRows(layout, (lineNumber, fields) -> {
+if ((isCsv && omitsEmptyRow(lineNumber, fields, errorListener)) || !convertFields(lineNumber, fields, values, errorListener)) { return; }
+if (isCsv && !options.loadsTotals && totals.addRow(fields, values)) {
+errorListener.accept(BadRows.createFormatError("line %d looks like the total of the rows above it".formatted(lineNumber), "Remove it, or pass --load-totals if it is data."));
+} else { rowCount++; listener.acceptRow(lineNumber, values); }
         },
         errorListener);
     return rowCount;
@@ -136,7 +137,17 @@ final class FileRows {
     return valid;
   }
 
-  private boolean isRepeatedHeader(@Nullable String[] fields) {
+  /** The source has skipped the empty rows that the table would not accept. Any other may be a separator or a row of NULLs. */
+private boolean omitsEmptyRow(long lineNumber, @Nullable String[] fields, Consumer<SqlException> errorListener) {
+String emptyField = options.nullString.isEmpty() ? null : "";
+for (String field : fields) { if (!Objects.equals(field, emptyField)) { return false; } }
+if (options.emptyRowAction == null) {
+errorListener.accept(BadRows.createFormatError("line %d has no value, and may be a separator or a row of NULLs".formatted(lineNumber), "Pass --empty-rows skip or --empty-rows load."));
+}
+return options.emptyRowAction != FileOptions.EmptyRowAction.LOAD;
+}
+
+private boolean isRepeatedHeader(@Nullable String[] fields) {
     List<String> names = source.getFieldNames();
     return fields.length > 1
         && names.getLast().equals(fields[fields.length - 1])
