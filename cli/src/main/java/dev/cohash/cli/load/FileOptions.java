@@ -63,15 +63,23 @@ final class FileOptions {
       description = "CSV files have no header, but the table's columns in order, between commas.")
   boolean noHeader;
 
-  enum EmptyRowAction { SKIP, LOAD }
+  enum EmptyRowAction {
+    SKIP,
+    LOAD
+  }
 
-@Option(names = "--empty-rows", paramLabel = "skip|load", description = "What a CSV row without any value means, if the table accepts such a row.")
-@Nullable EmptyRowAction emptyRowAction;
+  @Option(
+      names = "--empty-rows",
+      paramLabel = "skip|load",
+      description = "What a CSV row without any value means, if the table accepts such a row.")
+  @Nullable EmptyRowAction emptyRowAction;
 
-@Option(names = "--load-totals", description = "Loads a CSV row even if it looks like the total of the rows above it.")
-boolean loadsTotals;
+  @Option(
+      names = "--load-totals",
+      description = "Loads a CSV row even if it looks like the total of the rows above it.")
+  boolean loadsTotals;
 
-void checkValues() {
+  void checkValues() {
     checkArgument(
         decimalSeparator == null || decimalSeparator == '.' || decimalSeparator == ',',
         "--decimal-separator is \"%s\", not \".\" or \",\"",

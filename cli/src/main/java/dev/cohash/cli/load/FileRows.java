@@ -1,6 +1,5 @@
 package dev.cohash.cli.load;
 
-import java.util.Objects;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -10,6 +9,7 @@ import dev.cohash.load.copy.RowLocation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,8 @@ final class FileRows {
 
   private final List<Integer> loadedFieldIndexes = new ArrayList<>();
   private final List<Integer> unnamedFieldIndexes = new ArrayList<>();
-  private final ValueReader valueReader; private final FileOptions options;
+  private final ValueReader valueReader;
+  private final FileOptions options;
 
   /** Spaces around the names show that the file pads its fields. */
   private final boolean isPadded;
@@ -33,7 +34,8 @@ final class FileRows {
 
   FileRows(RowSource source, Table table, FileOptions options) {
     this.source = source;
-    this.table = table; this.options = options;
+    this.table = table;
+    this.options = options;
     valueReader = new ValueReader(options, source.getNumberStyle());
     List<String> names = source.getFieldNames();
     isPadded =
@@ -85,12 +87,23 @@ final class FileRows {
       throws IOException {
     @Nullable String[] values = new String[loadedFieldIndexes.size()];
     boolean isCsv = source.getNumberStyle() != RowSource.NumberStyle.TYPED;
-TotalRowDetector totals = new TotalRowDetector(listColumns());
-source.readRows(layout, (lineNumber, fields) -> {
-if ((isCsv && omitsEmptyRow(lineNumber, fields, errorListener)) || !convertFields(lineNumber, fields, values, errorListener)) { return; }
-if (isCsv && !options.loadsTotals && totals.addRow(fields, values)) {
-errorListener.accept(BadRows.createFormatError("line %d looks like the total of the rows above it".formatted(lineNumber), "Remove it, or pass --load-totals if it is data."));
-} else { rowCount++; listener.acceptRow(lineNumber, values); }
+    TotalRowDetector totals = new TotalRowDetector(listColumns());
+    source.readRows(
+        layout,
+        (lineNumber, fields) -> {
+          if ((isCsv && omitsEmptyRow(lineNumber, fields, errorListener))
+              || !convertFields(lineNumber, fields, values, errorListener)) {
+            return;
+          }
+          if (isCsv && !options.loadsTotals && totals.addRow(fields, values)) {
+            errorListener.accept(
+                BadRows.createFormatError(
+                    "line %d looks like the total of the rows above it".formatted(lineNumber),
+                    "Remove it, or pass --load-totals if it is data."));
+          } else {
+            rowCount++;
+            listener.acceptRow(lineNumber, values);
+          }
         },
         errorListener);
     return rowCount;
@@ -137,17 +150,29 @@ errorListener.accept(BadRows.createFormatError("line %d looks like the total of 
     return valid;
   }
 
-  /** The source has skipped the empty rows that the table would not accept. Any other may be a separator or a row of NULLs. */
-private boolean omitsEmptyRow(long lineNumber, @Nullable String[] fields, Consumer<SqlException> errorListener) {
-String emptyField = options.nullString.isEmpty() ? null : "";
-for (String field : fields) { if (!Objects.equals(field, emptyField)) { return false; } }
-if (options.emptyRowAction == null) {
-errorListener.accept(BadRows.createFormatError("line %d has no value, and may be a separator or a row of NULLs".formatted(lineNumber), "Pass --empty-rows skip or --empty-rows load."));
-}
-return options.emptyRowAction != FileOptions.EmptyRowAction.LOAD;
-}
+  /**
+   * The source has skipped the empty rows that the table would not accept. Any other may be a
+   * separator or a row of NULLs.
+   */
+  private boolean omitsEmptyRow(
+      long lineNumber, @Nullable String[] fields, Consumer<SqlException> errorListener) {
+    String emptyField = options.nullString.isEmpty() ? null : "";
+    for (String field : fields) {
+      if (!Objects.equals(field, emptyField)) {
+        return false;
+      }
+    }
+    if (options.emptyRowAction == null) {
+      errorListener.accept(
+          BadRows.createFormatError(
+              "line %d has no value, and may be a separator or a row of NULLs"
+                  .formatted(lineNumber),
+              "Pass --empty-rows skip or --empty-rows load."));
+    }
+    return options.emptyRowAction != FileOptions.EmptyRowAction.LOAD;
+  }
 
-private boolean isRepeatedHeader(@Nullable String[] fields) {
+  private boolean isRepeatedHeader(@Nullable String[] fields) {
     List<String> names = source.getFieldNames();
     return fields.length > 1
         && names.getLast().equals(fields[fields.length - 1])

@@ -3,6 +3,8 @@ package dev.cohash.system.client;
 import static dev.cohash.system.Sql.assertSqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.cohash.cli.Main;
 import dev.cohash.launcher.CredentialsGenerator;
@@ -15,6 +17,7 @@ import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.TransportException;
+import dev.cohash.system.SalesFixture;
 import dev.cohash.system.Sql;
 import dev.cohash.system.TestCluster;
 import io.netty.handler.ssl.JdkSslContext;
@@ -131,6 +134,41 @@ class TlsTest {
           "28000", () -> SqlUrl.openConnection(cluster.getSqlUrl() + "?sslmode=disable"));
       assertThat(sendScramHeader(cluster, "n,,")).contains("r=nonce");
       assertThat(sendScramHeader(cluster, "y,,")).contains("channel binding negotiation error");
+    }
+  }
+
+  /** The property {@code clients.psql} selects the program. */
+  @Test
+  void bindsTheChannelAndCancelsAQueryOfPsql(@TempDir Path directory)
+      throws IOException, SQLException, InterruptedException {
+    String psql = System.getProperty("clients.psql", "psql");
+    assumeTrue(new ProcessBuilder("env", psql, "--version").start().waitFor() == 0);
+    try (TestCluster cluster =
+            TestCluster.start(
+                directory,
+                2,
+                4,
+                credentials.createChannelSecurity(),
+                credentials.createServerContext().orElseThrow());
+        Connection connection = cluster.openConnection()) {
+      Sql.execute(connection, "CREATE TABLE sales AS SELECT * FROM generate_series(1, 4000) id");
+      Path output = directory.resolve("psql.log");
+      Process client =
+          new ProcessBuilder(
+                  psql,
+                  "--no-psqlrc",
+                  "--command=SET cohash.deadline = '10min'",
+                  "--command=" + SalesFixture.ENDLESS_QUERY,
+                  cluster.getSqlUrl() + "?channel_binding=require&sslmode=require")
+              .redirectErrorStream(true)
+              .redirectOutput(output.toFile())
+              .start();
+      await().atMost(Duration.ofMinutes(1)).until(() -> SalesFixture.hasRunningQuery(connection));
+
+      assertThat(cluster.runClient("sh", "-c", "kill -INT " + client.pid())).isEmpty();
+
+      assertThat(client.waitFor()).isOne();
+      assertThat(output).content().contains("canceling statement due to user request");
     }
   }
 

@@ -118,9 +118,10 @@ class FileLoaderTest {
         arguments("id,name\n1,a\nid,name\n2,b\n", "line 3 repeats the header"),
         arguments("id,name\n1,a\n\\.\n2,b\n", "line 3: missing data"),
         arguments("id,name\n1,\"a\n2,b\n", "malformed CSV in the record at line 2"),
-        arguments("id,name,price\n1,a,0.1\n2,b,0.2\n9,Grand Total,0.3\n", "line 4 looks like the total"),
-arguments("id;name;price\n1;a;1,5\n2;b;2\n9;Summe;3,5\n", "--load-totals"),
-arguments(ROW, "no line near the top names the columns"),
+        arguments(
+            "id,name,price\n1,a,0.1\n2,b,0.2\n9,Grand Total,0.3\n", "line 4 looks like the total"),
+        arguments("id;name;price\n1;a;1,5\n2;b;2\n9;Summe;3,5\n", "--load-totals"),
+        arguments(ROW, "no line near the top names the columns"),
         arguments("PK\u0003\u0004", "workbook"),
         arguments("PAR1 and no footer", "Parquet data is unreadable"));
   }
@@ -149,25 +150,25 @@ arguments(ROW, "no line near the top names the columns"),
   }
 
   @Test
-void loadsABrandThatIsCalledTotal() throws Exception {
-assertLoaded(loadText("id,name\n1,a\n2,b\n3,Total\n", "--load-totals"));
-assertLoaded(loadText("id,name,price\n4,a,1\n5,Summer sale,1\n6,Total,5\n", ""));
-assertThat(listRows()).hasSize(6);
-}
+  void loadsABrandThatIsCalledTotal() throws Exception {
+    assertLoaded(loadText("id,name\n1,a\n2,b\n3,Total\n", "--load-totals"));
+    assertLoaded(loadText("id,name,price\n4,a,1\n5,Summer sale,1\n6,Total,5\n", ""));
+    assertThat(listRows()).hasSize(6);
+  }
 
-@Test
-void needsAnOptionForAnEmptyRowThatTheTableAccepts() throws Exception {
-execute(connection, "DROP TABLE prices; CREATE TABLE prices (id integer, name text)");
-String text = "id,name\n1,a\n,\n,\"\"\n";
+  @Test
+  void needsAnOptionForAnEmptyRowThatTheTableAccepts() throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (id integer, name text)");
+    String text = "id,name\n1,a\n,\n,\"\"\n";
 
-assertThat(loadText(text, "").errorOutput()).contains("line 3 has no value", "--empty-rows");
-assertLoaded(loadText(text, "--empty-rows=skip"));
-assertThat(listRows()).containsExactly("[1, a]", "[null, ]");
-assertLoaded(loadText("id,name\n,\n", "--empty-rows=load"));
-assertThat(listRows()).contains("[null, null]");
-}
+    assertThat(loadText(text, "").errorOutput()).contains("line 3 has no value", "--empty-rows");
+    assertLoaded(loadText(text, "--empty-rows=skip"));
+    assertThat(listRows()).containsExactly("[1, a]", "[null, ]");
+    assertLoaded(loadText("id,name\n,\n", "--empty-rows=load"));
+    assertThat(listRows()).contains("[null, null]");
+  }
 
-@Test
+  @Test
   void keepsTextUnchanged() throws Exception {
     assertLoaded(
         loadText(

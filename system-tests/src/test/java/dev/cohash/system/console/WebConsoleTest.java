@@ -5,15 +5,22 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import dev.cohash.launcher.CredentialsGenerator;
+import dev.cohash.rpc.Credentials;
 import dev.cohash.system.SalesFixture;
 import dev.cohash.system.TestCluster;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -37,9 +44,12 @@ class WebConsoleTest {
   @TempDir static Path directory;
   private static TestCluster cluster;
   private static ChromeDriver browser;
+  private static Credentials credentials;
 
   @BeforeAll
-  static void logIn() throws IOException, SQLException {
+  static void logIn() throws IOException, CertificateException, SQLException {
+    credentials = new Credentials(directory.resolve("credentials"));
+    CredentialsGenerator.createCredentials(credentials, List.of("127.0.0.1"));
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findProgram("chromium"))
@@ -51,7 +61,8 @@ class WebConsoleTest {
                 "--disable-dev-shm-usage",
                 "--disable-background-networking",
                 "--disable-component-update",
-                "--disable-sync")
+                "--disable-sync",
+                "--ignore-certificate-errors-spki-list=" + hashServerKey())
             .setExperimentalOption(
                 "prefs", Map.of("download.default_directory", directory.toString()));
     if (System.getProperty("user.name").equals("root")) {
@@ -119,6 +130,32 @@ class WebConsoleTest {
     assertThat(listTexts(".chart .error-bar")).isEmpty();
     assertThat(exportCsv("exact-result.csv").get(1))
         .isEqualTo("\"north\",2001000.00,\"exact\",\"false\",200,200,1,100");
+  }
+
+  @Test
+  void logsInQueriesAndExportsOverHttps() throws IOException {
+    try (TestCluster tlsCluster =
+        TestCluster.start(
+            directory.resolve("tls-cluster"),
+            2,
+            4,
+            credentials.createChannelSecurity(),
+            credentials.createServerContext().orElseThrow())) {
+      browser.get(tlsCluster.getHttpUrl().replace("http:", "https:"));
+      findElement("#user").sendKeys("admin");
+      findElement("#password").sendKeys(TestCluster.PASSWORD, Keys.ENTER);
+      awaitText("#current-user", "admin");
+      findElement("#deadline option[value='1min']").click();
+      runSql("CREATE TABLE numbers AS SELECT * FROM generate_series(1, 1000) n");
+      awaitText("#results", "Finished");
+      runSql("SET cohash.sample_percent = 75; SELECT sum(n) FROM numbers WHERE n % 3 = 0");
+      awaitText(".banner.warning", "3 of 4 partitions");
+      assertThat(exportCsv("approximate-result.csv").get(1)).contains("\"approximate\"", ",3,4,");
+
+      findElement("#cluster-tab").click();
+      awaitText("#summary", "Answers are exact");
+      browser.get("about:blank"); // Ends the page's requests before the cluster stops.
+    }
   }
 
   @Test
@@ -282,6 +319,19 @@ class WebConsoleTest {
     }
   }
 
+  /** Returns the hash by which Chromium trusts the server's certificate, and no other. */
+  private static String hashServerKey() throws IOException, CertificateException {
+    try (InputStream input =
+        Files.newInputStream(credentials.getCertificateFile(Credentials.SERVER_NAME))) {
+      byte[] key =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(input)
+              .getPublicKey()
+              .getEncoded();
+      return Base64.getEncoder().encodeToString(Hashing.sha256().hashBytes(key).asBytes());
+    }
+  }
+
   /** Saves the wait for the next periodic refresh. */
   private static void refreshClusterPage() {
     browser.executeScript("document.dispatchEvent(new Event('visibilitychange'))");
@@ -296,7 +346,9 @@ class WebConsoleTest {
     findElement(".export").click();
     Path file = directory.resolve(fileName);
     await().atMost(TIMEOUT).ignoreExceptions().until(() -> Files.size(file) > 0);
-    return Files.readAllLines(file);
+    List<String> lines = Files.readAllLines(file);
+    Files.delete(file);
+    return lines;
   }
 
   private static void awaitText(String selector, String expected) {
