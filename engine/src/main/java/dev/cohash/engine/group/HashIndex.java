@@ -6,7 +6,7 @@ import java.util.Arrays;
 /** Indexes {@link PackedKeys} of any width by open addressing, at a load factor of at most 1/2. */
 final class HashIndex {
   /** Above this size the table misses the L2 cache, and its buckets are prefetched. */
-  private static final int MAX_CACHED_BUCKET_COUNT = 1 << 15;
+  private static final int MAX_CACHED_BUCKET_COUNT = 1 << 16;
 
   private static final int MIN_BUCKET_COUNT = 16;
   private static final int REBUILD_BATCH_SIZE = 256;
@@ -15,10 +15,13 @@ final class HashIndex {
   private final PackedKeys keys;
   private final ExecutionLimits limits;
 
-  /** A bucket is two longs: the key's fingerprint, and the id plus one. */
+  /** A bucket has the id plus one in the bits below {@link #bucketCount}, and a tag above them. */
   private long[] buckets = {};
 
   private int bucketCount;
+
+  /** Whether a tag holds the whole key, so that a match needs no access to the stored keys. */
+  private boolean hasExactTags;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of a prefetch.
   private long prefetchedBits;
@@ -33,27 +36,31 @@ final class HashIndex {
   }
 
   /** Indexes the stored keys, with room for {@code addedCount} more. The index must be empty. */
-  void buildIndex(int addedCount) {
+  void buildIndex(int addedCount, int keyBitCount) {
     int newBucketCount = getBucketCount(keys.count + addedCount);
-    buckets = limits.growArray(buckets, 2L * newBucketCount);
+    buckets = limits.growArray(buckets, newBucketCount);
     bucketCount = newBucketCount;
+    hasExactTags = keyBitCount + getIdBitCount() <= Long.SIZE;
+    long[] table = buckets;
+    int mask = bucketCount - 1;
+    long[] tags = new long[REBUILD_BATCH_SIZE];
+    int[] homeBuckets = new int[REBUILD_BATCH_SIZE];
     for (int start = 0; start < keys.count; start += REBUILD_BATCH_SIZE) {
-      int end = Math.min(keys.count, start + REBUILD_BATCH_SIZE);
-      for (int id = start; id < end; id++) {
-        prefetchedBits |= buckets[getHomeBucket(computeFingerprint(keys.words, id))];
-      }
-      for (int id = start; id < end; id++) {
-        long fingerprint = computeFingerprint(keys.words, id);
-        int bucket = findBucket(keys.words, id, fingerprint, getHomeBucket(fingerprint));
-        buckets[bucket] = fingerprint;
-        buckets[bucket + 1] = id + 1L;
+      int count = Math.min(keys.count - start, REBUILD_BATCH_SIZE);
+      locateKeys(keys.words, start, count, tags, homeBuckets);
+      for (int index = 0; index < count; index++) {
+        int bucket = homeBuckets[index];
+        while (table[bucket] != 0) {
+          bucket = (bucket + 1) & mask;
+        }
+        table[bucket] = tags[index] | (start + index + 1);
       }
     }
   }
 
   /** Empties the index, and shrinks it to what the stored keys needed. */
   void clearIndex() {
-    Arrays.fill(buckets, 0, 2 * bucketCount, 0);
+    Arrays.fill(buckets, 0, bucketCount, 0);
     bucketCount = Math.min(bucketCount, getBucketCount(2 * keys.count));
   }
 
@@ -61,54 +68,68 @@ final class HashIndex {
    * Stores the absent keys in row order, for which there must be room, and writes each row's id.
    */
   void insertKeys(long[][] words, int rowCount, int[] ids, KeyBuffers buffers) {
-    long[] fingerprints = locateKeys(words, rowCount, ids, buffers);
+    long[] tags = buffers.tags();
+    locateKeys(words, 0, rowCount, tags, ids);
     long[] table = buckets;
+    int mask = bucketCount - 1;
     for (int row = 0; row < rowCount; row++) {
-      int bucket = findBucket(words, row, fingerprints[row], ids[row]);
-      if (table[bucket + 1] == 0) {
-        for (int wordIndex = 0; wordIndex < keys.wordCount; wordIndex++) {
-          keys.words[wordIndex][keys.count] = words[wordIndex][row];
-        }
-        table[bucket] = fingerprints[row];
-        table[bucket + 1] = ++keys.count;
+      int bucket = findBucket(words, row, tags[row], ids[row]);
+      if (table[bucket] == 0) {
+        keys.appendKey(words, row);
+        table[bucket] = tags[row] | keys.count;
       }
-      ids[row] = (int) table[bucket + 1] - 1;
+      ids[row] = ((int) table[bucket] & mask) - 1;
     }
   }
 
   /** Writes each row's id, or -1 if its key is absent. */
   void findKeys(long[][] words, int rowCount, int[] ids, KeyBuffers buffers) {
-    long[] fingerprints = locateKeys(words, rowCount, ids, buffers);
-    for (int row = 0; row < rowCount; row++) {
-      ids[row] = (int) buckets[findBucket(words, row, fingerprints[row], ids[row]) + 1] - 1;
-    }
-  }
-
-  /** Writes each row's home bucket, and returns the fingerprints: for one word, the keys. */
-  private long[] locateKeys(long[][] words, int rowCount, int[] homeBuckets, KeyBuffers buffers) {
-    long[] fingerprints = keys.wordCount == 1 ? words[0] : buffers.longs();
-    for (int row = 0; keys.wordCount > 1 && row < rowCount; row++) {
-      fingerprints[row] = computeFingerprint(words, row);
-    }
-    for (int row = 0; row < rowCount; row++) {
-      homeBuckets[row] = getHomeBucket(fingerprints[row]);
-    }
-    // The cache misses of a loop without branches overlap. The loaded values are not used.
-    int[] prefetched = buffers.slots();
-    for (int row = 0; bucketCount > MAX_CACHED_BUCKET_COUNT && row < rowCount; row++) {
-      prefetched[row] = (int) buckets[homeBuckets[row]];
-    }
-    return fingerprints;
-  }
-
-  /** Returns the offset of the bucket that holds a row's key, or of the empty one that would. */
-  private int findBucket(long[][] words, int row, long fingerprint, int homeBucket) {
+    long[] tags = buffers.tags();
+    locateKeys(words, 0, rowCount, tags, ids);
     long[] table = buckets;
+    int mask = bucketCount - 1;
+    for (int row = 0; row < rowCount; row++) {
+      ids[row] = ((int) table[findBucket(words, row, tags[row], ids[row])] & mask) - 1;
+    }
+  }
+
+  /** Writes the tags and home buckets of the {@code count} keys from row {@code start} on. */
+  private void locateKeys(long[][] words, int start, int count, long[] tags, int[] homeBuckets) {
+    System.arraycopy(words[0], start, tags, 0, count);
+    for (int wordIndex = 1; wordIndex < keys.wordCount; wordIndex++) {
+      long[] word = words[wordIndex];
+      for (int index = 0; index < count; index++) {
+        tags[index] = mixBits(tags[index]) ^ word[start + index];
+      }
+    }
+    int idBitCount = getIdBitCount();
+    for (int index = 0; index < count; index++) {
+      homeBuckets[index] = (int) (mixBits(tags[index]) >>> -idBitCount);
+    }
+    for (int index = 0; index < count; index++) {
+      // The exclusive or is invertible, and does not widen a key.
+      tags[index] = (tags[index] ^ tags[index] >>> 32) << idBitCount;
+    }
+    if (bucketCount > MAX_CACHED_BUCKET_COUNT) {
+      // The cache misses of a loop without branches overlap.
+      long[] table = buckets;
+      long bits = 0;
+      for (int index = 0; index < count; index++) {
+        bits |= table[homeBuckets[index]];
+      }
+      prefetchedBits = bits;
+    }
+  }
+
+  /** Returns the bucket that holds a row's key, or the empty one that would. */
+  private int findBucket(long[][] words, int row, long tag, int homeBucket) {
+    long[] table = buckets;
+    int mask = bucketCount - 1;
     int bucket = homeBucket;
-    while (table[bucket + 1] != 0
-        && (table[bucket] != fingerprint
-            || (keys.wordCount > 1 && !hasKey((int) table[bucket + 1] - 1, words, row)))) {
-      bucket = (bucket + 2) & (2 * bucketCount - 1);
+    while (table[bucket] != 0
+        && ((table[bucket] & ~mask) != tag
+            || !(hasExactTags || hasKey(((int) table[bucket] & mask) - 1, words, row)))) {
+      bucket = (bucket + 1) & mask;
     }
     return bucket;
   }
@@ -122,16 +143,8 @@ final class HashIndex {
     return true;
   }
 
-  private int getHomeBucket(long fingerprint) {
-    return (int) (mixBits(fingerprint) >>> 32) << 1 & (2 * bucketCount - 1);
-  }
-
-  private long computeFingerprint(long[][] words, int row) {
-    long fingerprint = words[0][row];
-    for (int wordIndex = 1; wordIndex < keys.wordCount; wordIndex++) {
-      fingerprint = mixBits(fingerprint) ^ words[wordIndex][row];
-    }
-    return fingerprint;
+  private int getIdBitCount() {
+    return Integer.numberOfTrailingZeros(bucketCount);
   }
 
   private static long mixBits(long value) {

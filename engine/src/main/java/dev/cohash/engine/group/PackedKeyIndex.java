@@ -202,7 +202,7 @@ final class PackedKeyIndex {
       slotIndex.buildIndex(getEmptySlot());
     } else {
       slotIndex.releaseIndex();
-      hashIndex.buildIndex(addedCount);
+      hashIndex.buildIndex(addedCount, bitCount);
     }
   }
 

@@ -27,6 +27,15 @@ final class PackedKeys {
     reserveKeys(0);
   }
 
+  /** Appends a row of {@code source}, for which there must be room. */
+  void appendKey(long[][] source, int row) {
+    words[0][count] = source[0][row];
+    for (int wordIndex = 1; wordIndex < wordCount; wordIndex++) {
+      words[wordIndex][count] = source[wordIndex][row];
+    }
+    count++;
+  }
+
   /** Makes room for {@code addedCount} further keys. */
   void reserveKeys(int addedCount) {
     for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
