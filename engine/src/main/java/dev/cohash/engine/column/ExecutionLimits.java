@@ -4,6 +4,8 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +26,18 @@ public final class ExecutionLimits implements AutoCloseable {
   private final BooleanSupplier cancellation;
   private final MemoryPool.Reservation memory;
   private final AtomicLong reservedBytes = new AtomicLong();
+  private final Queue<ExecutionLimits> scopes = new ConcurrentLinkedQueue<>();
 
   public ExecutionLimits(BooleanSupplier cancellation, MemoryPool.Reservation memory) {
     this.cancellation = cancellation;
     this.memory = memory;
+  }
+
+  /** Returns the same limits with a separate account, for memory that is released as a whole. */
+  public ExecutionLimits createScope() {
+    ExecutionLimits scope = new ExecutionLimits(cancellation, memory);
+    scopes.add(scope);
+    return scope;
   }
 
   public void checkCancellation() {
@@ -53,9 +63,10 @@ public final class ExecutionLimits implements AutoCloseable {
     memory.releaseBytes(byteCount);
   }
 
-  /** Refunds all bytes that were charged through this object. */
+  /** Refunds all bytes that were charged through this object and its scopes. */
   @Override
   public void close() {
+    scopes.forEach(ExecutionLimits::close);
     memory.releaseBytes(reservedBytes.getAndSet(0));
   }
 

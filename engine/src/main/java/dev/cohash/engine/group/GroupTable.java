@@ -1,5 +1,6 @@
 package dev.cohash.engine.group;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -8,19 +9,26 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.GatherBuffer;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers distinct composite keys from 0, in order of first appearance. NULL equals NULL. Keys are
  * encoded as longs ({@link KeyDictionary}), packed by their observed ranges ({@link KeyLayout}) and
- * indexed directly or by hash ({@link PackedKeyIndex}), so no statistics are needed in advance.
+ * indexed directly or by hash ({@link PackedKeyIndex}), so no statistics are needed in advance. The
+ * sparse columns of a wide key are first made dense ({@link KeyPages}).
  */
 public final class GroupTable {
+  /** The direct index of a key this wide fits the L2 cache, so paging would gain nothing. */
+  private static final int MAX_UNPAGED_BIT_COUNT = 18;
+
   private final List<DataType> keyTypes;
   private final ExecutionLimits limits;
   private final KeyDictionary[] dictionaries;
@@ -30,22 +38,36 @@ public final class GroupTable {
   private final GroupRuns insertedGroups = new GroupRuns();
   private final long[][] unpackedCodes;
   private final boolean[][] unpackedNulls;
+  private final boolean allowsLookups;
+  private final @Nullable KeyPages[] pages;
+
+  /** By key column: its width when it last proved too dense for paging. */
+  private final int[] denseBitCounts;
+
   private KeyLayout layout;
 
+  /** How many times in a row the table was hashed when it was cleared. */
+  private long hashedClearCount;
+
   public static GroupTable createTable(List<DataType> keyTypes, ExecutionLimits limits) {
-    return new GroupTable(keyTypes, true, limits);
+    return new GroupTable(keyTypes, true, false, limits);
   }
 
-  /**
-   * Returns a smaller table that reports no groups: only, by a lookup's sign, whether a key is
-   * present.
-   */
+  /** Returns a smaller table that collects keys, but reports no groups. */
   public static GroupTable createSet(List<DataType> keyTypes, ExecutionLimits limits) {
-    return new GroupTable(keyTypes, false, limits);
+    return new GroupTable(keyTypes, false, false, limits);
   }
 
-  private GroupTable(List<DataType> keyTypes, boolean assignsIds, ExecutionLimits limits) {
+  /** Returns a table for {@link #createFinder}. Unless it {@code assignsIds}, it is a set. */
+  public static GroupTable createLookupTable(
+      List<DataType> keyTypes, boolean assignsIds, ExecutionLimits limits) {
+    return new GroupTable(keyTypes, assignsIds, true, limits);
+  }
+
+  private GroupTable(
+      List<DataType> keyTypes, boolean assignsIds, boolean allowsLookups, ExecutionLimits limits) {
     this.keyTypes = keyTypes;
+    this.allowsLookups = allowsLookups;
     this.limits = limits;
     dictionaries =
         keyTypes.stream()
@@ -54,6 +76,8 @@ public final class GroupTable {
     firstKeys = new FirstKeys(keyTypes, limits);
     index = new PackedKeyIndex(assignsIds || firstKeys.hasColumns(), limits);
     layout = KeyLayout.createEmpty(keyTypes.size());
+    pages = new KeyPages[keyTypes.size()];
+    denseBitCounts = new int[keyTypes.size()];
     insertEncoder = new ChunkEncoder(true);
     unpackedCodes = new long[keyTypes.size()][0];
     unpackedNulls = new boolean[keyTypes.size()][0];
@@ -67,16 +91,27 @@ public final class GroupTable {
     return layout.isNullable(keyIndex);
   }
 
+  int getKeyBitCount(int keyIndex) {
+    return layout.getRange(keyIndex).getBitCount();
+  }
+
   /** Removes all groups, in time proportional to their count. */
   public void clearGroups() {
     index.clearKeys();
-    if (!index.usesSlots()) {
-      // The next keys may be dense, and a layout never shrinks by itself.
-      changeLayout(KeyLayout.createEmpty(keyTypes.size()));
+    hashedClearCount = index.usesSlots() ? 0 : hashedClearCount + 1;
+    // The next keys may be dense, and a layout never shrinks by itself. Growing it again is
+    // costly, so a table that stays hashed backs off exponentially.
+    if (Long.bitCount(hashedClearCount) == 1) {
+      changeLayout(KeyLayout.createEmpty(keyTypes.size()), unpackKeys());
     }
     firstKeys.clearGroups();
     for (KeyDictionary dictionary : dictionaries) {
       dictionary.releaseCodes();
+    }
+    for (KeyPages column : pages) {
+      if (column != null) {
+        column.clearPages();
+      }
     }
   }
 
@@ -87,11 +122,10 @@ public final class GroupTable {
   public GroupRuns insertKeys(ColumnSource keys, int chunkRowCount) {
     // Without key columns every group stays 0, and one row suffices to create that group.
     int rowCount = keyTypes.isEmpty() ? 1 : chunkRowCount;
+    insertEncoder.bindKeys(keys, rowCount);
     int[] slots = insertEncoder.buffers.slots();
     SlotPacker.Outcome outcome =
-        index.usesSlots()
-            ? insertEncoder.packSlots(keys, rowCount)
-            : SlotPacker.Outcome.UNSUPPORTED;
+        index.usesSlots() ? insertEncoder.packSlots() : SlotPacker.Outcome.UNSUPPORTED;
     if (outcome == SlotPacker.Outcome.ALL_INSIDE
         || (outcome == SlotPacker.Outcome.MAY_HAVE_OUTLIERS
             && !SlotPacker.containsOutlier(slots, rowCount, index.getEmptySlot()))) {
@@ -99,13 +133,8 @@ public final class GroupTable {
       firstKeys.appendNewGroups(keys, rowCount, insertedGroups, getGroupCount());
       return insertedGroups;
     }
-    LongVector[] codes = insertEncoder.encodeKeys(keys, rowCount);
-    KeyLayout extended = layout.extendRanges(codes, rowCount, this::computeStoredBounds);
-    if (!extended.equals(layout)) {
-      changeLayout(extended);
-    }
-    index.insertKeys(
-        insertEncoder.packKeys(rowCount), rowCount, insertedGroups, insertEncoder.buffers);
+    extendLayout(rowCount);
+    index.insertKeys(insertEncoder.packKeys(), rowCount, insertedGroups, insertEncoder.buffers);
     firstKeys.appendNewGroups(keys, rowCount, insertedGroups, getGroupCount());
     return insertedGroups;
   }
@@ -123,13 +152,14 @@ public final class GroupTable {
       columns.add(
           firstValues != null
               ? firstValues
-              : dictionaries[keyIndex].decodeKeys(unpackKey(keyIndex), getGroupCount()));
+              : dictionaries[keyIndex].decodeKeys(unpackSparseKey(keyIndex), getGroupCount()));
     }
     return new Batch(keyTypes, columns, getGroupCount());
   }
 
   /** Returns a reader for one thread. Several may run at once while no keys are inserted. */
   public KeyFinder createFinder() {
+    checkState(allowsLookups, "the table was not created for lookups");
     return new KeyFinder();
   }
 
@@ -142,17 +172,90 @@ public final class GroupTable {
 
     /** Selects the rows whose key is present, writes their groups, and returns their count. */
     public int selectKeys(ColumnSource keys, int rowCount, int[] selection, int[] groups) {
-      if (index.selectsSlots()
-          && encoder.packSlots(keys, rowCount) != SlotPacker.Outcome.UNSUPPORTED) {
+      encoder.bindKeys(keys, rowCount);
+      if (index.selectsSlots() && encoder.packSlots() != SlotPacker.Outcome.UNSUPPORTED) {
         int count = index.selectSlots(encoder.buffers, rowCount, expectsMisses, selection, groups);
         expectsMisses = 2 * count < rowCount;
         return count;
       }
-      LongVector[] codes = encoder.encodeKeys(keys, rowCount);
-      index.findKeys(encoder.packKeys(rowCount), rowCount, groups, encoder.buffers);
+      LongVector[] codes = encoder.encodeKeys();
+      index.findKeys(encoder.packKeys(), rowCount, groups, encoder.buffers);
       layout.rejectOutliers(codes, rowCount, groups);
       return Kernels.getCurrent().compactMatches(groups, rowCount, selection);
     }
+  }
+
+  /** Makes the layout hold the keys of {@link #insertEncoder}. */
+  private void extendLayout(int rowCount) {
+    KeyLayout extended =
+        layout.extendRanges(insertEncoder.encodeKeys(), rowCount, this::computeStoredBounds);
+    if (extended.equals(layout)) {
+      return;
+    }
+    boolean mayPage =
+        !allowsLookups && pages.length > 1 && extended.getBitCount() > MAX_UNPAGED_BIT_COUNT;
+    for (int keyIndex = 0; keyIndex < pages.length; keyIndex++) {
+      KeyPages current = pages[keyIndex];
+      int bitCount =
+          current == null ? extended.getRange(keyIndex).getBitCount() : current.getSparseBitCount();
+      boolean needsChoice =
+          current == null
+              ? mayPage && bitCount > denseBitCounts[keyIndex] + KeyPages.MIN_SAVED_BIT_COUNT
+              : !current.isWorthwhile();
+      if (needsChoice && choosePages(keyIndex, bitCount, rowCount)) {
+        extendLayout(rowCount);
+        return;
+      }
+    }
+    changeLayout(extended, unpackKeys());
+  }
+
+  /** Pages a column if that makes it denser, and returns whether its codes have changed. */
+  private boolean choosePages(int keyIndex, int sparseBitCount, int rowCount) {
+    int groupCount = getGroupCount();
+    LongVector addedCodes = (LongVector) insertEncoder.sparseCodes.getColumn(keyIndex);
+    LongVector[] storedCodes = unpackKeys();
+    storedCodes[keyIndex] = unpackSparseKey(keyIndex);
+    long[] denseCodes = new long[Math.max(rowCount, groupCount)];
+    KeyPages chosen = null;
+    for (int offsetBitCount : KeyPages.OFFSET_BIT_COUNTS) {
+      KeyPages candidate = new KeyPages(offsetBitCount, sparseBitCount, limits.createScope());
+      if (candidate.mapRows(addedCodes, rowCount, denseCodes)
+          && candidate.mapRows(storedCodes[keyIndex], groupCount, denseCodes)) {
+        chosen = candidate;
+        storedCodes[keyIndex] = new LongVector(denseCodes, null);
+        break;
+      }
+      candidate.releaseMemory();
+    }
+    KeyPages previous = pages[keyIndex];
+    pages[keyIndex] = chosen;
+    denseBitCounts[keyIndex] = sparseBitCount;
+    if (previous != null) {
+      previous.releaseMemory();
+    } else if (chosen == null) {
+      return false;
+    }
+    insertEncoder.discardCodes();
+    Arrays.setAll(storedCodes, column -> LongValues.tightenBounds(storedCodes[column], groupCount));
+    changeLayout(
+        KeyLayout.createEmpty(pages.length)
+            .extendRanges(storedCodes, groupCount, column -> storedCodes[column]),
+        storedCodes);
+    return true;
+  }
+
+  /** Returns the stored codes of a column as its {@link KeyDictionary} gave them. */
+  private LongVector unpackSparseKey(int keyIndex) {
+    LongVector codes = unpackKey(keyIndex);
+    KeyPages column = pages[keyIndex];
+    return column == null ? codes : column.restoreCodes(codes.values(), getGroupCount());
+  }
+
+  private LongVector[] unpackKeys() {
+    LongVector[] storedCodes = new LongVector[dictionaries.length];
+    Arrays.setAll(storedCodes, this::unpackKey);
+    return storedCodes;
   }
 
   private LongVector unpackKey(int keyIndex) {
@@ -173,9 +276,7 @@ public final class GroupTable {
     return LongValues.tightenBounds(unpackKey(keyIndex), getGroupCount());
   }
 
-  private void changeLayout(KeyLayout extended) {
-    LongVector[] storedCodes = new LongVector[dictionaries.length];
-    Arrays.setAll(storedCodes, this::unpackKey);
+  private void changeLayout(KeyLayout extended, LongVector[] storedCodes) {
     layout = extended;
     index.changeLayout(
         extended.getWordCount(),
@@ -183,34 +284,88 @@ public final class GroupTable {
         () -> extended.packKeys(storedCodes, getGroupCount(), index.getKeyWords()));
   }
 
-  /** The buffers with which one thread turns the keys of a chunk into packed words. */
-  private final class ChunkEncoder {
+  /**
+   * The buffers with which one thread turns the keys of a chunk into packed words. Its columns are
+   * the codes that the layout packs.
+   */
+  private final class ChunkEncoder implements ColumnSource {
     private final KeyDictionary.Encoder[] encoders = new KeyDictionary.Encoder[dictionaries.length];
-    private final LongVector[] codes = new LongVector[dictionaries.length];
+    private final @Nullable LongVector[] codes = new LongVector[dictionaries.length];
+    private final GatherBuffer[] widenedCodes = new GatherBuffer[dictionaries.length];
     private long[][] words = {};
     private final KeyBuffers buffers = new KeyBuffers();
-    private final SlotPacker slotPacker = new SlotPacker(encoders);
+    private final SlotPacker slotPacker = new SlotPacker(dictionaries.length);
+    private ColumnSource keys = this;
+    private int rowCount;
+
+    /** The codes before paging. */
+    private final ColumnSource sparseCodes =
+        new ColumnSource() {
+          @Override
+          public Vector getColumn(int keyIndex) {
+            return encoders[keyIndex].encodeKeys(keys.getColumn(keyIndex), rowCount);
+          }
+
+          @Override
+          public @Nullable Offsets findOffsets(int keyIndex) {
+            return encoders[keyIndex].findOffsets(keys, keyIndex, rowCount);
+          }
+        };
 
     ChunkEncoder(boolean insertsAbsent) {
       Arrays.setAll(encoders, keyIndex -> dictionaries[keyIndex].new Encoder(insertsAbsent));
+      Arrays.setAll(widenedCodes, _ -> new GatherBuffer());
     }
 
-    SlotPacker.Outcome packSlots(ColumnSource keys, int rowCount) {
-      return slotPacker.packSlots(layout, keys, rowCount, buffers.slots());
+    void bindKeys(ColumnSource chunkKeys, int chunkRowCount) {
+      keys = chunkKeys;
+      rowCount = chunkRowCount;
+      discardCodes();
     }
 
-    LongVector[] encodeKeys(ColumnSource keys, int rowCount) {
-      for (int keyIndex = 0; keyIndex < codes.length; keyIndex++) {
-        codes[keyIndex] = encoders[keyIndex].encodeKeys(keys.getColumn(keyIndex), rowCount);
+    void discardCodes() {
+      Arrays.fill(codes, null);
+    }
+
+    @Override
+    public LongVector getColumn(int keyIndex) {
+      LongVector column = codes[keyIndex];
+      if (column == null) {
+        KeyPages paged = pages[keyIndex];
+        column =
+            (LongVector)
+                (paged == null
+                    ? sparseCodes.getColumn(keyIndex)
+                    : widenedCodes[keyIndex].widenOffsets(
+                        paged.mapChunk(sparseCodes, keyIndex, rowCount), rowCount));
+        codes[keyIndex] = column;
       }
-      return codes;
+      return column;
     }
 
-    long[][] packKeys(int rowCount) {
+    @Override
+    public @Nullable Offsets findOffsets(int keyIndex) {
+      KeyPages paged = pages[keyIndex];
+      return paged == null
+          ? sparseCodes.findOffsets(keyIndex)
+          : paged.mapChunk(sparseCodes, keyIndex, rowCount);
+    }
+
+    SlotPacker.Outcome packSlots() {
+      return slotPacker.packSlots(layout, this, rowCount, buffers.slots());
+    }
+
+    LongVector[] encodeKeys() {
+      LongVector[] columns = new LongVector[codes.length];
+      Arrays.setAll(columns, this::getColumn);
+      return columns;
+    }
+
+    long[][] packKeys() {
       if (words.length < layout.getWordCount()) {
         words = new long[layout.getWordCount()][CHUNK_SIZE];
       }
-      layout.packKeys(codes, rowCount, words);
+      layout.packKeys(encodeKeys(), rowCount, words);
       return words;
     }
   }

@@ -20,37 +20,41 @@ final class SlotPacker {
     MAY_HAVE_OUTLIERS
   }
 
+  /** A row's field is {@code offset + base}, and an outlier unless that is in {@code [0, max]}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Field(int[] offsets, int base, int max, boolean isInside) {}
+
   /** With offsets below 2^31, a base that is nearer than this cannot wrap into a field. */
   private static final long MAX_BASE_DISTANCE = 1 << 30;
 
-  private final KeyDictionary.Encoder[] encoders;
+  private final int keyCount;
   private int[] narrowedCodes = {};
 
-  SlotPacker(KeyDictionary.Encoder[] encoders) {
-    this.encoders = encoders;
+  SlotPacker(int keyCount) {
+    this.keyCount = keyCount;
   }
 
-  Outcome packSlots(KeyLayout layout, ColumnSource keys, int rowCount, int[] slots) {
+  /** The columns of {@code codes} are long vectors. */
+  Outcome packSlots(KeyLayout layout, ColumnSource codes, int rowCount, int[] slots) {
     int emptySlot = 1 << layout.getBitCount();
     boolean isInside = true;
-    for (int keyIndex = 0; keyIndex < encoders.length; keyIndex++) {
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
       KeyRange range = layout.getRange(keyIndex);
-      Offsets offsets = range.isEmpty() ? null : findOffsets(keyIndex, range, keys, rowCount);
-      if (offsets == null || !isNear(offsets.min(), range.min())) {
+      Field field = range.isEmpty() ? null : readField(keyIndex, range, codes, rowCount);
+      if (field == null) {
         return Outcome.UNSUPPORTED;
       }
-      int base = (int) (offsets.min() - range.min());
-      int span = (int) (range.max() - range.min());
       int keptBits = keyIndex == 0 ? 0 : -1;
       int shift = layout.getShift(keyIndex);
-      isInside &= base >= 0 && offsets.max() <= range.max();
+      isInside &= field.isInside;
       if (isInside) {
-        addField(offsets.values(), base, shift, keptBits, rowCount, slots);
+        addField(field.offsets, field.base, shift, keptBits, rowCount, slots);
       } else {
-        addCheckedField(offsets.values(), base, span, shift, keptBits, emptySlot, rowCount, slots);
+        addCheckedField(
+            field.offsets, field.base, field.max, shift, keptBits, emptySlot, rowCount, slots);
       }
     }
-    return encoders.length == 0
+    return keyCount == 0
         ? Outcome.UNSUPPORTED
         : isInside ? Outcome.ALL_INSIDE : Outcome.MAY_HAVE_OUTLIERS;
   }
@@ -65,23 +69,36 @@ final class SlotPacker {
         < 0;
   }
 
-  /** An offset may be -1, for a code outside {@code range}; the bounds then exceed that range. */
-  private @Nullable Offsets findOffsets(
-      int keyIndex, KeyRange range, ColumnSource keys, int rowCount) {
-    Offsets offsets = encoders[keyIndex].findOffsets(keys, keyIndex, rowCount);
-    if (offsets != null) {
-      return offsets;
+  private @Nullable Field readField(
+      int keyIndex, KeyRange range, ColumnSource source, int rowCount) {
+    int span = (int) (range.max() - range.min());
+    Offsets offsets = source.findOffsets(keyIndex);
+    if (offsets != null && isNear(offsets.min(), range.min())) {
+      int base = (int) (offsets.min() - range.min());
+      return new Field(offsets.values(), base, span, base >= 0 && offsets.max() <= range.max());
     }
-    LongVector codes = encoders[keyIndex].encodeKeys(keys.getColumn(keyIndex), rowCount);
-    if ((codes.nulls() != null && range.isNullable()) || range.max() == Long.MAX_VALUE) {
-      return null;
-    }
+    LongVector codes = (LongVector) source.getColumn(keyIndex);
     narrowedCodes = narrowedCodes.length == 0 ? new int[CHUNK_SIZE] : narrowedCodes;
+    int[] output = narrowedCodes;
+    boolean[] nulls = codes.nulls();
+    boolean isInside = range.containsBounds(codes) && (nulls == null || range.isNullable());
+    // The bit for NULL is the next one above the value.
+    int nullField = span + 1;
     Kernels.getCurrent()
         .computeOffsets(
-            codes.values(), codes.nulls(), range.min(), range.max(), -1, rowCount, narrowedCodes);
-    boolean isInside = codes.nulls() == null && range.containsBounds(codes);
-    return new Offsets(narrowedCodes, range.min(), isInside ? range.max() : range.max() + 1);
+            codes.values(),
+            nulls,
+            range.min(),
+            range.max(),
+            isInside ? nullField : -1,
+            rowCount,
+            output);
+    if (!isInside && nulls != null && range.isNullable()) {
+      for (int row = 0; row < rowCount; row++) {
+        output[row] += (nulls[row] ? 1 : 0) * (nullField + 1);
+      }
+    }
+    return new Field(output, 0, nullField, isInside);
   }
 
   private static void addField(

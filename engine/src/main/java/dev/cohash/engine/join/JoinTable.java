@@ -59,10 +59,7 @@ public final class JoinTable {
     keyColumnIndexes = Layouts.getColumnIndexes(keyVariables, layout);
     hasIntegerKey = keyVariables.size() == 1 && keyVariables.getFirst().type().kind().isInteger();
     needsRows = !testsExistenceOnly(join);
-    keys =
-        needsRows
-            ? GroupTable.createTable(Layouts.getTypes(keyVariables), limits)
-            : GroupTable.createSet(Layouts.getTypes(keyVariables), limits);
+    keys = GroupTable.createLookupTable(Layouts.getTypes(keyVariables), needsRows, limits);
     appender = new RowAppender(needsRows ? Layouts.getTypes(layout) : List.of(), limits);
     rows = appender.getBatch();
   }

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.LongValues;
+import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.expression.Offsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -14,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +33,7 @@ class GroupTableTest {
       Random random = new Random(seed);
       List<DataType> types = Collections.nCopies(1 + random.nextInt(3), DataType.BIGINT);
       long origin = new long[] {0, -5, Long.MIN_VALUE, Long.MAX_VALUE - 40, 1L << 40}[seed % 5];
-      GroupTable table = GroupTable.createTable(types, limits);
+      GroupTable table = GroupTable.createLookupTable(types, true, limits);
       GroupTable.KeyFinder finder = table.createFinder();
       Map<List<@Nullable Object>, Integer> expected = new LinkedHashMap<>();
       for (int bitCount = 0; bitCount <= Long.SIZE; bitCount += random.nextInt(7)) {
@@ -51,6 +56,47 @@ class GroupTableTest {
     }
   }
 
+  /** Columns start as a few clusters, which multiply and widen until paging no longer pays. */
+  @Test
+  void matchesMapWhileSparseColumnsFill() {
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      List<DataType> types = Collections.nCopies(2 + random.nextInt(2), DataType.BIGINT);
+      int shift = List.of(0, 20, 35, 45).get(seed % 4);
+      long[] origins = random.longs(2000).map(origin -> origin >> shift).toArray();
+      origins[1] = Long.MIN_VALUE >> shift;
+      origins[2] = Long.MAX_VALUE >> shift;
+      GroupTable table = GroupTable.createTable(types, limits);
+      GroupTable set = GroupTable.createSet(types, limits);
+      Map<List<@Nullable Object>, Integer> expected = new LinkedHashMap<>();
+      for (int clusterCount = 1; clusterCount <= origins.length; clusterCount *= 2) {
+        Batch chunk = createClusters(random, types, Arrays.copyOf(origins, clusterCount));
+        set.insertKeys(offerOffsets(chunk), chunk.rowCount());
+        int[] groups = table.insertKeys(offerOffsets(chunk), chunk.rowCount()).getRowGroups();
+        chunk.toRows().forEach(key -> expected.putIfAbsent(key, expected.size()));
+        assertGroups(groups, seed, chunk, expected);
+        assertThat(table.getKeys().toRows()).isEqualTo(List.copyOf(expected.keySet()));
+        assertThat(set.getKeys().toRows()).isEqualTo(List.copyOf(expected.keySet()));
+        if (random.nextInt(5) == 0) {
+          table.clearGroups();
+          set.clearGroups();
+          expected.clear();
+        }
+      }
+    }
+  }
+
+  @Test
+  void packsMonthTimestampsIntoFewBits() {
+    long[] months = LongStream.range(0, 1200).map(row -> row % 12 * 2_592_000_000_000L).toArray();
+    long[] products = LongStream.range(0, 1200).toArray();
+    GroupTable table = GroupTable.createTable(List.of(DataType.BIGINT, DataType.BIGINT), limits);
+
+    table.insertKeys(index -> new LongVector(index == 0 ? months : products, null), 1200);
+
+    assertThat(List.of(table.getKeyBitCount(0), table.getKeyBitCount(1))).containsExactly(4, 11);
+  }
+
   @Test
   void groupsZerosAndNansAsPostgresDoes() {
     double otherNan = Double.longBitsToDouble(-1);
@@ -71,6 +117,43 @@ class GroupTableTest {
         .as("seed %d", seed)
         .isEqualTo(
             chunk.toRows().stream().mapToInt(key -> expected.getOrDefault(key, -1)).toArray());
+  }
+
+  /** The first column has one value per cluster, and the others a range. */
+  private static Batch createClusters(Random random, List<DataType> types, long[] origins) {
+    boolean hasNulls = random.nextInt(4) == 0;
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (int rowCount = 1 + random.nextInt(1500); rowCount > 0; rowCount--) {
+      List<@Nullable Object> row = new ArrayList<>();
+      while (row.size() < types.size()) {
+        long value = origins[random.nextInt(origins.length)] + random.nextInt(1 + 700 * row.size());
+        row.add(hasNulls && random.nextInt(5) == 0 ? null : value);
+      }
+      rows.add(row);
+    }
+    return Batch.fromRows(types, rows);
+  }
+
+  /** Returns the columns, also in 32 bits where they fit, as a scan does. */
+  private static ColumnSource offerOffsets(Batch chunk) {
+    return new ColumnSource() {
+      @Override
+      public LongVector getColumn(int index) {
+        return LongValues.tightenBounds((LongVector) chunk.columns().get(index), chunk.rowCount());
+      }
+
+      @Override
+      public @Nullable Offsets findOffsets(int index) {
+        LongVector column = getColumn(index);
+        int[] offsets =
+            Arrays.stream(column.values())
+                .mapToInt(value -> (int) (value - column.min()))
+                .toArray();
+        return column.nulls() == null && (column.max() - column.min()) >>> 31 == 0
+            ? new Offsets(offsets, column.min(), column.max())
+            : null;
+      }
+    };
   }
 
   private static Batch createChunk(Random random, List<DataType> types, long origin, int bitCount) {
