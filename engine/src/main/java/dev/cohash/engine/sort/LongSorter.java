@@ -25,8 +25,15 @@ final class LongSorter {
   }
 
   void sortValues(long[] values, int start, int end) {
-    scratch = limits.growArray(scratch, end - start);
     sortRange(values, start, end, 0);
+  }
+
+  static boolean isAscending(long[] values, int start, int end) {
+    long descents = 0;
+    for (int index = start + 1; index < end; index++) {
+      descents |= values[index] - values[index - 1];
+    }
+    return descents >= 0;
   }
 
   private void sortRange(long[] values, int start, int end, int depth) {
@@ -34,14 +41,12 @@ final class LongSorter {
       insertValues(values, start, end);
       return;
     }
+    if (isAscending(values, start, end)) {
+      return;
+    }
     long varyingBits = 0;
-    long descents = 0;
     for (int index = start + 1; index < end; index++) {
       varyingBits |= values[index] ^ values[index - 1];
-      descents |= values[index] - values[index - 1];
-    }
-    if (descents >= 0) {
-      return;
     }
     if (end - start > Chunks.CHUNK_SIZE) {
       limits.checkCancellation();
@@ -73,6 +78,7 @@ final class LongSorter {
       offsets[digit] = offset;
       offset += count;
     }
+    scratch = limits.growArray(scratch, end - start);
     long[] output = scratch;
     for (int index = start; index < end; index++) {
       output[offsets[(int) (values[index] >>> shift) & (digitCount - 1)]++] = values[index];

@@ -10,6 +10,7 @@ import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.ValueOrder;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 
@@ -32,9 +33,15 @@ public final class OrderCodes {
 
   private static LongVector rankText(TextVector text, int rowCount) {
     TextDictionary dictionary = text.dictionary();
+    BitSet usedCodes = new BitSet();
+    for (int row = 0; row < rowCount; row++) {
+      if (!text.isNull(row)) {
+        usedCodes.set(text.codes()[row]);
+      }
+    }
     long[] ranksByCode =
         computeRanks(
-            getNonNullRows(text, rowCount).map(row -> text.codes()[row]).distinct(),
+            usedCodes.stream(),
             dictionary.getEntryCount(),
             (left, right) -> dictionary.compareEntries(left, dictionary, right));
     long[] ranks = new long[rowCount];

@@ -3,6 +3,7 @@ package dev.cohash.engine.sort;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.engine.column.ExecutionLimits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -24,6 +25,32 @@ public final class RowSorter {
       long code = codes.values()[row];
       return isNull ? 0 : column.descending() ? codes.max() - code : code - codes.min();
     }
+
+    /** Shifts the top {@code count} bits of each of the first rows into {@code entries}. */
+    void appendTopBits(int count, int rowCount, long[] entries) {
+      int lowBit = bitCount - count;
+      if (codes.nulls() != null) {
+        for (int row = 0; row < rowCount; row++) {
+          entries[row] = entries[row] << count | getBits(row) >>> lowBit;
+        }
+        return;
+      }
+      long[] values = codes.values();
+      long complement = column.descending() ? -1 : 0;
+      long first = (column.descending() ? codes.max() : codes.min()) ^ complement;
+      for (int row = 0; row < rowCount; row++) {
+        entries[row] = entries[row] << count | ((values[row] ^ complement) - first) >>> lowBit;
+      }
+    }
+  }
+
+  /** The bit of the keys that follows the top {@code usedBitCount} bits of a field. */
+  private record FieldPosition(int fieldIndex, int usedBitCount) {
+    FieldPosition skipBits(int bitCount, Field field) {
+      return usedBitCount + bitCount == field.bitCount
+          ? new FieldPosition(fieldIndex + 1, 0)
+          : new FieldPosition(fieldIndex, usedBitCount + bitCount);
+    }
   }
 
   private final ExecutionLimits limits;
@@ -32,6 +59,7 @@ public final class RowSorter {
   private int[] order = {};
   private int[] previousOrder = {};
   private long[] entries = {};
+  private long[] ungroupedEntries = {};
 
   public RowSorter(ExecutionLimits limits) {
     this.limits = limits;
@@ -40,12 +68,88 @@ public final class RowSorter {
 
   /** Returns the row indexes in sorted order, valid until the next call. */
   public int[] sortRows(List<SortColumn> columns, int rowCount) {
-    order = limits.growArray(order, rowCount);
-    previousOrder = limits.growArray(previousOrder, rowCount);
-    entries = limits.growArray(entries, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      order[row] = row;
+    FieldPosition next = packRows(columns, rowCount);
+    longSorter.sortValues(entries, 0, rowCount);
+    unpackRows(rowCount);
+    sortTies(0, rowCount, getPositionMask(rowCount), next);
+    return order;
+  }
+
+  /**
+   * Like {@link #sortRows}, but sorts by group first, with one pass of a counting sort.
+   *
+   * @param starts receives the first position of each group, and then {@code rowCount}; it has an
+   *     element more than there are groups, and is all zeros
+   */
+  public int[] sortGroups(int[] groups, int[] starts, List<SortColumn> columns, int rowCount) {
+    FieldPosition next = packRows(columns, rowCount);
+    boolean isSorted = LongSorter.isAscending(entries, 0, rowCount);
+    distributeEntries(groups, starts, rowCount);
+    int groupCount = starts.length - 1;
+    for (int group = 0; !isSorted && group < groupCount; group++) {
+      longSorter.sortValues(entries, starts[group], starts[group + 1]);
     }
+    unpackRows(rowCount);
+    for (int group = 0; next.fieldIndex < fields.size() && group < groupCount; group++) {
+      sortTies(starts[group], starts[group + 1], getPositionMask(rowCount), next);
+    }
+    return order;
+  }
+
+  private void distributeEntries(int[] groups, int[] starts, int rowCount) {
+    long[] input = entries;
+    long[] output = limits.growArray(ungroupedEntries, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      starts[groups[row]]++;
+    }
+    for (int group = 0, end = 0; group < starts.length; group++) {
+      end += starts[group];
+      starts[group] = end;
+    }
+    for (int row = rowCount - 1; row >= 0; row--) {
+      output[--starts[groups[row]]] = input[row];
+    }
+    entries = output;
+    ungroupedEntries = input;
+  }
+
+  /** Gives each row an entry: as many leading bits of its keys as fit, and then its index. */
+  private FieldPosition packRows(List<SortColumn> columns, int rowCount) {
+    findFields(columns, rowCount);
+    order = limits.growArray(order, rowCount);
+    entries = limits.growArray(entries, rowCount);
+    long[] output = entries;
+    Arrays.fill(output, 0, rowCount, 0);
+    int positionBitCount = Long.bitCount(getPositionMask(rowCount));
+    FieldPosition next = new FieldPosition(0, 0);
+    for (int freeBitCount = Long.SIZE - 1 - positionBitCount;
+        freeBitCount > 0 && next.fieldIndex < fields.size(); ) {
+      Field field = fields.get(next.fieldIndex);
+      int bitCount = Math.min(field.bitCount, freeBitCount);
+      field.appendTopBits(bitCount, rowCount, output);
+      freeBitCount -= bitCount;
+      next = next.skipBits(bitCount, field);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = output[row] << positionBitCount | row;
+    }
+    return next;
+  }
+
+  private void unpackRows(int rowCount) {
+    long[] input = entries;
+    int[] output = order;
+    int mask = (int) getPositionMask(rowCount);
+    for (int position = 0; position < rowCount; position++) {
+      output[position] = (int) input[position] & mask;
+    }
+  }
+
+  private static long getPositionMask(int rowCount) {
+    return (1L << (Integer.SIZE - Integer.numberOfLeadingZeros(rowCount))) - 1;
+  }
+
+  private void findFields(List<SortColumn> columns, int rowCount) {
     fields.clear();
     for (SortColumn column : columns) {
       LongVector codes = OrderCodes.encodeValues(column.values(), rowCount);
@@ -57,46 +161,48 @@ public final class RowSorter {
         fields.add(new Field(column, codes, false, bitCount));
       }
     }
-    sortRange(0, rowCount, 0, 0);
-    return order;
   }
 
-  /** The rows agree before field {@code fieldIndex}, and in its top {@code sortedBitCount} bits. */
-  private void sortRange(int start, int end, int fieldIndex, int sortedBitCount) {
+  /** The rows agree in all bits before {@code first}. */
+  private void sortRange(int start, int end, FieldPosition first) {
     if (end - start <= MAX_COMPARED_ROW_COUNT) {
-      insertRows(start, end, fieldIndex);
+      insertRows(start, end, first.fieldIndex);
       return;
     }
-    int positionBitCount = Integer.SIZE - Integer.numberOfLeadingZeros(end - start);
+    long positionMask = getPositionMask(end - start);
+    int positionBitCount = Long.bitCount(positionMask);
     for (int position = start; position < end; position++) {
       entries[position] = (long) position - start;
     }
-    int nextField = fieldIndex;
-    int usedBitCount = sortedBitCount;
-    for (int shift = Long.SIZE - 1; shift > positionBitCount && nextField < fields.size(); ) {
-      Field field = fields.get(nextField);
-      int bitCount = Math.min(field.bitCount() - usedBitCount, shift - positionBitCount);
+    FieldPosition next = first;
+    for (int shift = Long.SIZE - 1; shift > positionBitCount && next.fieldIndex < fields.size(); ) {
+      Field field = fields.get(next.fieldIndex);
+      int remainingBitCount = field.bitCount - next.usedBitCount;
+      int bitCount = Math.min(remainingBitCount, shift - positionBitCount);
       shift -= bitCount;
-      usedBitCount += bitCount;
-      addBits(start, end, field, field.bitCount() - usedBitCount, bitCount, shift);
-      if (usedBitCount == field.bitCount()) {
-        nextField++;
-        usedBitCount = 0;
-      }
+      addBits(start, end, field, remainingBitCount - bitCount, bitCount, shift);
+      next = next.skipBits(bitCount, field);
     }
     longSorter.sortValues(entries, start, end);
-    System.arraycopy(order, start, previousOrder, start, end - start);
-    long positionMask = (1L << positionBitCount) - 1;
+    previousOrder = limits.growArray(previousOrder, end - start);
+    System.arraycopy(order, start, previousOrder, 0, end - start);
     for (int position = start; position < end; position++) {
-      order[position] = previousOrder[start + (int) (entries[position] & positionMask)];
+      order[position] = previousOrder[(int) (entries[position] & positionMask)];
     }
-    for (int position = start + 1; nextField < fields.size() && position < end; position++) {
+    sortTies(start, end, positionMask, next);
+  }
+
+  /**
+   * Sorts each run of entries that differ only in their positions by the bits from {@code next} on.
+   */
+  private void sortTies(int start, int end, long positionMask, FieldPosition next) {
+    for (int position = start + 1; next.fieldIndex < fields.size() && position < end; position++) {
       if ((entries[position] ^ entries[position - 1]) <= positionMask) {
         int runStart = position - 1;
         while (position < end && (entries[position] ^ entries[runStart]) <= positionMask) {
           position++;
         }
-        sortRange(runStart, position, nextField, usedBitCount);
+        sortRange(runStart, position, next);
       }
     }
   }

@@ -5,9 +5,11 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.aggregate.BoxedSums;
+import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.GatherBuffer;
 import dev.cohash.engine.column.LongValues;
-import dev.cohash.engine.expression.ValueOrder;
 import dev.cohash.engine.expression.scalar.NumberFunctions;
+import dev.cohash.engine.sort.OrderCodes;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates one column over the frame of each row. */
@@ -29,6 +31,13 @@ final class FrameAggregates {
 
   /** Counts the rows that {@code nulls} does not flag. */
   LongVector computeCounts(boolean @Nullable [] nulls) {
+    if (nulls == null) {
+      long[] counts = new long[rowCount];
+      for (int row = 0; row < rowCount; row++) {
+        counts[row] = frames.ends()[row] - frames.starts()[row];
+      }
+      return new LongVector(counts, null, 0, rowCount);
+    }
     long[] prefixCounts = new long[rowCount + 1];
     for (int row = 0; row < rowCount; row++) {
       prefixCounts[row + 1] = prefixCounts[row] + (nulls != null && nulls[row] ? 0 : 1);
@@ -62,18 +71,38 @@ final class FrameAggregates {
     return results.build();
   }
 
-  Vector computeExtremes(Vector input, DataType type, boolean isMaximum) {
-    Reducer reducer =
-        (left, right) ->
-            left == null
-                    || (right != null && (ValueOrder.compareValues(left, right) < 0) == isMaximum)
-                ? right
-                : left;
-    VectorBuilder results = new VectorBuilder(type);
-    for (Object extreme : reduceFrames(input, type, reducer)) {
-      results.appendValue(extreme);
+  /** Keeps a queue of the frame's rows that no later one beats, whose head is the extreme. */
+  Vector computeExtremes(Vector input, boolean isMaximum) {
+    long[] codes = OrderCodes.encodeValues(input, rowCount).values();
+    long complement = isMaximum ? 0 : -1;
+    int[] queue = new int[rowCount];
+    int[] extremeRows = new int[rowCount];
+    int head = 0;
+    int tail = 0;
+    int start = 0;
+    int end = 0;
+    for (int row = 0; row < rowCount; row++) {
+      // A bound of RANGE can move back, since adding a month does not preserve order.
+      if (frames.starts()[row] < start || frames.ends()[row] < end) {
+        head = 0;
+        tail = 0;
+        end = frames.starts()[row];
+      }
+      start = frames.starts()[row];
+      for (; end < frames.ends()[row]; end++) {
+        if (!input.isNull(end)) {
+          while (tail > head && (codes[queue[tail - 1]] ^ complement) < (codes[end] ^ complement)) {
+            tail--;
+          }
+          queue[tail++] = end;
+        }
+      }
+      while (head < tail && queue[head] < start) {
+        head++;
+      }
+      extremeRows[row] = head < tail ? queue[head] : Chunks.NO_ROW;
     }
-    return results.build();
+    return new GatherBuffer().gatherOptionalRows(input, extremeRows, rowCount);
   }
 
   private long[] subtractPrefixes(long[] prefixes) {

@@ -1,7 +1,6 @@
 package dev.cohash.engine.window;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.expression.Expression;
@@ -12,50 +11,64 @@ import dev.cohash.common.plan.WindowCall.Unit;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.ValueOrder;
-import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** The frame of row {@code i} is {@code [starts[i], ends[i])}, and {@code starts[i] <= ends[i]}. */
 record Frames(int[] starts, int[] ends) {
   static Frames computeFrames(WindowRows rows, WindowCall.Frame frame) {
-    int[] starts = new int[rows.rowCount()];
-    int[] ends = new int[rows.rowCount()];
-    Arrays.setAll(starts, createBound(rows, frame.unit(), frame.start(), 0));
-    IntUnaryOperator endBound = createBound(rows, frame.unit(), frame.end(), 1);
-    Arrays.setAll(ends, row -> Math.max(starts[row], endBound.applyAsInt(row)));
+    int[] starts = computeBounds(rows, frame.unit(), frame.start(), 0);
+    int[] ends = computeBounds(rows, frame.unit(), frame.end(), 1);
+    for (int row = 0; row < ends.length; row++) {
+      ends[row] = Math.max(starts[row], ends[row]);
+    }
     return new Frames(starts, ends);
   }
 
   /** {@code endOffset} is 0 for the start of the frame, and 1 for its exclusive end. */
-  private static IntUnaryOperator createBound(
+  private static int[] computeBounds(
       WindowRows rows, Unit unit, WindowCall.Bound bound, int endOffset) {
-    Runs partitions = rows.partitions();
-    Runs peers = rows.getPeers();
+    boolean hasOffset = bound.kind() == BoundKind.PRECEDING || bound.kind() == BoundKind.FOLLOWING;
+    Expression offset = hasOffset ? bound.offset() : null;
+    if (offset != null && unit == Unit.RANGE) {
+      return IntStream.range(0, rows.rowCount())
+          .map(createRangeBound(rows, offset, endOffset))
+          .toArray();
+    }
     return switch (bound.kind()) {
-      case UNBOUNDED_PRECEDING -> partitions::getStart;
-      case UNBOUNDED_FOLLOWING -> partitions::getEnd;
-      case CURRENT_ROW ->
-          unit == Unit.ROWS
-              ? row -> row + endOffset
-              : row -> peers.starts()[peers.runIndexes()[row] + endOffset];
-      case PRECEDING, FOLLOWING -> {
-        Expression offset = requireNonNull(bound.offset());
-        if (unit == Unit.RANGE) {
-          yield createRangeBound(rows, offset, endOffset);
-        }
-        long distance =
-            getDistance(rows, offset) * (bound.kind() == BoundKind.PRECEDING ? -1 : 1) + endOffset;
-        if (unit == Unit.ROWS) {
-          yield row -> Math.clamp(row + distance, partitions.getStart(row), partitions.getEnd(row));
-        }
-        int[] peerIndexes = peers.runIndexes();
-        yield row -> {
-          int first = peerIndexes[partitions.getStart(row)];
-          int last = peerIndexes[partitions.getEnd(row) - 1];
-          return peers.starts()[Math.clamp(peerIndexes[row] + distance, first, last + 1)];
-        };
+      case UNBOUNDED_PRECEDING -> shiftByRows(rows, -rows.rowCount());
+      case UNBOUNDED_FOLLOWING -> shiftByRows(rows, rows.rowCount());
+      case CURRENT_ROW, PRECEDING, FOLLOWING -> {
+        long magnitude = offset == null ? 0 : getDistance(rows, offset);
+        long distance = (bound.kind() == BoundKind.PRECEDING ? -magnitude : magnitude) + endOffset;
+        yield unit == Unit.ROWS ? shiftByRows(rows, distance) : shiftByPeers(rows, distance);
       }
     };
+  }
+
+  private static int[] shiftByRows(WindowRows rows, long distance) {
+    Runs partitions = rows.partitions();
+    int[] bounds = new int[rows.rowCount()];
+    int shift = Ints.saturatedCast(distance);
+    for (int row = 0; row < bounds.length; row++) {
+      bounds[row] =
+          row
+              + Math.max(
+                  partitions.getStart(row) - row, Math.min(shift, partitions.getEnd(row) - row));
+    }
+    return bounds;
+  }
+
+  private static int[] shiftByPeers(WindowRows rows, long distance) {
+    Runs partitions = rows.partitions();
+    Runs peers = rows.getPeers();
+    int[] bounds = new int[rows.rowCount()];
+    int peerCount = peers.runIndexes()[bounds.length - 1] + 1;
+    for (int row = 0; row < bounds.length; row++) {
+      int target = peers.starts()[Math.clamp(peers.runIndexes()[row] + distance, 0, peerCount)];
+      bounds[row] = Math.max(partitions.getStart(row), Math.min(target, partitions.getEnd(row)));
+    }
+    return bounds;
   }
 
   private static long getDistance(WindowRows rows, Expression offset) {

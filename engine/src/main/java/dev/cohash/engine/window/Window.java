@@ -2,16 +2,18 @@ package dev.cohash.engine.window;
 
 import com.google.common.base.Suppliers;
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
 import dev.cohash.engine.column.RowAppender;
+import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.group.GroupTable;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
@@ -20,11 +22,11 @@ import dev.cohash.engine.sort.RowSorter;
 import dev.cohash.engine.sort.SortColumn;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * Sorts its input together with the arguments of the calls, then computes a column per call. A
- * column is put in order only when it is read.
+ * Numbers the partitions of its input, sorts the rows within each, and computes a column per call.
+ * Partitions are output in order of first appearance. A column is put in order only when it is
+ * read.
  */
 public final class Window {
   /** The estimated size of the runs and frames of a row, and of each of its results. */
@@ -36,10 +38,13 @@ public final class Window {
   private final List<Expression> expressions;
   private final Operator arguments;
   private final RowAppender buffer;
-  private final List<SortKey> sortKeys;
+  private final ColumnSource partitionKeys;
+  private final GroupTable partitionTable;
   private final RowSorter sorter;
   private final GatheredColumns sortedColumns;
   private final ExecutionLimits limits;
+  private int[] partitionsByRow = {};
+  private int[] partitionsByPosition = {};
   private int reservedRowCount;
 
   public Window(Operator input, PlanNode.Window window, ExecutionLimits limits) {
@@ -51,22 +56,20 @@ public final class Window {
     expressions = new ArrayList<>(layout);
     Plans.getExpressions(window).stream()
         .distinct()
-        .filter(expression -> !layout.contains(expression))
+        .filter(expression -> !layout.contains(expression) && !(expression instanceof Literal))
         .forEach(expressions::add);
-    sortKeys =
-        Stream.concat(
-                window.partitionBy().stream().map(key -> new SortKey(key, false, false)),
-                window.orderBy().stream())
-            .toList();
+
     arguments = new ProjectOperator(input, layout, expressions);
     buffer = new RowAppender(Layouts.getTypes(expressions), limits);
+    partitionKeys = arguments.selectColumns(Layouts.getColumnIndexes(window.partitionBy(), layout));
+    partitionTable = GroupTable.createTable(Layouts.getTypes(window.partitionBy()), limits);
     sorter = new RowSorter(limits);
     sortedColumns = new GatheredColumns(Layouts.getTypes(expressions));
   }
 
   /** Returns the input rows with the results of the calls, valid until the next call. */
   public BatchOperator.Rows computeRows() {
-    Batch unsorted = BatchOperator.collectRows(arguments, buffer);
+    Batch unsorted = collectRows();
     int rowCount = unsorted.rowCount();
     if (rowCount == 0) {
       return new BatchOperator.Rows(sortedColumns, 0);
@@ -79,21 +82,25 @@ public final class Window {
       reservedRowCount = rowCount;
     }
     List<SortColumn> keys =
-        sortKeys.stream()
+        window.orderBy().stream()
             .map(
                 key ->
                     SortColumn.createForKey(
                         unsorted.columns().get(expressions.indexOf(key.variable())), key))
             .toList();
-    sortedColumns.bindRows(unsorted.columns()::get, sorter.sortRows(keys, rowCount), rowCount);
+    int[] starts = new int[partitionTable.getGroupCount() + 1];
+    int[] order = sorter.sortGroups(partitionsByRow, starts, keys, rowCount);
+    sortedColumns.bindRows(unsorted.columns()::get, order, rowCount);
+    partitionsByPosition = limits.growArray(partitionsByPosition, rowCount);
+    Runs partitions = Runs.fromStarts(starts, partitionsByPosition);
     WindowRows rows =
         new WindowRows(
             sortedColumns,
             rowCount,
             expressions,
             window.orderBy(),
-            findRuns(window.partitionBy(), rowCount),
-            Suppliers.memoize(() -> findRuns(Plans.getSortVariables(sortKeys), rowCount)));
+            partitions,
+            Suppliers.memoize(() -> findPeers(partitions, rowCount)));
     List<Vector> results = new ArrayList<>();
     for (WindowCall call : window.calls()) {
       limits.checkCancellation();
@@ -107,9 +114,25 @@ public final class Window {
         rowCount);
   }
 
-  private Runs findRuns(List<Variable> keys, int rowCount) {
-    return Runs.findRuns(
-        keys.stream().map(key -> sortedColumns.getColumn(expressions.indexOf(key))).toList(),
+  /** Buffers the input, and fills {@link #partitionsByRow}. */
+  private Batch collectRows() {
+    buffer.clearRows();
+    partitionTable.clearGroups();
+    arguments.openCursor();
+    for (int rowCount = arguments.nextChunk(); rowCount > 0; rowCount = arguments.nextChunk()) {
+      int[] partitions = partitionTable.insertKeys(partitionKeys, rowCount).getRowGroups();
+      partitionsByRow = limits.growArray(partitionsByRow, (long) buffer.getRowCount() + rowCount);
+      System.arraycopy(partitions, 0, partitionsByRow, buffer.getRowCount(), rowCount);
+      buffer.appendRows(arguments, rowCount);
+    }
+    return buffer.getBatch();
+  }
+
+  private Runs findPeers(Runs partitions, int rowCount) {
+    return partitions.divideRuns(
+        window.orderBy().stream()
+            .map(key -> sortedColumns.getColumn(expressions.indexOf(key.variable())))
+            .toList(),
         rowCount);
   }
 }

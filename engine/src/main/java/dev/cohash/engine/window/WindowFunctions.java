@@ -44,17 +44,15 @@ final class WindowFunctions {
               .computeCounts(call.arguments().isEmpty() ? null : getArgument(0).nulls());
       case SUM ->
           createAggregates().computeSums(getArgument(0), call.arguments().getFirst().type(), type);
-      case MIN -> createAggregates().computeExtremes(getArgument(0), type, false);
-      case MAX -> createAggregates().computeExtremes(getArgument(0), type, true);
+      case MIN -> createAggregates().computeExtremes(getArgument(0), false);
+      case MAX -> createAggregates().computeExtremes(getArgument(0), true);
     };
   }
 
   private Vector rankPeers(Runs peers) {
     return switch (call.function()) {
-      case RANK -> computeRanks(row -> peers.getStart(row) - partitions.getStart(row) + 1L);
-      case DENSE_RANK ->
-          computeRanks(
-              row -> peers.runIndexes()[row] - peers.runIndexes()[partitions.getStart(row)] + 1L);
+      case RANK -> computeRanks(peers);
+      case DENSE_RANK -> computeDenseRanks(peers);
       case PERCENT_RANK ->
           computeFractions(
               row ->
@@ -89,9 +87,19 @@ final class WindowFunctions {
     return new LongVector(values, null, 1, rowCount);
   }
 
-  private Vector computeRanks(IntToLongFunction function) {
+  private Vector computeRanks(Runs peers) {
     long[] values = new long[rowCount];
-    Arrays.setAll(values, function);
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = peers.getStart(row) - partitions.getStart(row) + 1L;
+    }
+    return new LongVector(values, null, 1, rowCount);
+  }
+
+  private Vector computeDenseRanks(Runs peers) {
+    long[] values = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = peers.runIndexes()[row] - peers.runIndexes()[partitions.getStart(row)] + 1L;
+    }
     return new LongVector(values, null, 1, rowCount);
   }
 
@@ -126,18 +134,23 @@ final class WindowFunctions {
 
   private Vector shiftValues(int direction) {
     Vector values = getArgument(0);
-    LongVector offsets = (LongVector) getArgument(1);
-    int[] runIndexes = partitions.runIndexes();
     int[] sourceRows = new int[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      long target = row + (long) direction * Math.clamp(offsets.values()[row], -rowCount, rowCount);
-      boolean isInside =
-          target >= 0 && target < rowCount && runIndexes[(int) target] == runIndexes[row];
-      sourceRows[row] = isInside && !offsets.isNull(row) ? (int) target : NO_ROW;
+    if (call.arguments().get(1) instanceof Literal(_, Long offset)) {
+      int distance = direction * Math.clamp(offset, -rowCount, rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        sourceRows[row] = findShiftedRow(row, distance);
+      }
+    } else {
+      LongVector offsets = (LongVector) getArgument(1);
+      for (int row = 0; row < rowCount; row++) {
+        int distance = direction * Math.clamp(offsets.values()[row], -rowCount, rowCount);
+        sourceRows[row] = offsets.isNull(row) ? NO_ROW : findShiftedRow(row, distance);
+      }
     }
     if (call.arguments().get(2) instanceof Literal(_, Object value) && value == null) {
       return new GatherBuffer().gatherOptionalRows(values, sourceRows, rowCount);
     }
+    Vector offsets = getArgument(1);
     Vector defaults = getArgument(2);
     VectorBuilder results = new VectorBuilder(call.output().type());
     for (int row = 0; row < rowCount; row++) {
@@ -150,6 +163,18 @@ final class WindowFunctions {
       }
     }
     return results.build();
+  }
+
+  /**
+   * Returns {@code NO_ROW} outside the partition, without a branch, which would be mispredicted.
+   */
+  private int findShiftedRow(int row, int distance) {
+    int target = row + distance;
+    if (target < 0 || target >= rowCount) {
+      return NO_ROW;
+    }
+    int difference = partitions.runIndexes()[target] - partitions.runIndexes()[row];
+    return target | (difference | -difference) >> 31;
   }
 
   private Vector selectFrameValues() {

@@ -1,8 +1,11 @@
 package dev.cohash.engine.window;
 
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.GatherBuffer;
 import dev.cohash.engine.expression.ColumnSource;
 import java.util.List;
 import java.util.function.Supplier;
@@ -10,7 +13,7 @@ import java.util.function.Supplier;
 /**
  * The sorted input of a window.
  *
- * @param expressions what each column of {@code columns} holds
+ * @param expressions what each column of {@code columns} holds; literals are not stored
  * @param peerFinder returns the runs of equal partition and order keys
  */
 record WindowRows(
@@ -25,6 +28,11 @@ record WindowRows(
   }
 
   Vector getColumn(Expression expression) {
+    if (expression instanceof Literal literal) {
+      VectorBuilder value = new VectorBuilder(literal.type());
+      value.appendValue(literal.value());
+      return new GatherBuffer().gatherRows(value.build(), new int[rowCount], rowCount);
+    }
     return columns.getColumn(expressions.indexOf(expression));
   }
 }
