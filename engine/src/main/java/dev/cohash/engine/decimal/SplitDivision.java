@@ -1,15 +1,31 @@
 package dev.cohash.engine.decimal;
 
+import static dev.cohash.engine.decimal.SplitDecimals.BASE;
 import static dev.cohash.engine.decimal.SplitDecimals.LIMB_DIGITS;
-import static dev.cohash.engine.decimal.SplitDecimals.MAX_EXACT_DOUBLE;
 import static dev.cohash.engine.decimal.SplitDecimals.POWERS_OF_TEN;
 import static dev.cohash.engine.expression.scalar.NumericMath.DIGITS_PER_GROUP;
 
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.engine.expression.scalar.NumericMath;
+import dev.cohash.engine.kernel.Kernels;
+import java.util.stream.IntStream;
 
-/** PostgreSQL's division of numerics, for unscaled longs, without an integer division. */
+/**
+ * PostgreSQL's division of numerics, for unscaled longs. It computes with integers held in doubles,
+ * in loops that are short enough for the JIT to vectorize.
+ */
 public final class SplitDivision {
+  /** Below this, a product with a rounded reciprocal is within a half of the true quotient. */
+  private static final long MAX_OPERAND = 1L << 50;
+
+  private static final double GROUP_BASE = 10_000;
+  private static final int MAX_SCALE = 2 * LIMB_DIGITS;
+
+  /** By scale: the last digit's value in each limb. One above the limb's range clears it. */
+  private static final double[] HIGH_UNITS = computeUnits(LIMB_DIGITS);
+
+  private static final double[] LOW_UNITS = computeUnits(MAX_SCALE);
+
   private final int operandScale;
 
   /** Both operands are converted to this scale, a whole number of PostgreSQL's digit groups. */
@@ -18,10 +34,17 @@ public final class SplitDivision {
   private final int dividendScale;
   private final int divisorScale;
 
-  private long[] remainders = {};
+  private long[] signedDividends = {};
+  private long[] signedDivisors = {};
+  private double[] remainders = {};
 
   /** The absolute values of the divisors, at the common scale. */
-  private long[] magnitudes = {};
+  private double[] magnitudes = {};
+
+  private double[] reciprocals = {};
+  private double[] wholes = {};
+  private double[] highs = {};
+  private double[] lows = {};
 
   public SplitDivision(int dividendScale, int divisorScale) {
     this.dividendScale = dividendScale;
@@ -32,106 +55,170 @@ public final class SplitDivision {
 
   /**
    * Writes the quotients to {@code results}, and returns false if one does not fit. A row that is
-   * NULL or whose divisor is zero gets 0.
+   * NULL or whose divisor is zero gets any value.
    */
   public boolean divideRows(
       LongVector dividends, LongVector divisors, int rowCount, SplitDecimals results) {
     if (commonScale > LIMB_DIGITS) {
       return false;
     }
-    long dividendFactor = POWERS_OF_TEN[commonScale - dividendScale];
-    long divisorFactor = POWERS_OF_TEN[commonScale - divisorScale];
-    long maxDividend = MAX_EXACT_DOUBLE / dividendFactor;
-    long maxDivisor = MAX_EXACT_DOUBLE / divisorFactor;
+    reserveRows(rowCount);
     results.reserveRows(rowCount);
-    if (remainders.length < rowCount) {
-      remainders = new long[rowCount];
-      magnitudes = new long[rowCount];
-    }
-    for (int row = 0; row < rowCount; row++) {
-      long dividend = Math.abs(dividends.values()[row]);
-      long divisor = Math.abs(divisors.values()[row]);
-      if (divisor == 0 || dividends.isNull(row) || divisors.isNull(row)) {
-        dividend = 0;
-        divisor = 1;
-      }
-      if (Long.compareUnsigned(dividend, maxDividend) >= 0
-          || Long.compareUnsigned(divisor, maxDivisor) >= 0) {
-        return false;
-      }
-      remainders[row] = dividend * dividendFactor;
-      magnitudes[row] = divisor * divisorFactor;
-    }
-    // Each step is a loop of its own, so that the latencies of many rows overlap.
-    for (int row = 0; row < rowCount; row++) {
-      results.scales[row] = chooseScale(remainders[row], magnitudes[row]);
-    }
-    for (int row = 0; row < rowCount; row++) {
-      results.wholes[row] = (long) ((double) remainders[row] / (double) magnitudes[row]);
-      remainders[row] -= results.wholes[row] * magnitudes[row];
-    }
-    divideRemainders(results.scales, 0, rowCount, results.highs);
-    divideRemainders(results.scales, LIMB_DIGITS, rowCount, results.lows);
-    boolean fits = true;
-    for (int row = 0; row < rowCount; row++) {
-      fits &= roundRow((dividends.values()[row] ^ divisors.values()[row]) >> 63 | 1, results, row);
-    }
-    return fits;
-  }
-
-  /**
-   * Writes the next limb of each quotient, truncated to its scale. An estimate is off by at most 1,
-   * so its remainder is small, and is right although the products overflow.
-   */
-  private void divideRemainders(int[] scales, int previousDigits, int rowCount, long[] limbs) {
-    for (int row = 0; row < rowCount; row++) {
-      int digits = Math.max(0, Math.min(scales[row] - previousDigits, LIMB_DIGITS));
-      long factor = POWERS_OF_TEN[digits];
-      long divisor = magnitudes[row];
-      long estimate = (long) ((double) remainders[row] * (double) factor / (double) divisor);
-      long rest = remainders[row] * factor - estimate * divisor;
-      long correction = (rest >> 63) + ((divisor - 1 - rest) >>> 63);
-      remainders[row] = rest - correction * divisor;
-      limbs[row] = (estimate + correction) * POWERS_OF_TEN[LIMB_DIGITS - digits];
-    }
-  }
-
-  /**
-   * Rounds half away from zero, and applies {@code sign}; returns false if the row does not fit.
-   */
-  private boolean roundRow(long sign, SplitDecimals results, int row) {
-    int scale = results.scales[row];
-    long increment = (magnitudes[row] - 2 * remainders[row] - 1) >>> 63;
-    long high = results.highs[row];
-    long low = results.lows[row];
-    if (scale <= LIMB_DIGITS) {
-      high += increment * POWERS_OF_TEN[LIMB_DIGITS - scale];
-    } else if (scale <= 2 * LIMB_DIGITS) {
-      low += increment * POWERS_OF_TEN[2 * LIMB_DIGITS - scale];
-    } else if (remainders[row] != 0) {
+    double maxDividend =
+        convertOperands(dividends, dividendScale, 0, rowCount, signedDividends, remainders);
+    double maxDivisor =
+        convertOperands(divisors, divisorScale, 1, rowCount, signedDivisors, magnitudes);
+    if (Math.max(maxDividend, maxDivisor) >= MAX_OPERAND) {
       return false;
     }
-    return results.setRow(row, sign * results.wholes[row], sign * high, sign * low, scale);
+    chooseScales(maxDividend, maxDivisor, rowCount, results.scales);
+    invertValues(magnitudes, rowCount, reciprocals);
+    divideRemainders(1, rowCount, wholes);
+    divideRemainders((double) BASE, rowCount, highs);
+    divideRemainders((double) BASE, rowCount, lows);
+    return roundRows(rowCount, results);
   }
 
-  /** The rule of {@code NumericMath.divideNumerics}. */
-  private int chooseScale(long dividend, long divisor) {
-    int dividendGroup = dividend == 0 ? commonScale / DIGITS_PER_GROUP : findLeadingGroup(dividend);
-    int divisorGroup = findLeadingGroup(divisor);
-    long leadingDividend =
-        (long) ((double) dividend / (double) POWERS_OF_TEN[dividendGroup * DIGITS_PER_GROUP]);
-    long leadingDivisor =
-        (long) ((double) divisor / (double) POWERS_OF_TEN[divisorGroup * DIGITS_PER_GROUP]);
-    int weight =
-        dividendGroup - divisorGroup + (int) ((leadingDividend - leadingDivisor - 1) >> 63);
-    return Math.max(NumericMath.MIN_SIGNIFICANT_DIGITS - weight * DIGITS_PER_GROUP, operandScale);
+  private void reserveRows(int rowCount) {
+    if (remainders.length < rowCount) {
+      signedDividends = new long[rowCount];
+      signedDivisors = new long[rowCount];
+      remainders = new double[rowCount];
+      magnitudes = new double[rowCount];
+      reciprocals = new double[rowCount];
+      wholes = new double[rowCount];
+      highs = new double[rowCount];
+      lows = new double[rowCount];
+    }
   }
 
-  /** Returns the index of the first digit of {@code value} in base 10,000. */
-  private static int findLeadingGroup(long value) {
-    return (int)
-        (((9_999 - value) >>> 63)
-            + ((99_999_999 - value) >>> 63)
-            + ((999_999_999_999L - value) >>> 63));
+  /**
+   * Writes the absolute values at the common scale, at least {@code minimum}; returns the greatest.
+   */
+  private double convertOperands(
+      LongVector input, int scale, double minimum, int rowCount, long[] signed, double[] output) {
+    Kernels kernels = Kernels.getCurrent();
+    kernels.packField(input.values(), input.nulls(), 0, 0, 0, 0, rowCount, signed);
+    double factor = (double) POWERS_OF_TEN[commonScale - scale];
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = Math.max(minimum, Math.abs((double) signed[row]) * factor);
+    }
+    Kernels.Bounds bounds = kernels.computeBounds(signed, rowCount);
+    return Math.max(-(double) bounds.min(), (double) bounds.max()) * factor;
+  }
+
+  /** The rule of {@code NumericMath.divideNumerics}. Uses the arrays of the limbs as buffers. */
+  private void chooseScales(double maxDividend, double maxDivisor, int rowCount, int[] scales) {
+    double[] dividendRanks = highs;
+    double[] divisorRanks = lows;
+    computeRanks(remainders, maxDividend, rowCount, wholes, dividendRanks);
+    computeRanks(magnitudes, maxDivisor, rowCount, wholes, divisorRanks);
+    int zeroGroup = commonScale / DIGITS_PER_GROUP;
+    double zeroRank = zeroGroup * GROUP_BASE;
+    double[] weights = wholes;
+    for (int row = 0; row < rowCount; row++) {
+      double rank = dividendRanks[row] + Math.max(0, 1 - dividendRanks[row]) * zeroRank;
+      weights[row] = Math.floor((rank - divisorRanks[row] - 0.5) * (1 / GROUP_BASE));
+    }
+    int minScale = operandScale;
+    for (int row = 0; row < rowCount; row++) {
+      scales[row] =
+          Math.max(
+              NumericMath.MIN_SIGNIFICANT_DIGITS
+                  - (int) convertInteger(weights[row]) * DIGITS_PER_GROUP,
+              minScale);
+    }
+  }
+
+  /** A rank is the leading digit in base 10,000, plus 10,000 for each digit after it. */
+  private static void computeRanks(
+      double[] values, double maxValue, int rowCount, double[] prefixes, double[] ranks) {
+    System.arraycopy(values, 0, prefixes, 0, rowCount);
+    System.arraycopy(values, 0, ranks, 0, rowCount);
+    for (double bound = GROUP_BASE; bound <= maxValue; bound *= GROUP_BASE) {
+      dropLastDigits(rowCount, prefixes, ranks);
+    }
+  }
+
+  private static void dropLastDigits(int rowCount, double[] prefixes, double[] ranks) {
+    for (int row = 0; row < rowCount; row++) {
+      double shorter = Math.floor((prefixes[row] + 0.5) * (1 / GROUP_BASE));
+      double isDropped = Math.min(shorter, 1);
+      double change = isDropped * (shorter - prefixes[row]);
+      double rank = ranks[row] + change + isDropped * GROUP_BASE;
+      prefixes[row] += change;
+      ranks[row] = rank;
+    }
+  }
+
+  private static void invertValues(double[] values, int rowCount, double[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = 1 / values[row];
+    }
+  }
+
+  /**
+   * Divides each remainder times {@code factor}. The nearest integer is the limb, or one above it.
+   */
+  private void divideRemainders(double factor, int rowCount, double[] limbs) {
+    double[] rests = remainders;
+    double[] divisors = magnitudes;
+    double[] inverses = reciprocals;
+    for (int row = 0; row < rowCount; row++) {
+      double product = rests[row] * factor;
+      double estimate = Math.rint(product * inverses[row]);
+      rests[row] =
+          Math.fma(-estimate, divisors[row], product) + Math.fma(rests[row], factor, -product);
+      limbs[row] = estimate;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      double correction = Math.floor(rests[row] * inverses[row]);
+      double limb = limbs[row] + correction;
+      rests[row] -= correction * divisors[row];
+      limbs[row] = limb;
+    }
+  }
+
+  /** Rounds halves away from zero, and applies the signs; returns false if a row does not fit. */
+  private boolean roundRows(int rowCount, SplitDecimals results) {
+    int[] scales = results.scales;
+    for (int row = 0; row < rowCount; row++) {
+      int scale = scales[row];
+      double high = highs[row];
+      double low = lows[row];
+      if (scale < MAX_SCALE) {
+        low = roundLimb(low, LOW_UNITS[scale]);
+        high = scale < LIMB_DIGITS ? roundLimb(high, HIGH_UNITS[scale]) : high;
+      } else if (scale == MAX_SCALE) {
+        low += 2 * remainders[row] >= magnitudes[row] ? 1 : 0;
+      } else if (remainders[row] != 0) {
+        return false;
+      }
+      long sign = (signedDividends[row] ^ signedDivisors[row]) >> 63 | 1;
+      if (!results.setRow(
+          row,
+          sign * convertInteger(wholes[row]),
+          sign * convertInteger(high),
+          sign * convertInteger(low),
+          scale)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static double roundLimb(double limb, double unit) {
+    return Math.floor(Math.fma(0.5, unit, limb) / unit) * unit;
+  }
+
+  /** Converts an integer of at most 51 bits, without the range checks of a cast. */
+  private static long convertInteger(double value) {
+    return Double.doubleToRawLongBits(value + 0x1.8p52) - Double.doubleToRawLongBits(0x1.8p52);
+  }
+
+  private static double[] computeUnits(int limbScale) {
+    return IntStream.range(0, limbScale)
+        .mapToDouble(scale -> (double) POWERS_OF_TEN[Math.min(limbScale - scale, LIMB_DIGITS + 1)])
+        .toArray();
   }
 }
