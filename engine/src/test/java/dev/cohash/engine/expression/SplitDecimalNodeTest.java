@@ -17,16 +17,20 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.decimal.SplitDecimals;
+import dev.cohash.engine.decimal.SplitDivision;
+import dev.cohash.engine.decimal.SplitProducts;
 import dev.cohash.engine.decimal.SplitSums;
 import dev.cohash.engine.expression.scalar.NumericMath;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +102,40 @@ class SplitDecimalNodeTest {
         }
       }
     }
+  }
+
+  @Test
+  void sumsMillionsOfLargeProducts() {
+    int chunkCount = 2000;
+    long[] dividends = new long[4096];
+    long[] divisors = new long[dividends.length];
+    Arrays.fill(dividends, -6_999_999_999_998L);
+    Arrays.fill(divisors, 7);
+    SplitDecimals factors = new SplitDecimals();
+    assertThat(
+            new SplitDivision(0, 0)
+                .divideRows(
+                    new LongVector(dividends, null),
+                    new LongVector(divisors, null),
+                    dividends.length,
+                    factors))
+        .isTrue();
+    SplitSums sums =
+        new SplitSums(new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openReservation()));
+
+    for (int chunk = 0; chunk < chunkCount; chunk++) {
+      sums.addRows(
+          new ObjectVector(new SplitProducts(factors, factors), null),
+          new int[dividends.length],
+          dividends.length,
+          1);
+    }
+
+    assertThat(sums.getSum(0))
+        .isEqualTo(
+            NumericMath.divideNumerics(BigDecimal.valueOf(dividends[0]), BigDecimal.valueOf(7))
+                .pow(2)
+                .multiply(BigDecimal.valueOf((long) chunkCount * dividends.length)));
   }
 
   private static void checkLogarithm(BigDecimal input) {
