@@ -1,5 +1,6 @@
 package dev.cohash.engine.aggregate;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
@@ -14,6 +15,7 @@ import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.expression.ColumnSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Sums doubles exactly, so that the order of rows has no effect. A floating-point result is rounded
@@ -24,6 +26,7 @@ final class ExactFloatSumAccumulator implements Accumulator {
   private final int factorCount;
   private final EmptyGroups emptyGroups;
   private final ExactFloatSums sums;
+  private final Supplier<SlicedFloatSums> slicedSums;
   private final ColumnAppender results;
   private final ExecutionLimits limits;
   private boolean[] nulls = {};
@@ -34,7 +37,9 @@ final class ExactFloatSumAccumulator implements Accumulator {
     this.factorCount = factorCount;
     this.limits = limits;
     emptyGroups = new EmptyGroups(limits);
-    sums = new ExactFloatSums(limits);
+    ExactFloatSums exactSums = new ExactFloatSums(limits);
+    sums = exactSums;
+    slicedSums = Suppliers.memoize(() -> new SlicedFloatSums(exactSums));
     results = new ColumnAppender(outputType, limits);
   }
 
@@ -71,6 +76,12 @@ final class ExactFloatSumAccumulator implements Accumulator {
     }
     sums.reserveGroups(rows.groupCount());
     emptyGroups.markRows(rows, rowNulls);
+    if (SlicedFloatSums.isWorthwhile(rows)
+        && (factorCount == 2
+            ? slicedSums.get().addProducts(rows, first.values(), last.values(), rowNulls)
+            : slicedSums.get().addValues(rows, first.values(), rowNulls))) {
+      return;
+    }
     int[] groups = rows.getGroups();
     boolean keepsNonFinite = outputType.kind().isFloatingPoint();
     for (int row = 0; row < rowCount; row++) {
