@@ -24,8 +24,8 @@ record KeyRange(long min, long max, boolean isNullable) {
   /**
    * Returns a range with the tight bounds of {@code stored}, which this range contains, and those
    * of {@code added}, which it does not. The range either doubles or has room for as many codes
-   * again, so keys are repacked rarely. Moving keeps it small for the ordinals of successive
-   * morsels.
+   * again, so keys are repacked rarely. It drops the codes that are not in use. Moving keeps it
+   * small for the ordinals of successive morsels.
    */
   KeyRange includeBounds(LongVector stored, LongVector added) {
     long usedMin = Math.min(stored.min(), added.min());
@@ -33,17 +33,17 @@ record KeyRange(long min, long max, boolean isNullable) {
     boolean isMoving =
         getBitCount() >= MIN_MOVING_BIT_COUNT
             && Long.compareUnsigned(usedMax - usedMin, (max - min) >>> 1) <= 0;
-    long newMin = isMoving ? usedMin : Math.min(min, usedMin);
-    long newMax = isMoving ? usedMax : Math.max(max, usedMax);
-    long span = newMin == newMax ? 0 : -1L >>> Long.numberOfLeadingZeros(newMax - newMin);
-    long slack = (isMoving ? max - min : span) - (newMax - newMin);
+    long oldSpan = isEmpty() ? 0 : max - min;
+    long neededSpan = usedMin == usedMax ? 0 : -1L >>> Long.numberOfLeadingZeros(usedMax - usedMin);
+    long span = isMoving ? oldSpan : neededSpan | (isEmpty() ? 0 : oldSpan << 1 | 1);
+    long slack = span - (usedMax - usedMin);
     long lowSlack = !isEmpty() && added.min() < min ? slack : 0;
-    if (newMin >= 0 && newMin <= slack) {
-      lowSlack = newMin;
+    if (usedMin >= 0 && usedMin <= slack) {
+      lowSlack = usedMin;
     }
-    lowSlack = minUnsigned(lowSlack, newMin - Long.MIN_VALUE);
-    long highSlack = minUnsigned(slack - lowSlack, Long.MAX_VALUE - newMax);
-    return new KeyRange(newMin - (slack - highSlack), newMax + highSlack, isNullable);
+    lowSlack = minUnsigned(lowSlack, usedMin - Long.MIN_VALUE);
+    long highSlack = minUnsigned(slack - lowSlack, Long.MAX_VALUE - usedMax);
+    return new KeyRange(usedMin - (slack - highSlack), usedMax + highSlack, isNullable);
   }
 
   private static long minUnsigned(long left, long right) {
