@@ -9,6 +9,7 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.NarrowColumn;
 import dev.cohash.engine.column.RowAppender;
@@ -154,8 +155,11 @@ public final class JoinTable {
     return isUnique ? group : groupStarts[group];
   }
 
-  int getRow(int position) {
-    return isUnique ? position : rowsByPosition[position];
+  /** Replaces positions by the rows at them. */
+  void findRows(int[] positions, int count) {
+    if (!isUnique) {
+      Chunks.gatherInts(rowsByPosition, positions, count, positions);
+    }
   }
 
   private boolean extendConsecutiveKeys(LongVector column, int rowCount) {
@@ -206,6 +210,19 @@ public final class JoinTable {
     int rowCount = rows.rowCount();
     groupStarts = limits.growArray(groupStarts, groupCount + 1L);
     rowsByPosition = limits.growArray(rowsByPosition, rowCount);
+    int descents = 0;
+    for (int row = 1; row < rowCount; row++) {
+      descents |= groupsByRow[row] - groupsByRow[row - 1];
+    }
+    if (descents >= 0) {
+      // Children are stored by parent. Counting them would make each row wait for the previous one.
+      groupStarts[0] = 0;
+      for (int row = 0; row < rowCount; row++) {
+        rowsByPosition[row] = row;
+        groupStarts[groupsByRow[row] + 1] = row + 1;
+      }
+      return;
+    }
     Arrays.fill(groupStarts, 0, groupCount + 1, 0);
     for (int row = 0; row < rowCount; row++) {
       groupStarts[groupsByRow[row]]++;

@@ -9,6 +9,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import java.util.Arrays;
@@ -40,16 +41,24 @@ final class PairJoinOperator implements Operator {
   private final int[] rightRows = new int[CHUNK_SIZE];
   private final int[] selection = new int[CHUNK_SIZE];
 
-  /** By left row: the positions in the table of the right rows that remain to be paired with it. */
+  /**
+   * Left rows, and the positions in the table of the right rows that remain to be paired with each.
+   */
+  private final int[] pendingRows = new int[CHUNK_SIZE];
+
   private final int[] pendingStarts = new int[CHUNK_SIZE];
 
   private final int[] pendingEnds = new int[CHUNK_SIZE];
 
-  private final boolean[] isLeftMatched = new boolean[CHUNK_SIZE];
+  /** By left row: -1 until it has a match, and then 0. */
+  private final int[] unmatchedMasks = new int[CHUNK_SIZE];
+
   private boolean[] isRightMatched = {};
   private State state = State.FINISHED;
   private int leftRowCount;
-  private int leftRow;
+  private int pendingCount;
+  private int nextPending;
+  private int pairsPerRow;
   private int rightRow;
 
   PairJoinOperator(PlanNode.Join join, Operator left, HashLookup lookup, ExecutionLimits limits) {
@@ -85,7 +94,7 @@ final class PairJoinOperator implements Operator {
         readLeftChunk();
       } else if (state == State.HAS_UNMATCHED_RIGHT_ROWS) {
         rowCount = listUnmatchedRightRows();
-      } else if (leftRow < leftRowCount) {
+      } else if (nextPending < pendingCount) {
         rowCount = listMatchingPairs();
       } else {
         rowCount = finishLeftChunk();
@@ -124,7 +133,6 @@ final class PairJoinOperator implements Operator {
 
   private void readLeftChunk() {
     leftRowCount = left.nextChunk();
-    leftRow = 0;
     if (leftRowCount == 0) {
       state = type == JoinType.FULL ? State.HAS_UNMATCHED_RIGHT_ROWS : State.FINISHED;
       return;
@@ -140,33 +148,25 @@ final class PairJoinOperator implements Operator {
     if (rangeIndex != null) {
       rangeProbe.narrowRanges(rangeIndex, left, leftRowCount, pendingStarts, pendingEnds);
     }
-    Arrays.fill(isLeftMatched, 0, leftRowCount, false);
+    Arrays.fill(unmatchedMasks, 0, leftRowCount, -1);
+    Chunks.fillSequence(0, leftRowCount, pendingRows);
+    pendingCount = leftRowCount;
+    nextPending = 0;
+    pairsPerRow = 1;
+    retainPendingRows();
     state = State.HAS_PAIRS;
   }
 
   /** Tests up to a chunk of further pairs, and returns how many of them are output. */
   private int listMatchingPairs() {
-    int pairCount = 0;
-    while (pairCount < CHUNK_SIZE && leftRow < leftRowCount) {
-      int start = pendingStarts[leftRow];
-      boolean isDecided = isLeftMatched[leftRow] && !outputsPairs();
-      int end =
-          isDecided
-              ? start
-              : Math.min(pendingEnds[leftRow] - start, CHUNK_SIZE - pairCount) + start;
-      for (int position = start; position < end; position++) {
-        leftRows[pairCount] = leftRow;
-        rightRows[pairCount++] = table.getRow(position);
-      }
-      pendingStarts[leftRow] = end;
-      leftRow += isDecided || end == pendingEnds[leftRow] ? 1 : 0;
-    }
+    int pairCount = outputsPairs() ? listAllPairs() : listUndecidedPairs();
+    table.findRows(rightRows, pairCount);
     if (condition != null) {
       pairCount = condition.selectPairs(left, leftRows, lookup, rightRows, pairCount, selection);
       retainPairs(selection, pairCount);
     }
     for (int pair = 0; type != JoinType.INNER && pair < pairCount; pair++) {
-      isLeftMatched[leftRows[pair]] = true;
+      unmatchedMasks[leftRows[pair]] = 0;
       if (type == JoinType.FULL) {
         isRightMatched[rightRows[pair]] = true;
       }
@@ -174,16 +174,83 @@ final class PairJoinOperator implements Operator {
     return outputsPairs() ? pairCount : 0;
   }
 
+  /**
+   * Lists the next pairs in order. It writes how each left row's first pair differs from the pair
+   * before, and then sums that, since a loop per left row would mispredict its end.
+   */
+  private int listAllPairs() {
+    int[] rows = leftRows;
+    int[] positions = rightRows;
+    Arrays.fill(rows, 0);
+    Arrays.fill(positions, 1);
+    int pairCount = 0;
+    int previousRow = 0;
+    int previousPosition = 0;
+    int index = nextPending;
+    for (; index < pendingCount && pairCount < CHUNK_SIZE; index++) {
+      int start = pendingStarts[index];
+      int count = Math.min(pendingEnds[index] - start, CHUNK_SIZE - pairCount);
+      rows[pairCount] = pendingRows[index] - previousRow;
+      positions[pairCount] = start - previousPosition;
+      previousRow = pendingRows[index];
+      previousPosition = start + count - 1;
+      pairCount += count;
+    }
+    pendingStarts[index - 1] = previousPosition + 1;
+    nextPending = pendingStarts[index - 1] < pendingEnds[index - 1] ? index - 1 : index;
+    for (int pair = 0, row = 0, position = 0; pair < pairCount; pair++) {
+      row += rows[pair];
+      position += positions[pair];
+      rows[pair] = row;
+      positions[pair] = position;
+    }
+    return pairCount;
+  }
+
+  /** Lists equally many pairs of each left row without a match, since the first often decides. */
+  private int listUndecidedPairs() {
+    retainPendingRows();
+    int maxCount = Math.min(pairsPerRow, CHUNK_SIZE / Math.max(1, pendingCount));
+    pairsPerRow = 2 * maxCount;
+    int pairCount = 0;
+    for (int index = 0; index < pendingCount; index++) {
+      int start = pendingStarts[index];
+      int end = start + Math.min(pendingEnds[index] - start, maxCount);
+      for (int position = start; position < end; position++) {
+        leftRows[pairCount] = pendingRows[index];
+        rightRows[pairCount++] = position;
+      }
+      pendingStarts[index] = end;
+    }
+    return pairCount;
+  }
+
+  /** Keeps the pending rows that have further pairs, and no match yet. */
+  private void retainPendingRows() {
+    int count = 0;
+    for (int index = 0; index < pendingCount; index++) {
+      int row = pendingRows[index];
+      int start = pendingStarts[index];
+      int end = pendingEnds[index];
+      pendingRows[count] = row;
+      pendingStarts[count] = start;
+      pendingEnds[count] = end;
+      count += ((start - end) & unmatchedMasks[row]) >>> 31;
+    }
+    pendingCount = count;
+  }
+
   /** Lists the left rows that are output without a right row, and returns their count. */
   private int finishLeftChunk() {
     state = State.NEEDS_LEFT_CHUNK;
-    int rowCount = 0;
-    for (int row = 0; type != JoinType.INNER && row < leftRowCount; row++) {
-      if (isLeftMatched[row] == (type == JoinType.SEMI)) {
-        leftRows[rowCount] = row;
-        rightRows[rowCount++] = NO_ROW;
-      }
+    if (type == JoinType.INNER) {
+      return 0;
     }
+    int rowCount =
+        type == JoinType.SEMI
+            ? Kernels.getCurrent().compactMatches(unmatchedMasks, leftRowCount, leftRows)
+            : Chunks.selectUnmatchedRows(unmatchedMasks, leftRowCount, leftRows);
+    Arrays.fill(rightRows, 0, rowCount, NO_ROW);
     return rowCount;
   }
 
