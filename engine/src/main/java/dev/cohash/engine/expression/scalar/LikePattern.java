@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A LIKE pattern that matches UTF-8 bytes, without decoding them. */
@@ -15,7 +18,14 @@ public final class LikePattern {
 
   private static final int ANY_SEQUENCE = 257;
 
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final int[] tokens;
+
+  /** By token: the number of consecutive bytes that start there. */
+  private final int[] literalLengths;
 
   public LikePattern(String pattern, String escape) {
     int escapeCodePoint = getEscapeCodePoint(escape);
@@ -40,6 +50,10 @@ public final class LikePattern {
           "LIKE pattern \"%s\" must not end with the escape character".formatted(pattern));
     }
     tokens = Arrays.copyOf(parsed, tokenCount);
+    literalLengths = new int[tokenCount + 1];
+    for (int index = tokenCount - 1; index >= 0; index--) {
+      literalLengths[index] = tokens[index] < ANY_CHARACTER ? literalLengths[index + 1] + 1 : 0;
+    }
   }
 
   /** Returns the only code point of {@code escape}, or -1 if it is empty. */
@@ -86,19 +100,32 @@ public final class LikePattern {
   }
 
   /**
-   * Skips to where the literal at {@code tokenIndex} may start. Two bytes rarely match by chance.
+   * Skips to where the literal at {@code tokenIndex} may start. Compares its first, middle and last
+   * byte at eight positions at a time.
    */
   private int findCandidate(byte[] bytes, int start, int end, int tokenIndex) {
-    int first = tokens[tokenIndex];
-    int second = tokenIndex + 1 < tokens.length ? tokens[tokenIndex + 1] : ANY_CHARACTER;
-    int secondMask = second < ANY_CHARACTER ? -1 : 0;
-    int index = start;
-    while (first < ANY_CHARACTER
-        && index < end - 1
-        && ((bytes[index] ^ first) | ((bytes[index + 1] ^ second) & secondMask)) != 0) {
-      index++;
+    int last = literalLengths[tokenIndex] - 1;
+    if (last < 0) {
+      return start;
     }
-    return index;
+    int middle = last / 2;
+    long firstBytes = (tokens[tokenIndex] & 0xFF) * LOW_BITS;
+    long middleBytes = (tokens[tokenIndex + middle] & 0xFF) * LOW_BITS;
+    long lastBytes = (tokens[tokenIndex + last] & 0xFF) * LOW_BITS;
+    for (int index = start; index < end - last; index += Long.BYTES) {
+      if (index + last > bytes.length - Long.BYTES) {
+        return index;
+      }
+      long differences =
+          ((long) LONGS.get(bytes, index) ^ firstBytes)
+              | ((long) LONGS.get(bytes, index + middle) ^ middleBytes)
+              | ((long) LONGS.get(bytes, index + last) ^ lastBytes);
+      long zeroBytes = (differences - LOW_BITS) & ~differences & (LOW_BITS << 7);
+      if (zeroBytes != 0) {
+        return Math.min(end, index + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE);
+      }
+    }
+    return end;
   }
 
   private static int skipCharacter(byte[] bytes, int index, int end) {
