@@ -63,8 +63,11 @@ public final class ColumnReader {
       return parentKey.values.gatherRows(
           table.getParent(), parentKey.ordinals.readRange(table, start, count), count);
     }
-    return hasPackedValues() && decoder.decodeRange(table, start, count)
-        ? wrapResult(count)
+    if (hasPackedValues() && decoder.decodeRange(table, start, count)) {
+      return wrapResult(count);
+    }
+    return type.kind().isText()
+        ? textCopier.copyRange(table, start, count)
         : copyRows(table, index -> start + index, count);
   }
 

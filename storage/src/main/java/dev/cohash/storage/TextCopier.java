@@ -1,9 +1,15 @@
 package dev.cohash.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
+import dev.cohash.storage.kernel.BitUnpacker;
+import dev.cohash.storage.segment.BoundsBuilder;
+import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.StoredColumn;
 import dev.cohash.storage.segment.TextEntries;
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +27,8 @@ final class TextCopier {
   /** By row: its code, and then the position of its entry. */
   private long[] positions = {};
 
+  private long[] recentPositions = {};
+
   TextCopier(int columnIndex) {
     this.columnIndex = columnIndex;
   }
@@ -32,6 +40,49 @@ final class TextCopier {
       TextEntries source = entries[row];
       positions[row] = source == null ? 0 : source.findEntry((int) positions[row]);
     }
+    return copyEntries(nulls, count);
+  }
+
+  /** Like {@link #copyRows} for {@code [start, start + count)}, whose codes it unpacks together. */
+  TextVector copyRange(TableSnapshot table, int start, int count) {
+    int segmentIndex = table.findSegment(start);
+    StoredColumn column =
+        count > 0 && start + count <= table.getSegmentStart(segmentIndex + 1)
+            ? table.getSegment(segmentIndex).findColumn(columnIndex)
+            : null;
+    if (column == null || column.values().hasNulls()) {
+      return copyRows(table, index -> start + index, count);
+    }
+    TextEntries source = requireNonNull(column.entries());
+    reserveRows(count);
+    Arrays.fill(entries, 0, count, source);
+    BoundsBuilder codes = new BoundsBuilder();
+    column
+        .values()
+        .decodeLongs(start - table.getSegmentStart(segmentIndex), count, positions, 0, codes);
+    // Codes count up, so most rows of a column with few repetitions have one of the last ones.
+    int endCode = (int) Math.min(codes.getMax() + 1, source.entryCount());
+    int firstCode = Math.max(0, endCode - count - PackedLongs.BLOCK_ROW_COUNT);
+    source
+        .offsets()
+        .decodeLongs(firstCode, endCode - firstCode, recentPositions, 0, new BoundsBuilder());
+    for (int row = 0; row < count; row++) {
+      int code = (int) positions[row];
+      positions[row] =
+          code >= firstCode ? recentPositions[code - firstCode] : source.findEntry(code);
+    }
+    return copyEntries(null, count);
+  }
+
+  private void reserveRows(int count) {
+    if (entries.length < count) {
+      entries = new TextEntries[count];
+      positions = new long[count + BitUnpacker.ARRAY_PADDING];
+      recentPositions = new long[positions.length + PackedLongs.BLOCK_ROW_COUNT];
+    }
+  }
+
+  private TextVector copyEntries(boolean @Nullable [] nulls, int count) {
     int[] offsets = new int[count + 1];
     for (int row = 0; row < count; row++) {
       TextEntries source = entries[row];
@@ -53,10 +104,7 @@ final class TextCopier {
   /** Returns the NULL flags. */
   private boolean @Nullable [] readCodes(
       TableSnapshot table, IntUnaryOperator ordinals, int count) {
-    if (positions.length < count) {
-      entries = new TextEntries[count];
-      positions = new long[count];
-    }
+    reserveRows(count);
     boolean[] nulls = null;
     for (int row = 0; row < count; row++) {
       int ordinal = ordinals.applyAsInt(row);
