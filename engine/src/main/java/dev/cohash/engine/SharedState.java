@@ -108,6 +108,14 @@ final class SharedState {
     return joinTables.computeIfAbsent(join, _ -> Suppliers.memoize(() -> buildTable(join))).get();
   }
 
+  /**
+   * Makes {@code join} probe the table of {@code source}, which has the same right input and keys.
+   */
+  void shareJoinTable(PlanNode.Join join, PlanNode.Join source) {
+    joinTables.put(join, () -> getJoinTable(source));
+    lookupTargets.put(join, Optional.empty());
+  }
+
   /** Returns a target if {@code join} is on the primary key of a large replicated table. */
   Optional<PrimaryKeyLookup.Target> findLookupTarget(PlanNode.Join join) {
     return lookupTargets.computeIfAbsent(
@@ -154,7 +162,7 @@ final class SharedState {
 
   private JoinTable buildTable(PlanNode.Join join) {
     JoinTable table = new JoinTable(join, limits);
-    table.buildTable(compileInvariantPlan(join.right()));
+    table.buildTable(compileInvariantPlan(new BuildFilters(this).filterRightInput(join)));
     table.enableNarrowColumns();
     return table;
   }

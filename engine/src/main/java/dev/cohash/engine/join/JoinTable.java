@@ -138,6 +138,10 @@ public final class JoinTable {
     return keys.getGroupCount() == 0 && consecutiveKeys == null;
   }
 
+  public int getRowCount() {
+    return rows.rowCount();
+  }
+
   Batch getRows() {
     return rows;
   }

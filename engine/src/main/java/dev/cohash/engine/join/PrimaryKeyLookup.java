@@ -27,8 +27,11 @@ public final class PrimaryKeyLookup implements RowLookup, GatherSource {
   /** A smaller table is hashed within milliseconds. */
   public static final int MIN_TABLE_ROW_COUNT = 1 << 18;
 
-  /** Searching for one key costs about as much as hashing this many rows. */
-  private static final int HASHED_ROWS_PER_SEARCH = 128;
+  /** A search for one key decodes a block, which costs about as much as hashing its rows. */
+  private static final int HASHED_ROWS_PER_SEARCH = 1024;
+
+  /** The same if a key column has no long encoding, and so must be interned. */
+  private static final int INTERNED_ROWS_PER_SEARCH = 128;
 
   /**
    * A chunk reads the bounds of all blocks, which costs about as much as searching this many keys.
@@ -52,6 +55,7 @@ public final class PrimaryKeyLookup implements RowLookup, GatherSource {
   private final IndexLookup storedRows;
   private final List<DataType> keyTypes;
   private final int[] keyColumnIndexes;
+  private final int rowsPerSearch;
   private RowLookup delegate;
 
   /** {@code storedRows} reads the right input at the ordinals in column 0. */
@@ -62,6 +66,10 @@ public final class PrimaryKeyLookup implements RowLookup, GatherSource {
     List<Variable> keys = target.leftKey();
     keyTypes = Layouts.getTypes(keys);
     keyColumnIndexes = Layouts.getColumnIndexes(keys, join.left().getOutputs());
+    rowsPerSearch =
+        keyTypes.stream().allMatch(DataType::hasLongEncoding)
+            ? HASHED_ROWS_PER_SEARCH
+            : INTERNED_ROWS_PER_SEARCH;
     delegate = storedRows;
   }
 
@@ -73,7 +81,7 @@ public final class PrimaryKeyLookup implements RowLookup, GatherSource {
   @Override
   public int selectMatches(ColumnSource left, int rowCount, int[] leftRows, int[] rightRows) {
     if (delegate instanceof IndexLookup) {
-      if (target.probeCount().addAndGet(rowCount + SEARCHES_PER_CHUNK) * HASHED_ROWS_PER_SEARCH
+      if (target.probeCount().addAndGet(rowCount + SEARCHES_PER_CHUNK) * rowsPerSearch
           <= target.table().getOrdinalCount()) {
         LongVector ordinals = findOrdinals(left, rowCount);
         return storedRows.selectMatches(_ -> ordinals, rowCount, leftRows, rightRows);

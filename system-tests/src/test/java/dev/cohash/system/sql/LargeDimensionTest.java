@@ -78,6 +78,21 @@ class LargeDimensionTest {
     }
   }
 
+  /** The table of the first join filters the input of the second. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN products e",
+        "LEFT JOIN products e",
+        "JOIN (SELECT id, sum(price) AS price FROM products GROUP BY id) e"
+      })
+  void joinsTwiceOnOneKey(String secondJoin) throws SQLException {
+    assertResult(
+        "SELECT concat(count(*), ' ', sum(e.price)) FROM sales s JOIN products d ON d.id = s.id %s ON e.id = s.id WHERE d.price = 7"
+            .formatted(secondJoin),
+        "20 140");
+  }
+
   private static void assertResult(String query, String expected) throws SQLException {
     assertThat(queryColumn(connection, query)).as(query).containsExactly(expected);
   }
