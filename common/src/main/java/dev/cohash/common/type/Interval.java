@@ -7,6 +7,11 @@ public record Interval(int months, int days, long micros) implements Comparable<
   public static final long MICROS_PER_DAY = 86_400_000_000L;
   public static final int DAYS_PER_MONTH = 30;
 
+  /** Returns the interval between two timestamps that are {@code micros} apart. */
+  public static Interval fromDuration(long micros) {
+    return new Interval(0, (int) (micros / MICROS_PER_DAY), micros % MICROS_PER_DAY);
+  }
+
   /** Returns the length by which intervals are compared and grouped. */
   public BigInteger getComparisonMicros() {
     return BigInteger.valueOf((long) months * DAYS_PER_MONTH + days)

@@ -89,7 +89,9 @@ final class ExactSumAccumulator implements AdditiveAccumulator {
 
   private void addVector(GroupedRows rows, Vector vector, DataType type) {
     if (!(vector instanceof LongVector longs) || !hasInputScale(type)) {
-      if (vector instanceof ObjectVector objects && objects.findUnboxed() != null) {
+      if (vector instanceof ObjectVector objects
+          && objects.findUnboxed() != null
+          && type.kind().isNumber()) {
         splitSums.addRows(objects, rows.getGroups(), rows.rowCount(), rows.groupCount());
       } else {
         remainders.addRows(rows, vector, type);

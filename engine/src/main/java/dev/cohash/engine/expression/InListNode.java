@@ -1,10 +1,12 @@
 package dev.cohash.engine.expression;
 
+import com.google.common.collect.ImmutableSet;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.fused.Formula;
 import dev.cohash.engine.fused.Operation;
@@ -27,6 +29,7 @@ final class InListNode extends CallNode {
 
   private final DataType operandType;
   private final Object[] sortedValues;
+  private final ImmutableSet<Object> valueSet;
   private final long[] sortedLongs;
   private final boolean hasNullCandidate;
 
@@ -49,6 +52,7 @@ final class InListNode extends CallNode {
     hasNullCandidate = valueCount < values.length;
     sortedValues = Arrays.copyOf(values, valueCount);
     Arrays.sort(sortedValues, ValueOrder::compareValues);
+    valueSet = ImmutableSet.copyOf(sortedValues);
     sortedLongs = longs.build().sorted().toArray();
     int filterSize =
         Math.clamp(
@@ -65,7 +69,11 @@ final class InListNode extends CallNode {
   Vector runKernel(int rowCount) {
     Vector input = evaluateArgument(0);
     long[] result = buffers.getLongs(rowCount);
-    if (!(input instanceof LongVector longs)) {
+    if (input instanceof TextVector text) {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        result[rowIndex] = valueSet.contains(text.getValue(operandType, rowIndex)) ? 1 : 0;
+      }
+    } else if (!(input instanceof LongVector longs)) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         Object value = input.getValue(operandType, rowIndex);
         result[rowIndex] =

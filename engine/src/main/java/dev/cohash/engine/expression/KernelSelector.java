@@ -36,6 +36,9 @@ final class KernelSelector {
 
   /** Returns a node for {@code call}, or null if it can only be evaluated row by row. */
   static @Nullable Node createKernel(NodeFactory factory, Call call) {
+    if (DurationNode.acceptsCall(call)) {
+      return new DurationNode(factory, call);
+    }
     return SplitDecimalNode.acceptsCall(call)
         ? new SplitDecimalNode(factory, call)
         : new KernelSelector(factory, call).createKernel();
@@ -62,8 +65,11 @@ final class KernelSelector {
       case CAST -> hasOnlyVariableAt(0) && firstType.hasLongEncoding() ? createCast() : null;
       case BIT_AND, BIT_OR, SHIFT_LEFT, SHIFT_RIGHT, COUNT_COMMON_BITS ->
           new BitwiseNode(factory, call);
-      case EXTRACT -> createClockField();
       case HISTOGRAM_BIN -> createHistogramBin();
+      case EXTRACT -> DurationNode.extractsMicros(call) ? createEpoch() : createClockField();
+      case DATE_TRUNC -> createClockTruncation();
+      case SUBSTRING -> createSubstring(getConstant(1, null), getConstant(2, Long.MAX_VALUE));
+      case LEFT -> createSubstring(1L, getConstant(1, null));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE, ABS, FLOOR, CEIL, ROUND, TRUNC ->
           call.type().kind().isFloatingPoint()
               ? new FloatingPointNode(factory, call)
@@ -111,6 +117,45 @@ final class KernelSelector {
     Object origin = getConstant(1, null);
     return origin != null && getConstant(2, null) instanceof Long bitCount
         ? new HistogramBinNode(factory, call, HistogramBins.createBins(firstType, origin, bitCount))
+        : null;
+  }
+
+  private @Nullable Node createSubstring(@Nullable Object start, @Nullable Object length) {
+    return start instanceof Long position
+            && position >= 1
+            && length instanceof Long count
+            && count >= 0
+        ? new SubstringNode(factory.getNode(arguments.getFirst()), position - 1, count)
+        : null;
+  }
+
+  private @Nullable Node createEpoch() {
+    return hasOnlyVariableAt(1) && arguments.get(1).type().kind() != TypeKind.DATE
+        ? new AffineNode(factory, call, 1, 0)
+        : null;
+  }
+
+  /** Returns whether the time zone at {@code index} is absent or UTC, so that no offset applies. */
+  private boolean isUtc(int index) {
+    return getConstant(index, ZoneOffset.UTC.getId()) instanceof String zoneId
+        && ZoneId.of(zoneId).normalized().equals(ZoneOffset.UTC);
+  }
+
+  private @Nullable Node createClockTruncation() {
+    DateField field =
+        getConstant(0, null) instanceof String name ? DateField.findField(name) : null;
+    long unitMicros =
+        switch (field) {
+          case HOUR -> 3_600_000_000L;
+          case MINUTE -> 60_000_000;
+          case SECOND -> 1_000_000;
+          case null, default -> 0;
+        };
+    return unitMicros > 0
+            && hasOnlyVariableAt(1)
+            && arguments.get(1).type().kind() == call.type().kind()
+            && isUtc(2)
+        ? new ClockTruncationNode(factory, call, unitMicros)
         : null;
   }
 
@@ -193,11 +238,21 @@ final class KernelSelector {
     };
   }
 
-  /** Adds an interval that has one length at all times. */
+  /** Adds whole months, or an interval that has one length at all times. */
   private @Nullable Node createTimestampShift() {
+    if (hasOnlyVariableAt(0)
+        && getConstant(1, null) instanceof Interval(int months, int days, long micros)
+        && months > 0
+        && months <= MonthShiftNode.MAX_MONTH_COUNT
+        && days == 0
+        && micros == 0
+        && isUtc(2)) {
+      return new MonthShiftNode(
+          factory, call, call.function() == ScalarFunction.ADD ? months : -months);
+    }
     if (!(hasOnlyVariableAt(0) && getConstant(1, null) instanceof Interval interval)
         || interval.months() != 0
-        || (interval.days() != 0 && firstType.kind() != TypeKind.TIMESTAMP)
+        || (interval.days() != 0 && !isUtc(2))
         || interval.getComparisonMicros().bitLength() >= Long.SIZE - 1) {
       return null;
     }

@@ -99,7 +99,10 @@ final class RandomExpressions {
           LongEncoding.decodeValue(
               type,
               day * Interval.MICROS_PER_DAY + random.nextLong(48) * 1_800_000_000 - small % 2);
-      default -> new Interval(random.nextInt(4) / 3, random.nextInt(3), small * 1_000_000_000);
+      default ->
+          random.nextInt(4) == 0
+              ? new Interval(random.nextInt(14), 0, 0)
+              : new Interval(random.nextInt(4) / 3, random.nextInt(3), small * 1_000_000_000);
     };
   }
 
@@ -128,7 +131,13 @@ final class RandomExpressions {
     DataType type = choose(TYPES);
     DataType otherType = type.equals(CENTS) ? choose(List.of(CENTS, RATE, NUMERIC)) : type;
     Expression operand = createExpression(type, depth);
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(10)) {
+      case 9 ->
+          createCall(
+              BOOLEAN,
+              chooseFunction("EQUAL NOT_EQUAL LESS GREATER_OR_EQUAL"),
+              createDuration(depth),
+              random.nextBoolean() ? createDuration(depth) : createLiteral(INTERVAL));
       case 0, 1 -> createFunction(BOOLEAN, "AND OR", depth, BOOLEAN, BOOLEAN, BOOLEAN);
       case 2 -> createFunction(BOOLEAN, "NOT", depth, BOOLEAN);
       case 3 -> createCall(BOOLEAN, ScalarFunction.IS_NULL, operand);
@@ -161,8 +170,34 @@ final class RandomExpressions {
     };
   }
 
+  private Expression createDuration(int depth) {
+    DataType type = choose(List.of(TIMESTAMP, TIMESTAMPTZ));
+    return createFunction(INTERVAL, "SUBTRACT", depth, type, type);
+  }
+
+  private Expression createEpoch(int depth) {
+    return createCall(
+        DataType.createNumeric(DataType.UNSPECIFIED, 6),
+        ScalarFunction.EXTRACT,
+        chooseText("epoch"),
+        random.nextBoolean() ? createDuration(depth) : createExpression(TIMESTAMP, depth));
+  }
+
   private Expression createText(int depth) {
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(6)) {
+      case 4 ->
+          createCall(
+              TEXT,
+              chooseFunction("LEFT SUBSTRING"),
+              createExpression(TEXT, depth),
+              choosePosition());
+      case 5 ->
+          createCall(
+              TEXT,
+              ScalarFunction.SUBSTRING,
+              createExpression(TEXT, depth),
+              choosePosition(),
+              choosePosition());
       case 0 -> createFunction(TEXT, "UPPER REVERSE", depth, TEXT);
       case 1 -> createFunction(TEXT, "CONCAT CONCAT_STRICT", depth, TEXT, TEXT);
       case 2 -> createFunction(TEXT, "CAST", depth, choose(List.of(INTEGER, CENTS, DATE, BOOLEAN)));
@@ -193,11 +228,12 @@ final class RandomExpressions {
 
   private Expression createNumber(DataType type, int depth) {
     boolean isNumeric = type.kind() == NUMERIC.kind();
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(9)) {
+      case 8 -> createCall(type, ScalarFunction.CAST, createEpoch(depth));
       case 0, 1 ->
           createFunction(type, "CAST", depth, random.nextInt(9) == 0 ? TEXT : choose(NUMBERS));
       case 2 ->
-          type.equals(NUMERIC)
+          type.equals(NUMERIC) && random.nextInt(3) > 0
               ? createFunction(type, "DIVIDE", depth, choose(List.of(WHOLE, CENTS, RATE)), CENTS)
               : createFunction(type, "NEGATE ABS", depth, type);
       case 3 -> {
@@ -208,7 +244,7 @@ final class RandomExpressions {
           yield createFunction(type, "REQUIRE_SINGLE_ROW", depth, BIGINT, type);
         }
         yield type.equals(WHOLE)
-            ? createFunction(type, "FLOOR CEIL ROUND TRUNC", depth, CENTS)
+            ? createFunction(type, "FLOOR CEIL ROUND TRUNC", depth, choose(List.of(CENTS, NUMERIC)))
             : createCall(
                 type,
                 chooseFunction("ROUND TRUNC"),
@@ -256,6 +292,10 @@ final class RandomExpressions {
 
   private DataType chooseTemporalType() {
     return choose(List.of(DATE, TIMESTAMP, TIMESTAMPTZ));
+  }
+
+  private Literal choosePosition() {
+    return new Literal(INTEGER, random.nextLong(-1, 5));
   }
 
   private Literal chooseUnit() {

@@ -44,7 +44,7 @@ public final class DateTimeArithmetic {
                   Math.subtractExact(
                       LongEncoding.encodeValue(arguments.getType(0), left),
                       LongEncoding.encodeValue(arguments.getType(1), right));
-              yield new Interval(0, (int) (micros / MICROS_PER_DAY), micros % MICROS_PER_DAY);
+              yield Interval.fromDuration(micros);
             }
           };
       default -> throw arguments.createSignatureError();

@@ -128,7 +128,8 @@ public final class LikePattern {
     return end;
   }
 
-  private static int skipCharacter(byte[] bytes, int index, int end) {
+  /** Returns the start of the character after the one at {@code index}. */
+  public static int skipCharacter(byte[] bytes, int index, int end) {
     int next = index + 1;
     while (next < end && (bytes[next] & 0xC0) == 0x80) {
       next++;
