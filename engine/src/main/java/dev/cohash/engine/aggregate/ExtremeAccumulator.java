@@ -7,12 +7,16 @@ import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
+import dev.cohash.engine.column.UnboxedRows;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.ValueOrder;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
+import java.util.function.IntBinaryOperator;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +53,44 @@ final class ExtremeAccumulator implements Accumulator {
         encodedDoubles = limits.growArray(encodedDoubles, rows.rowCount());
         addLongs(rows, LongValues.encodeSignedDoubles(doubles, rows.rowCount(), encodedDoubles));
       }
+      case TextVector text when rows.hasFewGroups() ->
+          addExtremeRows(
+              rows,
+              input,
+              (row, other) ->
+                  text.dictionary()
+                      .compareEntries(text.codes()[row], text.dictionary(), text.codes()[other]),
+              row -> text.dictionary().getString(text.codes()[row]));
+      case ObjectVector objects
+          when rows.hasFewGroups() && objects.findUnboxed() instanceof UnboxedRows unboxed ->
+          addExtremeRows(rows, input, unboxed::compareRows, unboxed::boxRow);
       case TextVector _, ObjectVector _ -> {
         boxedExtremes.addRows(rows, input, type);
         emptyGroups.skipRows(rows);
       }
     }
+  }
+
+  /** Boxes only the extreme row of each group in the chunk. */
+  private void addExtremeRows(
+      GroupedRows rows, Vector input, IntBinaryOperator comparator, IntFunction<Object> boxer) {
+    int[] groups = rows.getGroups();
+    int[] extremeRows = new int[rows.groupCount()];
+    Arrays.fill(extremeRows, Chunks.NO_ROW);
+    boolean[] nulls = input.nulls();
+    for (int row = 0; row < rows.rowCount(); row++) {
+      int best = extremeRows[groups[row]];
+      if ((nulls == null || !nulls[row])
+          && (best == Chunks.NO_ROW || (comparator.applyAsInt(row, best) > 0) == isMaximum)) {
+        extremeRows[groups[row]] = row;
+      }
+    }
+    for (int group = 0; group < extremeRows.length; group++) {
+      if (extremeRows[group] != Chunks.NO_ROW) {
+        boxedExtremes.addValue(group, boxer.apply(extremeRows[group]));
+      }
+    }
+    emptyGroups.skipRows(rows);
   }
 
   @Override

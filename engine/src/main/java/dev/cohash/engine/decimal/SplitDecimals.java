@@ -1,10 +1,14 @@
 package dev.cohash.engine.decimal;
 
 import dev.cohash.common.format.TypeLimits;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.UnboxedRows;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.apache.commons.numbers.core.DD;
@@ -16,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * different scales add without conversion. A NULL row holds any valid value. An instance is reused
  * for successive batches.
  */
-public final class SplitDecimals implements ObjectVector.Unboxed {
+public final class SplitDecimals implements UnboxedRows {
   static final int LIMB_DIGITS = 12;
   static final long BASE = 1_000_000_000_000L;
 
@@ -70,6 +74,20 @@ public final class SplitDecimals implements ObjectVector.Unboxed {
     return Math.abs(wholes[row]) <= MAX_WHOLE;
   }
 
+  /** Returns false if {@code value} does not fit. */
+  boolean setRow(int row, BigDecimal value) {
+    if (value.scale() < 0
+        || value.scale() > 2 * LIMB_DIGITS
+        || value.precision() - value.scale() > LIMB_DIGITS) {
+      return false;
+    }
+    BigDecimal high =
+        value.subtract(BigDecimal.valueOf(value.longValue())).movePointRight(LIMB_DIGITS);
+    BigDecimal low =
+        high.subtract(BigDecimal.valueOf(high.longValue())).movePointRight(LIMB_DIGITS);
+    return setRow(row, value.longValue(), high.longValue(), low.longValueExact(), value.scale());
+  }
+
   /** Returns {@code floorDiv(limb, BASE)}, which has a branch that signs would mispredict. */
   private static long findCarry(long limb) {
     long sign = limb >> 63;
@@ -84,7 +102,7 @@ public final class SplitDecimals implements ObjectVector.Unboxed {
   }
 
   /** Takes the unscaled values of a fixed scale; returns false if one does not fit. */
-  public boolean convertLongs(LongVector input, int scale, int count) {
+  private boolean convertLongs(LongVector input, int scale, int count) {
     if (scale > LIMB_DIGITS) {
       return false;
     }
@@ -102,6 +120,80 @@ public final class SplitDecimals implements ObjectVector.Unboxed {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns {@code input} in this form, with this object as the buffer, or null if it does not fit.
+   */
+  public @Nullable SplitDecimals convertVector(Vector input, DataType type, int count) {
+    SplitDecimals unboxed = findDecimals(input);
+    if (unboxed != null) {
+      return unboxed;
+    }
+    boolean fits =
+        input instanceof LongVector longs
+            ? convertLongs(longs, type.scale(), count)
+            : convertConstant((ObjectVector) input, count);
+    return fits ? this : null;
+  }
+
+  /** Takes boxed rows if all but the NULL ones are one object, as those of a literal are. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean convertConstant(ObjectVector input, int count) {
+    if (input.findUnboxed() != null || count == 0) {
+      return false;
+    }
+    Object constant = null;
+    for (int row = 0; row < count; row++) {
+      Object value = input.isNull(row) ? constant : input.values()[row];
+      if (constant != null && value != constant) {
+        return false;
+      }
+      constant = value;
+    }
+    reserveRows(count);
+    if (!setRow(0, constant == null ? BigDecimal.ZERO : (BigDecimal) constant)) {
+      return false;
+    }
+    Arrays.fill(wholes, 1, count, wholes[0]);
+    Arrays.fill(highs, 1, count, highs[0]);
+    Arrays.fill(lows, 1, count, lows[0]);
+    Arrays.fill(scales, 1, count, scales[0]);
+    return true;
+  }
+
+  /** Takes the rows of {@code source} whose branch is at least {@code branch}. */
+  public void copyBranch(SplitDecimals source, long branch, long[] branches) {
+    reserveRows(source.rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      long copyMask = ~((branches[row] - branch) >> 63);
+      wholes[row] ^= (wholes[row] ^ source.wholes[row]) & copyMask;
+      highs[row] ^= (highs[row] ^ source.highs[row]) & copyMask;
+      lows[row] ^= (lows[row] ^ source.lows[row]) & copyMask;
+      scales[row] ^= (scales[row] ^ source.scales[row]) & (int) copyMask;
+    }
+  }
+
+  /** Takes the negations of all rows, or only of the negative ones. */
+  public void negateValues(SplitDecimals input, boolean keepsPositive) {
+    reserveRows(input.rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      long sign = keepsPositive ? input.wholes[row] >> 63 | 1 : -1;
+      var _ =
+          setRow(
+              row,
+              sign * input.wholes[row],
+              sign * input.highs[row],
+              sign * input.lows[row],
+              input.scales[row]);
+    }
+  }
+
+  /** Writes the floor or the ceiling of each row. */
+  public void roundToIntegers(boolean roundsUp, long[] results) {
+    for (int row = 0; row < rowCount; row++) {
+      results[row] = wholes[row] + (roundsUp ? -(highs[row] | lows[row]) >>> 63 : 0);
+    }
   }
 
   /** Takes {@code left + sign * right}; returns false if a sum does not fit. */
@@ -140,12 +232,22 @@ public final class SplitDecimals implements ObjectVector.Unboxed {
     return fits;
   }
 
-  /** Returns the sign of the difference between a row and the same row of {@code other}. */
-  public int compareRow(int row, SplitDecimals other) {
+  /** Returns the sign of the difference between a row and one of {@code other}. */
+  public int compareRow(int row, SplitDecimals other, int otherRow) {
     return Integer.signum(
-        4 * Long.signum(wholes[row] - other.wholes[row])
-            + 2 * Long.signum(highs[row] - other.highs[row])
-            + Long.signum(lows[row] - other.lows[row]));
+        4 * Long.signum(wholes[row] - other.wholes[otherRow])
+            + 2 * Long.signum(highs[row] - other.highs[otherRow])
+            + Long.signum(lows[row] - other.lows[otherRow]));
+  }
+
+  @Override
+  public int compareRows(int row, int otherRow) {
+    return compareRow(row, this, otherRow);
+  }
+
+  @Override
+  public int getRowCount() {
+    return rowCount;
   }
 
   /**
@@ -188,25 +290,33 @@ public final class SplitDecimals implements ObjectVector.Unboxed {
     return lower == value.hi() + (rest + error) ? lower : boxRow(row).doubleValue();
   }
 
-  BigDecimal boxRow(int row) {
-    int scale = scales[row];
-    int highDigits = Math.min(scale, LIMB_DIGITS);
-    int lowDigits = Math.min(scale - highDigits, LIMB_DIGITS);
-    BigDecimal sum =
-        BigDecimal.valueOf(wholes[row])
-            .add(
-                BigDecimal.valueOf(
-                    highs[row] / POWERS_OF_TEN[LIMB_DIGITS - highDigits], highDigits));
-    return sum.add(
-            BigDecimal.valueOf(
-                lows[row] / POWERS_OF_TEN[LIMB_DIGITS - lowDigits], highDigits + lowDigits))
-        .setScale(scale);
-  }
-
   @Override
-  public @Nullable Object[] boxValues() {
-    @Nullable Object[] values = new Object[rowCount];
-    Arrays.setAll(values, this::boxRow);
-    return values;
+  public BigDecimal boxRow(int row) {
+    int scale = Math.min(scales[row], 2 * LIMB_DIGITS);
+    int lowDigits = Math.max(0, scale - LIMB_DIGITS);
+    long high = highs[row] / POWERS_OF_TEN[LIMB_DIGITS + lowDigits - scale];
+    long low = lows[row] / POWERS_OF_TEN[LIMB_DIGITS - lowDigits];
+    long wholeFactor = POWERS_OF_TEN[scale - lowDigits];
+    // The products wrap around, and their estimate in floating point tells how often.
+    long lowWord = (wholes[row] * wholeFactor + high) * POWERS_OF_TEN[lowDigits] + low;
+    double estimate =
+        ((double) wholes[row] * (double) wholeFactor + (double) high)
+            * (double) POWERS_OF_TEN[lowDigits];
+    if (Math.abs(estimate) < 0x1p62) {
+      return BigDecimal.valueOf(lowWord, scale).setScale(scales[row]);
+    }
+    BigInteger unscaled =
+        Math.abs(estimate) < 0x1p110
+            ? new BigInteger(
+                ByteBuffer.allocate(2 * Long.BYTES)
+                    .putLong(Math.round((estimate - (double) lowWord) * 0x1p-64) + (lowWord >> 63))
+                    .putLong(lowWord)
+                    .array())
+            : BigInteger.valueOf(wholes[row])
+                .multiply(BigInteger.valueOf(wholeFactor))
+                .add(BigInteger.valueOf(high))
+                .multiply(BigInteger.valueOf(POWERS_OF_TEN[lowDigits]))
+                .add(BigInteger.valueOf(low));
+    return new BigDecimal(unscaled, scale).setScale(scales[row]);
   }
 }

@@ -195,12 +195,18 @@ public final class SplitDivision {
         return false;
       }
       long sign = (signedDividends[row] ^ signedDivisors[row]) >> 63 | 1;
-      if (!results.setRow(
-          row,
-          sign * convertInteger(wholes[row]),
-          sign * convertInteger(high),
-          sign * convertInteger(low),
-          scale)) {
+      results.wholes[row] = sign * convertInteger(wholes[row]);
+      results.highs[row] = sign * convertInteger(high);
+      results.lows[row] = sign * convertInteger(low);
+      boolean needsCarries =
+          (sign
+                  | (BASE - 1 - results.wholes[row])
+                  | (BASE - 1 - results.highs[row])
+                  | (BASE - 1 - results.lows[row]))
+              < 0;
+      if (needsCarries
+          && !results.setRow(
+              row, results.wholes[row], results.highs[row], results.lows[row], scale)) {
         return false;
       }
     }

@@ -10,7 +10,6 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.scalar.NumericMath;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.RoundingMode;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
@@ -77,8 +76,10 @@ public final class SplitLogarithm {
       } else if (!unscaled.isFinite() || scale > 2 * LIMB_DIGITS) {
         return false;
       } else if (!roundUsualRow(computeScaled(unscaled, scale), scale, results, row)
-          && !computeUnusualRow(
-              (BigDecimal) requireNonNull(input.getValue(type, row)), results, row)) {
+          && !results.setRow(
+              row,
+              NumericMath.computeNaturalLogarithm(
+                  (BigDecimal) requireNonNull(input.getValue(type, row))))) {
         return false;
       }
     }
@@ -113,17 +114,6 @@ public final class SplitLogarithm {
         && Math.abs(logarithm.hi()) < 9.9
         && roundRow(
             logarithm, Math.max(NumericMath.MIN_SIGNIFICANT_DIGITS, inputScale), results, row);
-  }
-
-  private static boolean computeUnusualRow(BigDecimal value, SplitDecimals results, int row) {
-    BigDecimal logarithm = NumericMath.computeNaturalLogarithm(value);
-    if (logarithm.scale() > 2 * LIMB_DIGITS) {
-      return false;
-    }
-    BigDecimal shifted = logarithm.movePointRight(LIMB_DIGITS);
-    BigDecimal high = shifted.setScale(0, RoundingMode.DOWN);
-    long low = shifted.subtract(high).movePointRight(LIMB_DIGITS).longValueExact();
-    return results.setRow(row, 0, high.longValueExact(), low, logarithm.scale());
   }
 
   /** Returns false if the error of {@code logarithm} leaves its rounding undecided. */

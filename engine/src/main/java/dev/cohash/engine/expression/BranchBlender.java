@@ -8,10 +8,13 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.decimal.SplitDecimals;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the result of a CASE from the vectors of its branches and each row's branch index. */
 final class BranchBlender {
+  private final SplitDecimals decimals = new SplitDecimals();
+  private final SplitDecimals converted = new SplitDecimals();
   private final DataType type;
   private final Buffers buffers = new Buffers();
 
@@ -31,11 +34,31 @@ final class BranchBlender {
           ? blendDoubles(results, branches, rowCount)
           : blendLongs(results, branches, rowCount);
     }
+    if (type.equals(DataType.NUMERIC)
+        && rowCount > 0
+        && blendDecimals(results, branches, rowCount)) {
+      return new ObjectVector(decimals, blendNulls(results, branches, rowCount));
+    }
     VectorBuilder builder = new VectorBuilder(type);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       builder.appendRow(requireNonNull(results[(int) branches[rowIndex]]), rowIndex);
     }
     return builder.build();
+  }
+
+  /** Returns false unless all results fit {@link #decimals}. */
+  private boolean blendDecimals(@Nullable Vector[] results, long[] branches, int rowCount) {
+    for (int branch = 0; branch < results.length; branch++) {
+      Vector result = results[branch];
+      if (result != null) {
+        SplitDecimals source = converted.convertVector(result, type, rowCount);
+        if (source == null) {
+          return false;
+        }
+        decimals.copyBranch(source, branch, branches);
+      }
+    }
+    return true;
   }
 
   private Vector blendLongs(@Nullable Vector[] results, long[] branches, int rowCount) {

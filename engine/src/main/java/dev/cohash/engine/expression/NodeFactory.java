@@ -116,9 +116,8 @@ final class NodeFactory {
     return !call.type().equals(DataType.NUMERIC)
         && switch (call.function()) {
           case LN, LOG10, EXP, POWER, CBRT -> true;
-          case CAST, ROUND ->
-              call.arguments().getFirst() instanceof Call inner
-                  && inner.function() == ScalarFunction.LN;
+          case CAST, ROUND, FLOOR, CEIL ->
+              call.arguments().getFirst().type().equals(DataType.NUMERIC);
           default -> false;
         };
   }

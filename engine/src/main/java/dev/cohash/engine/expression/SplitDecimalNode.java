@@ -31,7 +31,7 @@ final class SplitDecimalNode extends CallNode {
   private final SplitDecimals results = new SplitDecimals();
   private final SplitDecimals converted = new SplitDecimals();
   private final Supplier<SplitDivision> division =
-      Suppliers.memoize(() -> new SplitDivision(getScale(0), getScale(1)));
+      Suppliers.memoize(() -> new SplitDivision(getType(0).scale(), getType(1).scale()));
   private final Buffers nullBuffers = new Buffers();
 
   SplitDecimalNode(NodeFactory factory, Call call) {
@@ -47,6 +47,8 @@ final class SplitDecimalNode extends CallNode {
       case DIVIDE -> call.type().equals(DataType.NUMERIC) && !readsVariableScale;
       case ADD, SUBTRACT, MULTIPLY -> readsVariableScale && call.type().equals(DataType.NUMERIC);
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> readsVariableScale;
+      case ABS, NEGATE -> readsVariableScale && call.type().equals(DataType.NUMERIC);
+      case FLOOR, CEIL -> readsVariableScale && call.type().scale() == 0;
       case ROUND ->
           readsVariableScale
               && call.type().hasLongEncoding()
@@ -55,10 +57,14 @@ final class SplitDecimalNode extends CallNode {
                       && digits == call.type().scale()));
       case CAST ->
           readsVariableScale
-              && (call.type().kind() == TypeKind.DOUBLE
-                  || (call.type().kind().isNumber() && call.type().hasLongEncoding()));
+              ? call.type().kind() == TypeKind.DOUBLE || hasFixedScale(call.type())
+              : call.type().equals(DataType.NUMERIC) && hasFixedScale(types.getFirst());
       default -> false;
     };
+  }
+
+  private static boolean hasFixedScale(DataType type) {
+    return type.kind().isNumber() && type.hasLongEncoding();
   }
 
   @Override
@@ -70,14 +76,14 @@ final class SplitDecimalNode extends CallNode {
                   first, call.arguments().getFirst().type(), rowCount, results, this::computeRow)
               ? new ObjectVector(results, first.nulls())
               : null;
-      case ROUND, CAST -> convertValues(first, rowCount);
+      case ROUND, CAST, FLOOR, CEIL, ABS, NEGATE -> convertValues(first, rowCount);
       case DIVIDE -> divideValues(first, evaluateArgument(1), rowCount);
       default -> combineValues(first, evaluateArgument(1), rowCount);
     };
   }
 
-  private int getScale(int argumentIndex) {
-    return call.arguments().get(argumentIndex).type().scale();
+  private DataType getType(int argumentIndex) {
+    return call.arguments().get(argumentIndex).type();
   }
 
   private @Nullable Vector divideValues(Vector first, Vector second, int rowCount) {
@@ -95,9 +101,16 @@ final class SplitDecimalNode extends CallNode {
   }
 
   private @Nullable Vector convertValues(Vector input, int rowCount) {
-    SplitDecimals decimals = SplitDecimals.findDecimals(input);
+    SplitDecimals decimals = converted.convertVector(input, getType(0), rowCount);
     if (decimals == null) {
       return null;
+    }
+    if (call.function() == ScalarFunction.ABS || call.function() == ScalarFunction.NEGATE) {
+      results.negateValues(decimals, call.function() == ScalarFunction.ABS);
+      return new ObjectVector(results, input.nulls());
+    }
+    if (call.type().equals(DataType.NUMERIC)) {
+      return new ObjectVector(decimals, input.nulls());
     }
     if (call.type().kind() == TypeKind.DOUBLE) {
       double[] values = buffers.getDoubles(rowCount);
@@ -107,7 +120,9 @@ final class SplitDecimalNode extends CallNode {
       return new DoubleVector(values, input.nulls());
     }
     long[] values = buffers.getLongs(rowCount);
-    if (!decimals.roundValues(call.type().scale(), values)) {
+    if (call.function() == ScalarFunction.FLOOR || call.function() == ScalarFunction.CEIL) {
+      decimals.roundToIntegers(call.function() == ScalarFunction.CEIL, values);
+    } else if (!decimals.roundValues(call.type().scale(), values)) {
       return null;
     }
     LongVector rounded = LongKernels.tightenBounds(new LongVector(values, input.nulls()), rowCount);
@@ -125,16 +140,15 @@ final class SplitDecimalNode extends CallNode {
     }
     boolean[] nulls = nullBuffers.mergeNulls(first.nulls(), second.nulls(), rowCount);
     if (left == null || right == null) {
-      int scale = getScale(left == null ? 0 : 1);
-      if (!((left == null ? first : second) instanceof LongVector longs)) {
-        return null;
-      }
+      DataType otherType = getType(left == null ? 0 : 1);
+      Vector other = left == null ? first : second;
       if (call.function() == ScalarFunction.MULTIPLY
-          && scale == 0
+          && other instanceof LongVector longs
+          && otherType.scale() == 0
           && results.multiplyValues(Objects.requireNonNullElse(left, right), longs)) {
         return new ObjectVector(results, nulls);
       }
-      if (!converted.convertLongs(longs, scale, rowCount)) {
+      if (converted.convertVector(other, otherType, rowCount) == null) {
         return null;
       }
       left = left == null ? converted : left;
@@ -156,7 +170,7 @@ final class SplitDecimalNode extends CallNode {
         resultsByOrder, index -> ScalarFunctions.matchesOrder(call.function(), index - 1) ? 1 : 0);
     long[] values = buffers.getLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
-      values[row] = resultsByOrder[left.compareRow(row, right) + 1];
+      values[row] = resultsByOrder[left.compareRow(row, right, row) + 1];
     }
     return values;
   }

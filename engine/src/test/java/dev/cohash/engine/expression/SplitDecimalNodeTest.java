@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 class SplitDecimalNodeTest {
   private static final int SEED_COUNT = Integer.getInteger("seedCount", 1500);
   private static final int ROW_COUNT = 16;
+  private static final DataType WHOLE = DataType.createNumeric(DataType.UNSPECIFIED, 0);
 
   @Test
   void quotientsMatchBoxedArithmetic() {
@@ -63,6 +64,16 @@ class SplitDecimalNodeTest {
               rounded,
               Expressions.createCast(quotient, DataType.DOUBLE),
               Expressions.createComparison(ScalarFunction.LESS, quotient, rounded),
+              createCall(DataType.NUMERIC, ScalarFunction.ABS, quotient),
+              createCall(DataType.NUMERIC, ScalarFunction.NEGATE, quotient),
+              createCall(WHOLE, ScalarFunction.FLOOR, quotient),
+              createCall(WHOLE, ScalarFunction.CEIL, quotient),
+              createCall(
+                  DataType.NUMERIC,
+                  ScalarFunction.COALESCE,
+                  quotient,
+                  left,
+                  new Literal(DataType.NUMERIC, new BigDecimal("-0.50"))),
               createArithmetic(SUBTRACT, left, quotient),
               createArithmetic(ADD, quotient, quotient),
               createArithmetic(MULTIPLY, right, quotient),
