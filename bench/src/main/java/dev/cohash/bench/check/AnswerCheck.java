@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * and by as many of the others, from the left, as it takes to identify the true rows.
  */
 public final class AnswerCheck {
+  private static final Pattern NUMBER_OR_TIMESTAMP = Pattern.compile("[-+:. \\d]+");
+  private static final Pattern TRAILING_ZEROS =
+      Pattern.compile("(?: 00:00:00)?(?:\\.0+|(?<! 00:00:00)(\\.\\d*[1-9])0*)?(?:\\+00)?$");
+
   /** DuckDB divides and averages in double precision. */
   private static final double RELATIVE_TOLERANCE = 1e-9;
 
@@ -314,7 +319,7 @@ public final class AnswerCheck {
         || expectedNumber == null
         || !Double.isFinite(actualNumber)
         || !Double.isFinite(expectedNumber)) {
-      return actual.compareTo(expected);
+      return normalizeValue(actual).compareTo(normalizeValue(expected));
     }
     if (Math.abs(actualNumber - expectedNumber)
         > RELATIVE_TOLERANCE * Math.max(1e-3, Math.abs(expectedNumber))) {
@@ -328,7 +333,17 @@ public final class AnswerCheck {
   private static List<@Nullable String> getValues(
       ResultTable source, int rowIndex, List<String> columns) {
     List<@Nullable String> values = new ArrayList<>();
-    columns.forEach(column -> values.add(source.getValue(rowIndex, column)));
+    for (String column : columns) {
+      String value = source.getValue(rowIndex, column);
+      values.add(value == null ? null : normalizeValue(value));
+    }
     return values;
+  }
+
+  /** Removes the zeros at the end of a number or a timestamp, which only some systems print. */
+  private static String normalizeValue(String value) {
+    return NUMBER_OR_TIMESTAMP.matcher(value).matches()
+        ? TRAILING_ZEROS.matcher(value).replaceFirst("$1")
+        : value;
   }
 }
