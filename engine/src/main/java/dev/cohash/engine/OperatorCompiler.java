@@ -243,7 +243,12 @@ final class OperatorCompiler {
         join,
         left,
         new IndexLookup(
-            ordinalColumnIndex, scan, compilePipeline(join.right(), filter, scan), bucket, limits));
+            ordinalColumnIndex,
+            scan,
+            compilePipeline(join.right(), filter, scan),
+            Layouts.getTypes(join.right().getOutputs()),
+            bucket,
+            limits));
   }
 
   private Operator compilePrimaryKeyJoin(
@@ -252,7 +257,12 @@ final class OperatorCompiler {
     IndexScan scan = new IndexScan(filter, shared::getReplicatedPartition);
     IndexLookup storedRows =
         new IndexLookup(
-            0, scan, compilePipeline(join.right(), filter, scan), new BucketCursor(cursor), limits);
+            0,
+            scan,
+            compilePipeline(join.right(), filter, scan),
+            Layouts.getTypes(join.right().getOutputs()),
+            new BucketCursor(cursor),
+            limits);
     return new LookupJoinOperator(join, left, new PrimaryKeyLookup(join, target, storedRows));
   }
 

@@ -3,6 +3,7 @@ package dev.cohash.engine.join;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 import static dev.cohash.engine.column.Chunks.NO_ROW;
 
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
@@ -14,11 +15,13 @@ import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.scan.BucketCursor;
 import dev.cohash.engine.scan.IndexScan;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds rows by ordinal. For each left chunk it points a scan at the referenced rows and runs the
- * right side's filters, projections and further lookups on those alone, so nothing is materialized.
+ * right side's filters, projections and further lookups on those alone, unless a {@link
+ * LookupCache} pays.
  */
 public final class IndexLookup implements RowLookup {
   /** A range of rows is read whole if it has at most this many rows per left row. */
@@ -27,26 +30,31 @@ public final class IndexLookup implements RowLookup {
   private final int ordinalColumnIndex;
   private final IndexScan scan;
   private final Operator right;
-  private final RejectedRows rejectedRows;
+  private final LookupCache cache;
   private final int[] ordinals = new int[CHUNK_SIZE];
 
   /** By position in the scan's chunk: the index of that row in the right output. */
   private final int[] outputRows = new int[CHUNK_SIZE];
 
+  /** The rows to which the current matches refer. */
+  private ColumnSource output;
+
   /**
-   * {@code right} reads {@code scan}, and returns at most one row for each of its rows. Whether it
-   * accepts a row of {@code bucket} does not change.
+   * {@code right} reads {@code scan}, and returns at most one row for each of its rows. That row
+   * does not change while {@code bucket} does not.
    */
   public IndexLookup(
       int ordinalColumnIndex,
       IndexScan scan,
       Operator right,
+      List<DataType> rightTypes,
       BucketCursor bucket,
       ExecutionLimits limits) {
     this.ordinalColumnIndex = ordinalColumnIndex;
     this.scan = scan;
     this.right = right;
-    rejectedRows = new RejectedRows(scan, right, bucket, limits);
+    cache = new LookupCache(scan, right, rightTypes, bucket, limits);
+    output = right;
   }
 
   @Override
@@ -56,6 +64,7 @@ public final class IndexLookup implements RowLookup {
 
   @Override
   public int selectMatches(ColumnSource left, int rowCount, int[] leftRows, int[] rightRows) {
+    output = right;
     Offsets offsets = left.findOffsets(ordinalColumnIndex);
     if (offsets == null) {
       LongVector column = (LongVector) left.getColumn(ordinalColumnIndex);
@@ -78,12 +87,12 @@ public final class IndexLookup implements RowLookup {
 
   @Override
   public Vector getColumn(int columnIndex) {
-    return right.getColumn(columnIndex);
+    return output.getColumn(columnIndex);
   }
 
   @Override
   public @Nullable Offsets findOffsets(int columnIndex) {
-    return right.findOffsets(columnIndex);
+    return output.findOffsets(columnIndex);
   }
 
   private boolean isDenseRange(long min, long max, int rowCount) {
@@ -117,14 +126,20 @@ public final class IndexLookup implements RowLookup {
   /** Looks up {@link #ordinals}, of which the negative ones match nothing. */
   private int selectScattered(int rowCount, int[] leftRows, int[] rightRows) {
     Kernels kernels = Kernels.getCurrent();
-    rejectedRows.rejectOrdinals(ordinals, rowCount);
+    if (cache.openBucket()) {
+      System.arraycopy(ordinals, 0, rightRows, 0, rowCount);
+      output = cache.findRows(rightRows, rowCount).columns()::get;
+      int matchCount = kernels.compactMatches(rightRows, rowCount, leftRows);
+      cache.countLookups(matchCount, rowCount - matchCount);
+      return matchCount;
+    }
     int soughtCount = kernels.compactMatches(ordinals, rowCount, leftRows);
     if (soughtCount == 0) {
       return 0;
     }
     scan.seekRows(ordinals, soughtCount);
     int survivorCount = right.nextChunk();
-    rejectedRows.countRejectedRows(soughtCount - survivorCount);
+    cache.countLookups(survivorCount, soughtCount - survivorCount);
     if (survivorCount < soughtCount) {
       kernels.gatherInts(leftRows, scan.getRetainedPositions(), survivorCount, leftRows);
     }
