@@ -94,7 +94,7 @@ public final class GroupRuns {
     int selectedCount = 0;
     for (int row = 0; row < rowCount; row++) {
       selection[selectedCount] = row;
-      selectedCount += groups[row] == firstGroup + selectedCount ? 1 : 0;
+      selectedCount = Math.max(selectedCount, groups[row] - firstGroup + 1);
     }
     return selectedCount;
   }
