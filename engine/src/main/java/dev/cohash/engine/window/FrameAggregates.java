@@ -1,6 +1,8 @@
 package dev.cohash.engine.window;
 
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Aggregates one column over the frame of each row. */
 final class FrameAggregates {
   private static final double MAX_PREFIX_SUM = 0x1p62;
+
+  /** Adding this many doubles again costs about as much as one query of the boxed segment tree. */
+  private static final int MAX_REPEATED_ROW_COUNT = 128;
 
   /** An associative operation for which NULL is the identity. */
   private interface Reducer {
@@ -34,13 +39,13 @@ final class FrameAggregates {
     if (nulls == null) {
       long[] counts = new long[rowCount];
       for (int row = 0; row < rowCount; row++) {
-        counts[row] = frames.ends()[row] - frames.starts()[row];
+        counts[row] = (long) frames.ends()[row] - frames.starts()[row];
       }
       return new LongVector(counts, null, 0, rowCount);
     }
     long[] prefixCounts = new long[rowCount + 1];
     for (int row = 0; row < rowCount; row++) {
-      prefixCounts[row + 1] = prefixCounts[row] + (nulls != null && nulls[row] ? 0 : 1);
+      prefixCounts[row + 1] = prefixCounts[row] + (nulls[row] ? 0 : 1);
     }
     return new LongVector(subtractPrefixes(prefixCounts), null, 0, rowCount);
   }
@@ -58,6 +63,11 @@ final class FrameAggregates {
         nulls[row] = counts[row] == 0;
       }
       return new LongVector(subtractPrefixes(prefixSums), nulls);
+    }
+    if (input instanceof DoubleVector doubles
+        && outputType.kind() == TypeKind.DOUBLE
+        && sumDoubles(doubles) instanceof DoubleVector sums) {
+      return sums;
     }
     VectorBuilder results = new VectorBuilder(outputType);
     Reducer adder =
@@ -103,6 +113,36 @@ final class FrameAggregates {
       extremeRows[row] = head < tail ? queue[head] : Chunks.NO_ROW;
     }
     return new GatherBuffer().gatherOptionalRows(input, extremeRows, rowCount);
+  }
+
+  /**
+   * Adds each frame's rows in order. Returns null if a long frame slides or a sum is not finite.
+   */
+  private @Nullable Vector sumDoubles(DoubleVector input) {
+    double[] sums = new double[rowCount];
+    boolean[] nulls = new boolean[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      int end = frames.ends()[row];
+      boolean extendsPrevious =
+          row > 0
+              && frames.starts()[row] == frames.starts()[row - 1]
+              && end >= frames.ends()[row - 1];
+      int start = extendsPrevious ? frames.ends()[row - 1] : frames.starts()[row];
+      if (row > 0 && frames.ends()[row - 1] - start > MAX_REPEATED_ROW_COUNT) {
+        return null;
+      }
+      double sum = extendsPrevious ? sums[row - 1] : -0.0;
+      boolean isEmpty = !extendsPrevious || nulls[row - 1];
+      for (int index = start; index < end; index++) {
+        if (!input.isNull(index)) {
+          sum += input.values()[index];
+          isEmpty = false;
+        }
+      }
+      sums[row] = sum;
+      nulls[row] = isEmpty;
+    }
+    return LongValues.containsNonFinite(sums, rowCount) ? null : new DoubleVector(sums, nulls);
   }
 
   private long[] subtractPrefixes(long[] prefixes) {
