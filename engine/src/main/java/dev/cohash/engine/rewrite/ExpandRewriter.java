@@ -96,12 +96,15 @@ public final class ExpandRewriter {
   private PlanNode rewriteAggregate() {
     Set<Variable> finestKeys = new LinkedHashSet<>();
     int maxKeyCount = 0;
+    // One coarser set costs a row less than grouping all of the finest groups a second time.
+    boolean pays = definitions.size() > 2;
     List<List<Expression>> projections = new ArrayList<>();
     for (Map<Variable, Expression> definition : definitions) {
       List<Expression> keys = aggregate.keys().stream().map(definition::get).toList();
       if (!keys.stream().allMatch(ExpandRewriter::keepsGroups)) {
         return aggregate;
       }
+      pays |= keys.stream().anyMatch(Call.class::isInstance);
       Set<Variable> keyVariables = new LinkedHashSet<>();
       keys.forEach(key -> Expressions.collectVariables(key, keyVariables));
       finestKeys.addAll(keyVariables);
@@ -109,7 +112,7 @@ public final class ExpandRewriter {
       projections.add(new ArrayList<>(keys));
       aggregate.calls().forEach(call -> projections.getLast().add(addPartial(call, definition)));
     }
-    return finestKeys.isEmpty() || maxKeyCount < finestKeys.size()
+    return !pays || finestKeys.isEmpty() || maxKeyCount < finestKeys.size()
         ? aggregate
         : createPlan(List.copyOf(finestKeys), projections);
   }
