@@ -25,6 +25,8 @@ final class ColumnDecoder {
 
   record Key(int columnIndex, Output output) {}
 
+  private record RangeBounds(TableSnapshot table, int start, int count, ValueBounds bounds) {}
+
   /** Decoding a range and picking from it beats random access up to this many rows per result. */
   private static final int MAX_DENSE_SPAN_PER_ROW = 6;
 
@@ -43,6 +45,7 @@ final class ColumnDecoder {
   private @Nullable SharedDictionary sharedDictionary;
   private @Nullable ColumnDecoder spanDecoder;
   private @Nullable TableSnapshot lastTable;
+  private @Nullable RangeBounds lastBounds;
 
   /** The decoded rows of {@code window}, once random access to them has cost as much. */
   private @Nullable ColumnDecoder decodedColumn;
@@ -128,7 +131,19 @@ final class ColumnDecoder {
     return true;
   }
 
+  /** A scan asks for the bounds of one range several times, so the last result is kept. */
+  @SuppressWarnings("ReferenceEquality") // A snapshot is identified by its instance.
   ValueBounds readBounds(TableSnapshot table, int start, int count) {
+    if (lastBounds == null
+        || lastBounds.table != table
+        || lastBounds.start != start
+        || lastBounds.count != count) {
+      lastBounds = new RangeBounds(table, start, count, computeBounds(table, start, count));
+    }
+    return lastBounds.bounds;
+  }
+
+  private ValueBounds computeBounds(TableSnapshot table, int start, int count) {
     checkFromIndexSize(start, count, table.getOrdinalCount());
     BoundsBuilder result = new BoundsBuilder();
     int segmentIndex = table.findSegment(start);

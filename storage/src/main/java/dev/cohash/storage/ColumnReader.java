@@ -91,6 +91,14 @@ public final class ColumnReader {
         : new ValueBounds(Long.MIN_VALUE, Long.MAX_VALUE, bounds.mayHaveNulls());
   }
 
+  /** Returns whether the values in the segment of {@code ordinal} are copied one by one. */
+  public boolean copiesValues(TableSnapshot table, int ordinal) {
+    StoredColumn column = table.getSegment(table.findSegment(ordinal)).findColumn(columnIndex);
+    return table.findOmittedKeySource(columnIndex) == TableLayout.NONE
+        ? column != null && column.needsEntries()
+        : type.kind().isText();
+  }
+
   /** Returns another reader of this column, or null if its values are not long-encoded. */
   public @Nullable OffsetReader createOffsetReader() {
     return type.hasLongEncoding() ? new OffsetReader(columnIndex, decoder) : null;

@@ -28,6 +28,8 @@ final class FusedAggregation {
   /** More slots than this miss the cache more often than the lookup of a group does. */
   private static final int MAX_SLOT_COUNT = 1 << 20;
 
+  private static final int KEY_RETRY_INTERVAL = 16;
+
   private enum Mode {
     IDLE,
     BY_KEY,
@@ -45,6 +47,7 @@ final class FusedAggregation {
   private int layoutSlotCount = 1;
   private Mode mode = Mode.IDLE;
   private long keySlotCount;
+  private int skippedChunkCount;
 
   /** Whether groups came in runs, which the interpreter adds with one addition each. */
   private boolean hasRuns;
@@ -104,7 +107,10 @@ final class FusedAggregation {
 
   /** Returns whether the chunk should be added by key. */
   private boolean bindKeySlots(ColumnSource keys, int rowCount) {
-    if (mode != Mode.BY_KEY && !canAffordSlots(keySlotCount)) {
+    // Keys that needed too many slots may come in a denser form later.
+    if (mode != Mode.BY_KEY
+        && !canAffordSlots(keySlotCount)
+        && ++skippedChunkCount % KEY_RETRY_INTERVAL != 0) {
       return false;
     }
     keySlotCount = keySlots.bindKeys(keys, rowCount);

@@ -10,6 +10,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.RowPredicate;
 import dev.cohash.engine.group.GroupRuns;
@@ -29,6 +30,7 @@ final class GroupedCalls {
   private final CallSet firstRowCalls;
   private final List<FilteredCalls> filteredCalls = new ArrayList<>();
   private final GatheredColumns selectedColumns;
+  private final RowSelection filteredRows = new RowSelection();
   private final int[] selection = new int[CHUNK_SIZE];
   private final int[] selectedGroups = new int[CHUNK_SIZE];
   private final ChunkSums sums = new ChunkSums();
@@ -75,13 +77,16 @@ final class GroupedCalls {
     unfilteredCalls.addRows(rows, input, skippedCalls);
     sums.completeSums(rows, groups);
     for (FilteredCalls filtered : filteredCalls) {
-      int selectedCount =
-          filtered.calls().hasCallsExcept(skippedCalls)
-              ? filtered.filter().selectRows(input, rows.rowCount(), selection)
-              : 0;
+      if (!filtered.calls().hasCallsExcept(skippedCalls)) {
+        continue;
+      }
+      filtered.filter().selectRows(input, rowCount, filteredRows);
+      int selectedCount = filteredRows.getRowCount();
       if (selectedCount > 0) {
-        selectedColumns.bindRows(input, selection, selectedCount);
-        GroupedRows selectedRows = selectRows(rows, selectedCount).withSums(sums);
+        selectedColumns.bindRows(input, filteredRows.getPositions(), selectedCount);
+        filteredRows.compactInts(rows.getGroups(), selectedGroups);
+        GroupedRows selectedRows =
+            new GroupedRows(() -> selectedGroups, selectedCount, totalGroupCount, false, sums);
         filtered.calls().addRows(selectedRows, selectedColumns, skippedCalls);
         sums.completeSums(selectedRows, null);
       }

@@ -25,10 +25,6 @@ record GroupedRows(
     return groupSource.get();
   }
 
-  GroupedRows withSums(ChunkSums chunkSums) {
-    return new GroupedRows(groupSource, rowCount, groupCount, coversGroups, chunkSums);
-  }
-
   /** Returns whether most rows repeat a group, so that a branch on its state is predictable. */
   boolean hasFewGroups() {
     return groupCount <= rowCount / 4;

@@ -8,6 +8,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.kernel.Kernels;
@@ -34,9 +35,11 @@ final class KeySlots {
       IntStream.range(0, CHUNK_SIZE).map(row -> row % STRIPE_COUNT).toArray();
   private static final int[] ZEROS = new int[CHUNK_SIZE];
 
-  /** The values of a digit: {@code [min, max]}, and then NULL if it {@code isNullable}. */
-  private record Domain(
-      long min, long max, boolean isNullable, @Nullable TextDictionary dictionary) {
+  /**
+   * The values of a digit: {@code [min, max]}, and then NULL if it {@code isNullable}. The
+   * dictionary is that of a text, or that of {@link Codes}.
+   */
+  private record Domain(long min, long max, boolean isNullable, @Nullable Object dictionary) {
     long getSize() {
       return Offsets.canSpan(min, max) ? max - min + (isNullable ? 2 : 1) : UNSUPPORTED;
     }
@@ -55,7 +58,7 @@ final class KeySlots {
         return this;
       }
       boolean hasNulls = isNullable || other.isNullable;
-      if (other.dictionary != null) {
+      if (dictionary != null || other.dictionary != null) {
         return new Domain(other.min, other.max, hasNulls, other.dictionary);
       }
       long newMin = Math.min(min, other.min);
@@ -153,21 +156,30 @@ final class KeySlots {
   }
 
   private static Vector createVector(Domain domain, int[] digits, boolean @Nullable [] nulls) {
-    if (domain.dictionary != null) {
-      return new TextVector(digits, nulls, domain.dictionary);
+    if (domain.dictionary instanceof TextDictionary texts) {
+      return new TextVector(digits, nulls, texts);
     }
     long[] values = new long[digits.length];
+    if (domain.dictionary instanceof long[] entries) {
+      Arrays.setAll(values, index -> entries[digits[index]]);
+      return new LongVector(values, nulls, entries[0], entries[entries.length - 1]);
+    }
     Kernels.getCurrent().widenInts(digits, domain.min, digits.length, values);
     return new LongVector(values, nulls, domain.min, domain.max);
   }
 
   private Domain readKey(ColumnSource keys, int keyIndex, int rowCount) {
-    Offsets narrow = keyTypes.get(keyIndex).hasLongEncoding() ? keys.findOffsets(keyIndex) : null;
+    boolean isLong = keyTypes.get(keyIndex).hasLongEncoding();
+    Codes codes = isLong ? keys.findCodes(keyIndex) : null;
+    Offsets narrow =
+        codes != null
+            ? new Offsets(codes.values(), 0, codes.dictionary().length - 1)
+            : isLong ? keys.findOffsets(keyIndex) : null;
     Vector vector = narrow == null ? keys.getColumn(keyIndex) : null;
-    TextDictionary dictionary = null;
+    Object dictionary = codes == null ? null : codes.dictionary();
     if (vector instanceof TextVector text) {
       dictionary = text.dictionary();
-      narrow = new Offsets(text.codes(), 0, Math.max(0, dictionary.getEntryCount() - 1));
+      narrow = new Offsets(text.codes(), 0, Math.max(0, text.dictionary().getEntryCount() - 1));
     } else if (vector instanceof LongVector longs && Offsets.canSpan(longs.min(), longs.max())) {
       narrow = Offsets.narrowValues(longs, rowCount, buffers[keyIndex]);
     }

@@ -5,6 +5,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ public final class GatherBuffer {
   private @Nullable Object[] objects = {};
   private boolean[] nulls = {};
   private int[] clampedRows = {};
+  private int[] dictionaryCodes = {};
 
   /** Returns {@code source[rows[i]]} for each {@code i} below {@code rowCount}. */
   public Vector gatherRows(Vector source, int[] rows, int rowCount) {
@@ -28,12 +30,35 @@ public final class GatherBuffer {
       return gatherValues(source, rows, rowCount, null);
     }
     boolean[] output = reserveNulls(rowCount);
-    boolean hasNull = false;
     for (int row = 0; row < rowCount; row++) {
       output[row] = sourceNulls[rows[row]];
-      hasNull |= output[row];
     }
-    return gatherValues(source, rows, rowCount, hasNull ? output : null);
+    return gatherValues(source, rows, rowCount, findNulls(output, rowCount));
+  }
+
+  /** Returns the selected rows of {@code source}. */
+  public Vector compactRows(Vector source, RowSelection rows) {
+    if (!rows.compactsByFlags() || source instanceof ObjectVector) {
+      return gatherRows(source, rows.getPositions(), rows.getRowCount());
+    }
+    Kernels kernels = Kernels.getCurrent();
+    boolean[] flags = rows.getFlags();
+    int count = rows.getWholeRowCount();
+    boolean[] outputNulls = null;
+    if (source.nulls() != null) {
+      kernels.compactBooleans(source.nulls(), flags, count, reserveNulls(count));
+      outputNulls = findNulls(nulls, rows.getRowCount());
+    }
+    if (source instanceof LongVector vector) {
+      kernels.compactLongs(vector.values(), flags, count, reserveLongs(count));
+      return new LongVector(longs, outputNulls, vector.min(), vector.max());
+    }
+    if (source instanceof TextVector vector) {
+      kernels.compactInts(vector.codes(), flags, count, reserveCodes(count));
+      return new TextVector(codes, outputNulls, vector.dictionary());
+    }
+    kernels.compactDoubles(((DoubleVector) source).values(), flags, count, reserveDoubles(count));
+    return new DoubleVector(doubles, outputNulls);
   }
 
   /**
@@ -56,12 +81,19 @@ public final class GatherBuffer {
     return gatherValues(source, clampedRows, rowCount, output);
   }
 
-  /** Like {@link #gatherRows}, but reads {@code narrow}, the narrow form of {@code source}. */
-  public Vector gatherNarrowRows(Vector source, NarrowColumn narrow, int[] rows, int rowCount) {
+  /** Returns the stored values of {@code rows}. */
+  int[] gatherNarrowRows(NarrowColumn narrow, int[] rows, int rowCount) {
     narrow.gatherRows(rows, rowCount, reserveCodes(rowCount));
-    return source instanceof LongVector vector
-        ? widenOffsets(new Offsets(codes, vector.min(), vector.max()), rowCount)
-        : new TextVector(codes, null, ((TextVector) source).dictionary());
+    return codes;
+  }
+
+  /** Leaves the results of the other methods valid. */
+  Codes gatherCodes(Codes source, int[] rows, int rowCount) {
+    if (dictionaryCodes.length < rowCount) {
+      dictionaryCodes = new int[getCapacity(rowCount)];
+    }
+    Chunks.gatherInts(source.values(), rows, rowCount, dictionaryCodes);
+    return new Codes(dictionaryCodes, source.dictionary());
   }
 
   public Offsets gatherOffsets(Offsets source, int[] rows, int rowCount) {
@@ -159,6 +191,14 @@ public final class GatherBuffer {
         yield new ObjectVector(output, outputNulls);
       }
     };
+  }
+
+  /** Returns {@code flags}, or null if none of the first {@code rowCount} is set. */
+  private static boolean @Nullable [] findNulls(boolean[] flags, int rowCount) {
+    // Comparing the array with itself, shifted by a row, is vectorized and stops early.
+    return rowCount == 0 || (!flags[0] && Arrays.equals(flags, 0, rowCount - 1, flags, 1, rowCount))
+        ? null
+        : flags;
   }
 
   private static void gatherDoubles(double[] values, int[] rows, int rowCount, double[] output) {

@@ -2,8 +2,10 @@ package dev.cohash.engine.column;
 
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.Offsets;
 import java.util.Arrays;
@@ -23,6 +25,7 @@ public final class GatheredColumns implements ColumnSource {
   private final List<DataType> types;
   private final GatherBuffer[] buffers;
   private final @Nullable Vector[] columns;
+  private final @Nullable Offsets[] offsets;
   private final @Nullable Vector[] nullColumns;
   private ColumnSource source = this;
   private Mode mode = Mode.NULLS;
@@ -38,6 +41,7 @@ public final class GatheredColumns implements ColumnSource {
     buffers = new GatherBuffer[types.size()];
     Arrays.setAll(buffers, _ -> new GatherBuffer());
     columns = new Vector[types.size()];
+    offsets = new Offsets[types.size()];
     nullColumns = new Vector[types.size()];
   }
 
@@ -75,12 +79,22 @@ public final class GatheredColumns implements ColumnSource {
     this.valueCount = valueCount;
   }
 
-  /** Not cached: a consumer of offsets requests them once. */
   @Override
   public @Nullable Offsets findOffsets(int columnIndex) {
-    Offsets offsets =
-        mode == Mode.ROWS && columns[columnIndex] == null ? source.findOffsets(columnIndex) : null;
-    return offsets == null ? null : buffers[columnIndex].gatherOffsets(offsets, rows, rowCount);
+    if (mode == Mode.ROWS
+        && offsets[columnIndex] == null
+        && columns[columnIndex] == null
+        && types.get(columnIndex).hasLongEncoding()) {
+      offsets[columnIndex] = gatherOffsets(columnIndex);
+    }
+    return offsets[columnIndex];
+  }
+
+  /** Not cached: a consumer of codes requests them once. */
+  @Override
+  public @Nullable Codes findCodes(int columnIndex) {
+    Codes codes = mode == Mode.ROWS ? source.findCodes(columnIndex) : null;
+    return codes == null ? null : buffers[columnIndex].gatherCodes(codes, rows, rowCount);
   }
 
   @Override
@@ -102,19 +116,37 @@ public final class GatheredColumns implements ColumnSource {
     return column;
   }
 
+  private @Nullable Offsets gatherOffsets(int columnIndex) {
+    Offsets sourceOffsets = source.findOffsets(columnIndex);
+    if (sourceOffsets != null) {
+      return buffers[columnIndex].gatherOffsets(sourceOffsets, rows, rowCount);
+    }
+    NarrowColumn narrow = findNarrowColumn(columnIndex);
+    return narrow != null && source.getColumn(columnIndex) instanceof LongVector longs
+        ? new Offsets(
+            buffers[columnIndex].gatherNarrowRows(narrow, rows, rowCount), longs.min(), longs.max())
+        : null;
+  }
+
   private Vector gatherColumn(int columnIndex, GatherBuffer buffer) {
-    Offsets offsets = findOffsets(columnIndex);
-    if (offsets != null) {
-      return buffer.widenOffsets(offsets, rowCount);
+    Offsets gathered = findOffsets(columnIndex);
+    if (gathered != null) {
+      return buffer.widenOffsets(gathered, rowCount);
     }
     Vector column = source.getColumn(columnIndex);
-    NarrowColumn narrow =
-        source instanceof GatherSource narrowSource
-            ? narrowSource.findNarrowColumn(columnIndex, rowCount)
-            : null;
+    NarrowColumn narrow = column instanceof TextVector ? findNarrowColumn(columnIndex) : null;
     return narrow == null
         ? buffer.gatherRows(column, rows, rowCount)
-        : buffer.gatherNarrowRows(column, narrow, rows, rowCount);
+        : new TextVector(
+            buffer.gatherNarrowRows(narrow, rows, rowCount),
+            null,
+            ((TextVector) column).dictionary());
+  }
+
+  private @Nullable NarrowColumn findNarrowColumn(int columnIndex) {
+    return source instanceof GatherSource narrowSource
+        ? narrowSource.findNarrowColumn(columnIndex, rowCount)
+        : null;
   }
 
   private Vector scatterColumn(Vector column, GatherBuffer buffer) {
@@ -131,6 +163,7 @@ public final class GatheredColumns implements ColumnSource {
     this.source = source;
     this.rowCount = rowCount;
     Arrays.fill(columns, null);
+    Arrays.fill(offsets, null);
   }
 
   private Vector getNullColumn(int columnIndex) {

@@ -26,6 +26,10 @@ final class BatchCursor {
     return source.findOffsets(columnIndex);
   }
 
+  @Nullable Codes findCodes(int columnIndex) {
+    return source.findCodes(columnIndex);
+  }
+
   int getRowCount() {
     return rowCount;
   }

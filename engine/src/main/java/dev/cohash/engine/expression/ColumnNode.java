@@ -21,4 +21,9 @@ final class ColumnNode extends Node {
   @Nullable Offsets computeOffsets(int rowCount) {
     return cursor.findOffsets(columnIndex);
   }
+
+  @Override
+  @Nullable Codes findCodes() {
+    return cursor.findCodes(columnIndex);
+  }
 }

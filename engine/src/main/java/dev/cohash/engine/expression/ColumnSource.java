@@ -14,6 +14,11 @@ public interface ColumnSource {
     return null;
   }
 
+  /** Returns the same column as codes, or null unless it is computed from a table of results. */
+  default @Nullable Codes findCodes(int columnIndex) {
+    return null;
+  }
+
   /** Returns a view whose column {@code i} is column {@code columnIndexes[i]} of this source. */
   default ColumnSource selectColumns(int[] columnIndexes) {
     ColumnSource source = this;
@@ -26,6 +31,11 @@ public interface ColumnSource {
       @Override
       public @Nullable Offsets findOffsets(int index) {
         return source.findOffsets(columnIndexes[index]);
+      }
+
+      @Override
+      public @Nullable Codes findCodes(int index) {
+        return source.findCodes(columnIndexes[index]);
       }
     };
   }

@@ -1,7 +1,6 @@
 package dev.cohash.engine.expression;
 
 import com.google.common.math.LongMath;
-import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.TextDictionary;
@@ -19,7 +18,7 @@ final class DictionaryLookupNode extends LookupNode {
   private static final int MAX_ENTRY_COUNT = 1 << 18;
 
   private final @Nullable TextDictionary[] dictionaries;
-  private @Nullable Table table;
+  private @Nullable LookupTable table;
   private long seenRowCount;
 
   DictionaryLookupNode(List<Node> keys, Expression function, List<Variable> parameters) {
@@ -28,8 +27,14 @@ final class DictionaryLookupNode extends LookupNode {
   }
 
   @Override
+  @Nullable Probe probeTable(int rowCount) {
+    Vector[] keyValues = new Vector[keys.size()];
+    Arrays.setAll(keyValues, index -> keys.get(index).evaluateRows());
+    return probeKeys(keyValues, rowCount);
+  }
+
   @SuppressWarnings("ReferenceEquality") // A dictionary's identity is its cache key.
-  @Nullable Vector lookUpKeys(Vector[] keys, int rowCount) {
+  private @Nullable Probe probeKeys(Vector[] keys, int rowCount) {
     long combinationCount = 1;
     for (int index = 0; index < keys.length; index++) {
       TextDictionary dictionary = ((TextVector) keys[index]).dictionary();
@@ -49,14 +54,14 @@ final class DictionaryLookupNode extends LookupNode {
           buildTable(listCombinations(keys, (int) combinationCount), (int) combinationCount - 1);
     }
     if (keys.length == 1) {
-      return readTable(table, ((TextVector) keys[0]).codes(), keys[0].nulls(), rowCount);
+      return new Probe(table, ((TextVector) keys[0]).codes(), keys[0].nulls());
     }
     int[] indexes = indexBuffers.getInts(rowCount);
     Arrays.fill(indexes, 0, rowCount, 0);
     for (Vector key : keys) {
       appendDigits((TextVector) key, indexes, rowCount);
     }
-    return readTable(table, indexes, null, rowCount);
+    return new Probe(table, indexes, null);
   }
 
   private static int getRadix(Vector key) {

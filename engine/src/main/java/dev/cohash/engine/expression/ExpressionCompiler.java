@@ -4,7 +4,7 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.engine.kernel.Kernels;
+import dev.cohash.engine.column.RowSelection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,16 +57,24 @@ public final class ExpressionCompiler {
     public @Nullable Offsets findOffsets(int expressionIndex) {
       return roots[expressionIndex].findOffsets();
     }
+
+    @Override
+    public @Nullable Codes findCodes(int expressionIndex) {
+      return roots[expressionIndex].findCodes();
+    }
   }
 
   private record CompiledPredicate(Node root) implements RowPredicate {
     @Override
-    public int selectRows(ColumnSource source, int rowCount, int[] selection) {
+    public void selectRows(ColumnSource source, int rowCount, RowSelection selection) {
       root.cursor.bindRows(source, rowCount);
-      LongVector flags = (LongVector) root.evaluateOrThrow();
-      return flags.max() == 0
-          ? 0
-          : Kernels.getCurrent().selectRange(flags.values(), 1, 1, rowCount, selection);
+      Offsets flags = root.findOffsets();
+      if (flags == null) {
+        selection.selectRange((LongVector) root.evaluateOrThrow(), 1, 1, rowCount);
+      } else {
+        int trueOffset = (int) (1 - flags.min());
+        selection.selectRange(flags.values(), trueOffset, trueOffset, rowCount);
+      }
     }
   }
 }

@@ -65,6 +65,11 @@ final class FusedNode extends Node {
     return root.findOffsets();
   }
 
+  @Override
+  @Nullable Codes findCodes() {
+    return root.findCodes();
+  }
+
   /** Returns the formula for the current batch, or null if that is interpreted. */
   private @Nullable Formula bindFormula(int rowCount) {
     if (boundBatchNumber == cursor.getBatchNumber()) {

@@ -4,6 +4,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,19 +14,20 @@ import org.jspecify.annotations.Nullable;
  * evaluated at most twice as often as without tables.
  */
 abstract class LookupNode extends Node {
-  /** The results for a domain of keys, followed by the result for NULL. */
-  record Table(
-      Vector results,
-      int keyCount,
-      boolean hasNullResults,
-      @Nullable SqlException @Nullable [] errors) {}
+  /** The entries that the rows of a batch read. An index is arbitrary where the key is NULL. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Probe(LookupTable table, int[] indexes, boolean @Nullable [] nulls) {}
 
   final Buffers indexBuffers = new Buffers();
 
-  private final List<Node> keys;
+  private final Buffers offsetBuffers = new Buffers();
+  private final Buffers codeBuffers = new Buffers();
+  final List<Node> keys;
   private final Expression function;
   private final List<Variable> parameters;
   private @Nullable Node directNode;
+  private @Nullable Probe probe;
+  private long probeBatchNumber;
 
   /** {@code function} has no variables but {@code parameters}, which stand for {@code keys}. */
   LookupNode(List<Node> keys, Expression function, List<Variable> parameters) {
@@ -35,19 +37,47 @@ abstract class LookupNode extends Node {
     this.parameters = parameters;
   }
 
-  /** Returns the results from a table, or null if none is worth building yet. */
-  abstract @Nullable Vector lookUpKeys(Vector[] keyValues, int rowCount);
+  /** Evaluates the keys, and returns their entries, or null if no table is worth building yet. */
+  abstract @Nullable Probe probeTable(int rowCount);
+
+  @Override
+  final @Nullable Offsets computeOffsets(int rowCount) {
+    return gatherOffsets(false);
+  }
+
+  /** Like {@link #findOffsets}, but may return false for NULL. */
+  final @Nullable Offsets gatherOffsets(boolean readsNullAsFalse) {
+    Probe current = findProbeWithoutErrors();
+    if (current == null || (!readsNullAsFalse && mayReadNull(current))) {
+      return null;
+    }
+    Offsets entries = current.table.findOffsets();
+    return entries == null
+        ? null
+        : new Offsets(
+            gatherEntries(entries.values(), current, offsetBuffers), entries.min(), entries.max());
+  }
+
+  @Override
+  final @Nullable Codes findCodes() {
+    Probe current = findProbeWithoutErrors();
+    if (current == null || mayReadNull(current)) {
+      return null;
+    }
+    Codes entries = current.table.findCodes();
+    return entries == null
+        ? null
+        : new Codes(gatherEntries(entries.values(), current, codeBuffers), entries.dictionary());
+  }
 
   @Override
   final Vector computeVector(int rowCount) {
-    Vector[] keyValues = new Vector[keys.size()];
-    for (int index = 0; index < keyValues.length; index++) {
-      keyValues[index] = evaluateOperand(keys.get(index));
+    Probe current = findProbe();
+    if (current != null) {
+      keys.forEach(this::inheritErrors);
+      return readTable(current, rowCount);
     }
-    Vector result = lookUpKeys(keyValues, rowCount);
-    if (result != null) {
-      return result;
-    }
+    Vector[] keyValues = keys.stream().map(this::evaluateOperand).toArray(Vector[]::new);
     if (directNode == null) {
       directNode = compileFunction(keys.size() - 1);
     }
@@ -56,36 +86,59 @@ abstract class LookupNode extends Node {
   }
 
   /** Evaluates the function for {@code domain}: {@code keyCount} rows, then one of NULLs. */
-  final Table buildTable(Vector[] domain, int keyCount) {
+  final LookupTable buildTable(Vector[] domain, int keyCount) {
     Node node = compileFunction(0);
     node.cursor.bindRows(index -> domain[index], keyCount + 1);
-    Vector results = node.evaluateRows();
-    boolean hasNullResults = false;
-    for (int index = 0; index < keyCount; index++) {
-      hasNullResults |= results.isNull(index);
-    }
-    return new Table(results, keyCount, hasNullResults, node.getErrors());
+    return new LookupTable(node.evaluateRows(), keyCount, node.getErrors());
   }
 
-  /** Reads {@code table} at {@code keyIndexes}, which are arbitrary where the key is NULL. */
-  final Vector readTable(Table table, int[] keyIndexes, boolean @Nullable [] nulls, int rowCount) {
-    int[] indexes = keyIndexes;
-    if (nulls != null) {
-      indexes = indexBuffers.getInts(rowCount);
-      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        int nullMask = -LongKernels.toBit(nulls[rowIndex]);
-        indexes[rowIndex] = (keyIndexes[rowIndex] & ~nullMask) | (table.keyCount & nullMask);
+  /** Returns the probe of the current batch, in which a NULL key has the index of its entry. */
+  private @Nullable Probe findProbe() {
+    if (probeBatchNumber != cursor.getBatchNumber()) {
+      int rowCount = cursor.getRowCount();
+      probe = probeTable(rowCount);
+      if (probe != null && probe.nulls != null) {
+        int[] indexes = indexBuffers.getInts(rowCount);
+        Kernels.getCurrent()
+            .replaceFlagged(probe.indexes, probe.nulls, probe.table.keyCount, rowCount, indexes);
+        probe = new Probe(probe.table, indexes, probe.nulls);
+      }
+      probeBatchNumber = cursor.getBatchNumber();
+    }
+    return probe;
+  }
+
+  private @Nullable Probe findProbeWithoutErrors() {
+    Probe current = findProbe();
+    for (Node key : keys) {
+      if (key.getErrors() != null) {
+        return null;
       }
     }
-    @Nullable SqlException[] errors = table.errors;
+    return current == null || current.table.errors != null ? null : current;
+  }
+
+  private boolean mayReadNull(Probe current) {
+    LookupTable table = current.table;
+    return table.hasNullResults
+        || ((current.nulls != null || keys.size() > 1) && table.results.isNull(table.keyCount));
+  }
+
+  private int[] gatherEntries(int[] entries, Probe current, Buffers output) {
+    int rowCount = cursor.getRowCount();
+    int[] values = output.getInts(rowCount);
+    Kernels.getCurrent().gatherInts(entries, current.indexes, rowCount, values);
+    return values;
+  }
+
+  private Vector readTable(Probe current, int rowCount) {
+    @Nullable SqlException[] errors = current.table.errors;
     for (int rowIndex = 0; errors != null && rowIndex < rowCount; rowIndex++) {
-      recordError(rowIndex, errors[indexes[rowIndex]]);
+      recordError(rowIndex, errors[current.indexes[rowIndex]]);
     }
-    boolean mayBeNull =
-        table.hasNullResults
-            || ((nulls != null || keys.size() > 1) && table.results.isNull(table.keyCount));
+    Vector results = current.table.results;
     return GatherKernels.gatherRows(
-        table.results, mayBeNull ? table.results.nulls() : null, indexes, rowCount, buffers);
+        results, mayReadNull(current) ? results.nulls() : null, current.indexes, rowCount, buffers);
   }
 
   private Node compileFunction(int maxKeyCount) {

@@ -41,6 +41,13 @@ abstract class Node {
     return null;
   }
 
+  /**
+   * Returns the values for the current batch as codes, if they come from a table and none fails.
+   */
+  @Nullable Codes findCodes() {
+    return null;
+  }
+
   /** Returns the values for the current batch as offsets, if that is no slower and no row fails. */
   final @Nullable Offsets findOffsets() {
     if (offsetsBatchNumber != cursor.getBatchNumber()) {
@@ -73,9 +80,9 @@ abstract class Node {
     return vector;
   }
 
-  /** Returns the error of each row after {@link #evaluateRows}, or null if no row failed. */
+  /** Returns the error of each row, or null if none has failed in the current batch so far. */
   final @Nullable SqlException @Nullable [] getErrors() {
-    return errors;
+    return batchNumber == cursor.getBatchNumber() ? errors : null;
   }
 
   /** Returns the values of {@code operand}; every row that fails in it also fails in this node. */
@@ -86,10 +93,9 @@ abstract class Node {
   }
 
   final void inheritErrors(Node operand) {
-    if (operand.errors != null) {
-      for (int rowIndex = 0; rowIndex < operand.errors.length; rowIndex++) {
-        recordError(rowIndex, operand.errors[rowIndex]);
-      }
+    @Nullable SqlException[] inherited = operand.getErrors();
+    for (int rowIndex = 0; inherited != null && rowIndex < inherited.length; rowIndex++) {
+      recordError(rowIndex, inherited[rowIndex]);
     }
   }
 

@@ -13,4 +13,7 @@ public interface Projection {
 
   /** Returns the same values as offsets, or null unless that is possible and no slower. */
   @Nullable Offsets findOffsets(int expressionIndex);
+
+  /** See {@link ColumnSource#findCodes}. */
+  @Nullable Codes findCodes(int expressionIndex);
 }

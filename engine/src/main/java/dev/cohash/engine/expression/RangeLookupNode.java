@@ -3,13 +3,13 @@ package dev.cohash.engine.expression;
 import static com.google.common.math.LongMath.saturatedAdd;
 import static com.google.common.math.LongMath.saturatedSubtract;
 
-import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.format.TypeLimits;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Chunks;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class RangeLookupNode extends LookupNode {
   private static final int MIN_MARGIN = 8;
 
   private final DataType keyType;
-  private @Nullable Table table;
+  private @Nullable LookupTable table;
   private long tableMin;
   private long tableMax;
 
@@ -40,12 +40,22 @@ final class RangeLookupNode extends LookupNode {
   }
 
   @Override
-  @Nullable Vector lookUpKeys(Vector[] keys, int rowCount) {
-    if (!(keys[0] instanceof LongVector longs)) {
+  @Nullable Probe probeTable(int rowCount) {
+    int[] indexes = indexBuffers.getInts(rowCount);
+    Offsets offsets = table == null ? null : keys.getFirst().findOffsets();
+    if (table != null
+        && offsets != null
+        && offsets.min() >= tableMin
+        && offsets.max() <= tableMax) {
+      entryBudget += rowCount;
+      Chunks.addToInts(offsets.values(), (int) (offsets.min() - tableMin), rowCount, indexes);
+      return new Probe(table, indexes, null);
+    }
+    if (!(keys.getFirst().evaluateRows() instanceof LongVector longs)) {
       return null;
     }
     entryBudget += rowCount;
-    Table covering = findTable(longs);
+    LookupTable covering = findTable(longs);
     if (covering == null) {
       LongVector tightened = LongKernels.tightenBounds(longs, rowCount);
       covering = findTable(tightened);
@@ -56,28 +66,24 @@ final class RangeLookupNode extends LookupNode {
     if (covering == null) {
       return null;
     }
-    long[] values = longs.values();
-    int[] indexes = indexBuffers.getInts(rowCount);
-    long base = tableMin;
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      indexes[rowIndex] = (int) (values[rowIndex] - base);
-    }
-    return readTable(covering, indexes, longs.nulls(), rowCount);
+    LongVector keyValues = new LongVector(longs.values(), null, tableMin, tableMax);
+    return new Probe(
+        covering, Offsets.narrowValues(keyValues, rowCount, indexes).values(), longs.nulls());
   }
 
-  private @Nullable Table findTable(LongVector keys) {
-    return keys.min() >= tableMin && keys.max() <= tableMax ? table : null;
+  private @Nullable LookupTable findTable(LongVector bounds) {
+    return bounds.min() >= tableMin && bounds.max() <= tableMax ? table : null;
   }
 
   /**
    * Returns a new table for all keys seen, or null if too few rows have been seen to justify it.
    */
-  private @Nullable Table extendTable(LongVector keys) {
-    seenMin = Math.min(seenMin, keys.min());
-    seenMax = Math.max(seenMax, keys.max());
+  private @Nullable LookupTable extendTable(LongVector bounds) {
+    seenMin = Math.min(seenMin, bounds.min());
+    seenMax = Math.max(seenMax, bounds.max());
     if (Long.compareUnsigned(seenMax - seenMin, MAX_KEY_SPAN) > 0) {
-      seenMin = keys.min();
-      seenMax = keys.max();
+      seenMin = bounds.min();
+      seenMax = bounds.max();
     }
     long span = seenMax - seenMin;
     long margin = span / 8 + MIN_MARGIN;

@@ -1,10 +1,9 @@
 package dev.cohash.engine.expression;
 
-/** Evaluates a condition over successive batches, reusing its buffers. Not thread-safe. */
+import dev.cohash.engine.column.RowSelection;
+
+/** Evaluates a condition over successive chunks, reusing its buffers. Not thread-safe. */
 public interface RowPredicate {
-  /**
-   * Writes to {@code selection}, whose length is at least {@code rowCount}, the ascending indexes
-   * of the rows for which the condition is true; returns their count.
-   */
-  int selectRows(ColumnSource source, int rowCount, int[] selection);
+  /** Sets {@code selection} to the rows for which the condition is true. */
+  void selectRows(ColumnSource source, int rowCount, RowSelection selection);
 }

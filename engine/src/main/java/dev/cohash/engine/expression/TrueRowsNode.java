@@ -28,7 +28,9 @@ final class TrueRowsNode extends Node {
 
   @Override
   @Nullable Offsets computeOffsets(int rowCount) {
-    return condition.findOffsets();
+    return condition instanceof LookupNode lookup
+        ? lookup.gatherOffsets(true)
+        : condition.findOffsets();
   }
 
   @Override

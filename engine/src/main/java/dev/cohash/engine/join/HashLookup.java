@@ -9,6 +9,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.GatherSource;
 import dev.cohash.engine.column.NarrowColumn;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.group.GroupTable;
@@ -24,6 +25,8 @@ final class HashLookup implements RowLookup, GatherSource {
   private final int[] keyColumnIndexes;
   private final GroupTable.KeyFinder finder;
   private long gatheredRowCount;
+  private long probeCount;
+  private boolean expectsMisses;
 
   HashLookup(PlanNode.Join join, JoinTable table) {
     this.table = table;
@@ -39,11 +42,26 @@ final class HashLookup implements RowLookup, GatherSource {
   }
 
   @Override
-  public int selectMatches(ColumnSource left, int rowCount, int[] leftRows, int[] rightRows) {
+  public void selectMatches(
+      ColumnSource left, int rowCount, RowSelection leftRows, int[] rightRows) {
     Kernels.Bounds range = table.getConsecutiveKeys();
     if (range != null) {
-      return selectConsecutiveKeys(range, left, rowCount, leftRows, rightRows);
+      selectConsecutiveKeys(range, left, rowCount, leftRows, rightRows);
+      return;
     }
+    probeCount += rowCount;
+    DenseKeyIndex index =
+        probeCount > DenseKeyIndex.MIN_PROBE_COUNT ? table.findDenseIndex().orElse(null) : null;
+    if (index == null) {
+      leftRows.setPositions(
+          rowCount, selectKeys(left, rowCount, leftRows.getPositionBuffer(), rightRows));
+    } else {
+      index.selectMatches(left, keyColumnIndexes[0], rowCount, expectsMisses, leftRows, rightRows);
+      expectsMisses = !leftRows.hasShare(2);
+    }
+  }
+
+  private int selectKeys(ColumnSource left, int rowCount, int[] leftRows, int[] rightRows) {
     int matchCount =
         finder.selectKeys(left.selectColumns(keyColumnIndexes), rowCount, leftRows, rightRows);
     for (int keyIndex = 0; keyIndex < keyColumnIndexes.length; keyIndex++) {
@@ -73,20 +91,27 @@ final class HashLookup implements RowLookup, GatherSource {
     return table.getRows().columns().get(columnIndex);
   }
 
-  private int selectConsecutiveKeys(
-      Kernels.Bounds range, ColumnSource left, int rowCount, int[] leftRows, int[] rightRows) {
+  private void selectConsecutiveKeys(
+      Kernels.Bounds range,
+      ColumnSource left,
+      int rowCount,
+      RowSelection leftRows,
+      int[] rightRows) {
     Offsets offsets = left.findOffsets(keyColumnIndexes[0]);
     if (offsets != null && offsets.min() >= range.min() && offsets.max() <= range.max()) {
       Chunks.addToInts(offsets.values(), (int) (offsets.min() - range.min()), rowCount, rightRows);
-      return rowCount;
+      leftRows.selectAll(rowCount);
+      return;
     }
     LongVector column = (LongVector) left.getColumn(keyColumnIndexes[0]);
     Kernels kernels = Kernels.getCurrent();
     kernels.computeOffsets(
         column.values(), column.nulls(), range.min(), range.max(), NO_ROW, rowCount, rightRows);
-    return column.nulls() == null && column.min() >= range.min() && column.max() <= range.max()
-        ? rowCount
-        : kernels.compactMatches(rightRows, rowCount, leftRows);
+    if (column.nulls() == null && column.min() >= range.min() && column.max() <= range.max()) {
+      leftRows.selectAll(rowCount);
+    } else {
+      leftRows.selectMatches(rightRows, rowCount);
+    }
   }
 
   private static int removeNullKeys(Vector key, int matchCount, int[] leftRows, int[] rightRows) {

@@ -8,6 +8,8 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.kernel.Kernels;
@@ -63,7 +65,8 @@ public final class IndexLookup implements RowLookup {
   }
 
   @Override
-  public int selectMatches(ColumnSource left, int rowCount, int[] leftRows, int[] rightRows) {
+  public void selectMatches(
+      ColumnSource left, int rowCount, RowSelection leftRows, int[] rightRows) {
     output = right;
     Offsets offsets = left.findOffsets(ordinalColumnIndex);
     if (offsets == null) {
@@ -74,15 +77,16 @@ public final class IndexLookup implements RowLookup {
       long max = isDense ? column.max() : Integer.MAX_VALUE;
       Kernels.getCurrent()
           .computeOffsets(column.values(), column.nulls(), min, max, NO_ROW, rowCount, ordinals);
-      return isDense
-          ? selectInRange(new Offsets(ordinals, min, max), rowCount, leftRows, rightRows)
-          : selectScattered(rowCount, leftRows, rightRows);
+      offsets = isDense ? new Offsets(ordinals, min, max) : null;
+    } else if (!isDenseRange(offsets.min(), offsets.max(), rowCount)) {
+      Chunks.addToInts(offsets.values(), (int) offsets.min(), rowCount, ordinals);
+      offsets = null;
     }
-    if (isDenseRange(offsets.min(), offsets.max(), rowCount)) {
-      return selectInRange(offsets, rowCount, leftRows, rightRows);
+    if (offsets == null) {
+      selectScattered(rowCount, leftRows, rightRows);
+    } else {
+      selectInRange(offsets, rowCount, leftRows, rightRows);
     }
-    Chunks.addToInts(offsets.values(), (int) offsets.min(), rowCount, ordinals);
-    return selectScattered(rowCount, leftRows, rightRows);
   }
 
   @Override
@@ -95,6 +99,11 @@ public final class IndexLookup implements RowLookup {
     return output.findOffsets(columnIndex);
   }
 
+  @Override
+  public @Nullable Codes findCodes(int columnIndex) {
+    return output.findCodes(columnIndex);
+  }
+
   private boolean isDenseRange(long min, long max, int rowCount) {
     return min >= 0
         && max >= min
@@ -102,48 +111,49 @@ public final class IndexLookup implements RowLookup {
         && max - min < Math.min(CHUNK_SIZE, rowCount * MAX_RANGE_ROWS_PER_LEFT_ROW);
   }
 
-  private int selectInRange(Offsets offsets, int rowCount, int[] leftRows, int[] rightRows) {
+  private void selectInRange(
+      Offsets offsets, int rowCount, RowSelection leftRows, int[] rightRows) {
     int positionCount = (int) (offsets.max() - offsets.min()) + 1;
     scan.seekRange((int) offsets.min(), positionCount);
     int survivorCount = right.nextChunk();
     if (survivorCount == 0) {
-      return 0;
+      leftRows.setPositions(rowCount, 0);
+      return;
     }
     if (survivorCount == positionCount) {
       System.arraycopy(offsets.values(), 0, rightRows, 0, rowCount);
-      return rowCount;
+      leftRows.selectAll(rowCount);
+      return;
     }
     Arrays.fill(outputRows, 0, positionCount, NO_ROW);
     int[] positions = scan.getRetainedPositions();
     for (int row = 0; row < survivorCount; row++) {
       outputRows[positions[row]] = row;
     }
-    Kernels kernels = Kernels.getCurrent();
-    kernels.gatherInts(outputRows, offsets.values(), rowCount, rightRows);
-    return kernels.compactMatches(rightRows, rowCount, leftRows);
+    Chunks.gatherInts(outputRows, offsets.values(), rowCount, rightRows);
+    leftRows.selectMatches(rightRows, rowCount);
   }
 
   /** Looks up {@link #ordinals}, of which the negative ones match nothing. */
-  private int selectScattered(int rowCount, int[] leftRows, int[] rightRows) {
-    Kernels kernels = Kernels.getCurrent();
+  private void selectScattered(int rowCount, RowSelection leftRows, int[] rightRows) {
     if (cache.openBucket()) {
       System.arraycopy(ordinals, 0, rightRows, 0, rowCount);
       output = cache.findRows(rightRows, rowCount).columns()::get;
-      int matchCount = kernels.compactMatches(rightRows, rowCount, leftRows);
-      cache.countLookups(matchCount, rowCount - matchCount);
-      return matchCount;
+      leftRows.selectMatches(rightRows, rowCount);
+      cache.countLookups(leftRows.getRowCount(), rowCount - leftRows.getRowCount());
+      return;
     }
-    int soughtCount = kernels.compactMatches(ordinals, rowCount, leftRows);
+    leftRows.selectMatches(ordinals, rowCount);
+    int soughtCount = leftRows.getRowCount();
     if (soughtCount == 0) {
-      return 0;
+      return;
     }
     scan.seekRows(ordinals, soughtCount);
     int survivorCount = right.nextChunk();
     cache.countLookups(survivorCount, soughtCount - survivorCount);
     if (survivorCount < soughtCount) {
-      kernels.gatherInts(leftRows, scan.getRetainedPositions(), survivorCount, leftRows);
+      leftRows.retainRows(scan.getRetainedPositions(), survivorCount);
     }
     Chunks.fillSequence(0, survivorCount, rightRows);
-    return survivorCount;
   }
 }

@@ -5,6 +5,7 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.RowPredicate;
@@ -17,6 +18,7 @@ final class JoinCondition {
   private final GatheredColumns leftColumns;
   private final GatheredColumns rightColumns;
   private final ColumnSource pairColumns;
+  private final RowSelection acceptedPairs = new RowSelection();
 
   JoinCondition(PlanNode.Join join) {
     List<Variable> leftLayout = join.left().getOutputs();
@@ -51,6 +53,14 @@ final class JoinCondition {
     }
     leftColumns.bindRows(left, leftRows, pairCount);
     rightColumns.bindRows(right, rightRows, pairCount);
-    return predicate.selectRows(pairColumns, pairCount, selection);
+    predicate.selectRows(pairColumns, pairCount, acceptedPairs);
+    System.arraycopy(acceptedPairs.getPositions(), 0, selection, 0, acceptedPairs.getRowCount());
+    return acceptedPairs.getRowCount();
+  }
+
+  /** Returns the matching ones of {@code pairs}, which has the left and then the right columns. */
+  RowSelection selectJoinedRows(ColumnSource pairs, int pairCount) {
+    predicate.selectRows(pairs, pairCount, acceptedPairs);
+    return acceptedPairs;
   }
 }

@@ -42,6 +42,7 @@ public final class JoinTable {
   private boolean isUnique;
   private boolean hasRangeIndex;
   private List<Supplier<Optional<NarrowColumn>>> narrowColumns = List.of();
+  private Supplier<Optional<DenseKeyIndex>> denseIndex = Optional::empty;
 
   /** While this is not null, it describes all keys, and {@link #keys} is empty. */
   private Kernels.@Nullable Bounds consecutiveKeys;
@@ -100,8 +101,11 @@ public final class JoinTable {
         !isUnique && rangeIndex.buildIndex(rows, groupsByRow, keys.getGroupCount(), rowsByPosition);
   }
 
-  /** Adds narrow copies of the columns. For a table that is built once and probed for long. */
+  /** Adds a dense index and narrow columns. For a table that is built once and probed for long. */
   public void enableNarrowColumns() {
+    if (hasIntegerKey) {
+      denseIndex = Suppliers.memoize(() -> DenseKeyIndex.createIndex(keys.getKeys(), limits));
+    }
     if (rows.rowCount() >= MIN_NARROWED_ROW_COUNT) {
       narrowColumns =
           rows.columns().stream()
@@ -113,6 +117,11 @@ public final class JoinTable {
                                   NarrowColumn.narrowColumn(column, rows.rowCount(), limits))))
               .toList();
     }
+  }
+
+  /** Returns the index of the only key, which is made on first use. */
+  Optional<DenseKeyIndex> findDenseIndex() {
+    return denseIndex.get();
   }
 
   /** Returns the narrow copy of a column, which is made on first use. */

@@ -7,6 +7,8 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
@@ -23,9 +25,10 @@ public final class LookupJoinOperator implements Operator {
   private final RowLookup lookup;
   private final @Nullable JoinCondition condition;
   private final GatheredColumns rightColumns;
+  private final boolean keepsUnmatchedRows;
 
-  /** The matching pairs. {@code leftRows} is undefined while every left row has one. */
-  private final int[] leftRows = new int[CHUNK_SIZE];
+  /** The matching pairs. */
+  private final RowSelection leftRows = new RowSelection();
 
   private final int[] rightRows = new int[CHUNK_SIZE];
 
@@ -41,8 +44,8 @@ public final class LookupJoinOperator implements Operator {
     leftColumnCount = join.left().getOutputs().size();
     condition = JoinCondition.isPresent(join) ? new JoinCondition(join) : null;
     rightColumns = new GatheredColumns(Layouts.getTypes(join.right().getOutputs()));
-    boolean keepsUnmatchedRows = type == JoinType.LEFT || type == JoinType.ANTI;
-    buffer = new int[condition != null || keepsUnmatchedRows ? CHUNK_SIZE : 0];
+    keepsUnmatchedRows = type == JoinType.LEFT || type == JoinType.ANTI;
+    buffer = new int[keepsUnmatchedRows ? CHUNK_SIZE : 0];
   }
 
   @Override
@@ -54,7 +57,8 @@ public final class LookupJoinOperator implements Operator {
   @Override
   public int nextChunk() {
     for (int rowCount = left.nextChunk(); rowCount > 0; rowCount = left.nextChunk()) {
-      int outputCount = bindMatches(selectMatches(rowCount), rowCount);
+      lookup.selectMatches(left, rowCount, leftRows, rightRows);
+      int outputCount = keepsUnmatchedRows ? bindOptionalMatches(rowCount) : bindMatches();
       if (outputCount > 0) {
         return outputCount;
       }
@@ -88,38 +92,65 @@ public final class LookupJoinOperator implements Operator {
     }
   }
 
-  private int selectMatches(int rowCount) {
-    int matchCount = lookup.selectMatches(left, rowCount, leftRows, rightRows);
+  @Override
+  public void retainRows(RowSelection rows) {
+    if (hasUnmatchedRows) {
+      retainRows(rows.getPositions(), rows.getRowCount());
+      return;
+    }
+    left.retainRows(rows);
+    if (type == JoinType.INNER || type == JoinType.LEFT) {
+      rows.compactInts(rightRows, rightRows);
+      rightColumns.bindRows(lookup, rightRows, rows.getRowCount());
+    }
+  }
+
+  @Override
+  public @Nullable Codes findCodes(int columnIndex) {
+    return columnIndex < leftColumnCount
+        ? left.findCodes(columnIndex)
+        : rightColumns.findCodes(columnIndex - leftColumnCount);
+  }
+
+  /** Shrinks the left chunk to the rows that have a match, and returns their count. */
+  private int bindMatches() {
+    int matchCount = leftRows.getRowCount();
+    if (matchCount == 0) {
+      return 0;
+    }
+    if (!leftRows.isWhole()) {
+      left.retainRows(leftRows);
+    }
+    rightColumns.bindRows(lookup, rightRows, matchCount);
     if (condition == null) {
       return matchCount;
     }
-    if (matchCount == rowCount) {
-      Chunks.fillSequence(0, rowCount, leftRows);
+    RowSelection accepted = condition.selectJoinedRows(this, matchCount);
+    if (accepted.getRowCount() > 0 && !accepted.isWhole()) {
+      retainRows(accepted);
     }
-    int acceptedCount =
-        condition.selectPairs(left, leftRows, lookup, rightRows, matchCount, buffer);
-    Chunks.gatherInts(leftRows, buffer, acceptedCount, leftRows);
-    Chunks.gatherInts(rightRows, buffer, acceptedCount, rightRows);
-    return acceptedCount;
+    return accepted.getRowCount();
   }
 
-  /** Shrinks the left chunk to the rows that the join outputs, and returns their count. */
-  private int bindMatches(int matchCount, int rowCount) {
+  /** Binds the output of a LEFT or ANTI join, and returns its row count. */
+  private int bindOptionalMatches(int rowCount) {
+    int[] positions = leftRows.getPositions();
+    int matchCount = leftRows.getRowCount();
+    if (condition != null) {
+      matchCount = condition.selectPairs(left, positions, lookup, rightRows, matchCount, buffer);
+      Chunks.gatherInts(positions, buffer, matchCount, positions);
+      Chunks.gatherInts(rightRows, buffer, matchCount, rightRows);
+    }
     hasUnmatchedRows = type == JoinType.LEFT && matchCount < rowCount;
     if (hasUnmatchedRows) {
-      Chunks.scatterMatches(leftRows, rightRows, matchCount, rowCount, buffer);
-      rightColumns.bindSparseRows(lookup, leftRows, rightRows, matchCount, rowCount);
-      return rowCount;
+      Chunks.scatterMatches(positions, rightRows, matchCount, rowCount, buffer);
+      rightColumns.bindSparseRows(lookup, positions, rightRows, matchCount, rowCount);
+    } else if (type == JoinType.LEFT) {
+      rightColumns.bindRows(lookup, rightRows, rowCount);
+    } else if (matchCount > 0 && matchCount < rowCount) {
+      Chunks.scatterMatches(positions, rightRows, matchCount, rowCount, buffer);
+      left.retainRows(positions, Chunks.selectUnmatchedRows(buffer, rowCount, positions));
     }
-    int outputCount = type == JoinType.ANTI ? rowCount - matchCount : matchCount;
-    if (outputCount > 0 && outputCount < rowCount) {
-      if (type == JoinType.ANTI) {
-        Chunks.scatterMatches(leftRows, rightRows, matchCount, rowCount, buffer);
-        Chunks.selectUnmatchedRows(buffer, rowCount, leftRows);
-      }
-      left.retainRows(leftRows, outputCount);
-    }
-    rightColumns.bindRows(lookup, rightRows, outputCount);
-    return outputCount;
+    return type == JoinType.ANTI ? rowCount - matchCount : rowCount;
   }
 }

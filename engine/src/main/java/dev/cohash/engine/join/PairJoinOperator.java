@@ -9,6 +9,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
@@ -31,6 +32,7 @@ final class PairJoinOperator implements Operator {
   private final Operator left;
   private final int leftColumnCount;
   private final HashLookup lookup;
+  private final RowSelection matchedRows = new RowSelection();
   private final JoinTable table;
   private final @Nullable JoinCondition condition;
   private final RangeIndex.Probe rangeProbe;
@@ -137,8 +139,13 @@ final class PairJoinOperator implements Operator {
       state = type == JoinType.FULL ? State.HAS_UNMATCHED_RIGHT_ROWS : State.FINISHED;
       return;
     }
-    int matchCount = lookup.selectMatches(left, leftRowCount, leftRows, rightRows);
-    Chunks.scatterMatches(leftRows, rightRows, matchCount, leftRowCount, pendingStarts);
+    lookup.selectMatches(left, leftRowCount, matchedRows, rightRows);
+    Chunks.scatterMatches(
+        matchedRows.getPositions(),
+        rightRows,
+        matchedRows.getRowCount(),
+        leftRowCount,
+        pendingStarts);
     for (int row = 0; row < leftRowCount; row++) {
       int group = pendingStarts[row];
       pendingStarts[row] = table.getGroupStart(Math.max(group, 0));

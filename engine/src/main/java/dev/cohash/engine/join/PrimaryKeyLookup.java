@@ -8,6 +8,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.GatherSource;
 import dev.cohash.engine.column.NarrowColumn;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.storage.KeyLookup;
@@ -79,16 +80,18 @@ public final class PrimaryKeyLookup implements RowLookup, GatherSource {
   }
 
   @Override
-  public int selectMatches(ColumnSource left, int rowCount, int[] leftRows, int[] rightRows) {
+  public void selectMatches(
+      ColumnSource left, int rowCount, RowSelection leftRows, int[] rightRows) {
     if (delegate instanceof IndexLookup) {
       if (target.probeCount().addAndGet(rowCount + SEARCHES_PER_CHUNK) * rowsPerSearch
           <= target.table().getOrdinalCount()) {
         LongVector ordinals = findOrdinals(left, rowCount);
-        return storedRows.selectMatches(_ -> ordinals, rowCount, leftRows, rightRows);
+        storedRows.selectMatches(_ -> ordinals, rowCount, leftRows, rightRows);
+        return;
       }
       delegate = new HashLookup(join, target.joinTable().get());
     }
-    return delegate.selectMatches(left, rowCount, leftRows, rightRows);
+    delegate.selectMatches(left, rowCount, leftRows, rightRows);
   }
 
   @Override

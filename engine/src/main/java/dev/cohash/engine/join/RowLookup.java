@@ -1,5 +1,6 @@
 package dev.cohash.engine.join;
 
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.ColumnSource;
 
 /** The right side of a join, as a function from a left row to at most one right row. */
@@ -8,9 +9,9 @@ public interface RowLookup extends ColumnSource {
   default void openLookup() {}
 
   /**
-   * Returns how many left rows have a match. Writes those rows to {@code leftRows}, unless they are
-   * all, and the index of each one's match in the columns of this lookup to {@code rightRows}. The
-   * indexes are valid until the next call.
+   * Sets {@code leftRows} to the left rows that have a match, and writes the index of each one's
+   * match in the columns of this lookup to {@code rightRows}. The indexes are valid until the next
+   * call.
    */
-  int selectMatches(ColumnSource left, int rowCount, int[] leftRows, int[] rightRows);
+  void selectMatches(ColumnSource left, int rowCount, RowSelection leftRows, int[] rightRows);
 }

@@ -15,6 +15,9 @@ final class KernelWorkload {
   private final int[] indexes = new int[MAX_ROW_COUNT];
   private final boolean[] flags = new boolean[MAX_ROW_COUNT];
   private final int[] scratch = new int[MAX_ROW_COUNT];
+  private final boolean[] flagOutput = new boolean[MAX_ROW_COUNT];
+  private final double[] doubles;
+  private final double[] doubleOutput = new double[MAX_ROW_COUNT];
   private final boolean hasNulls;
   private final long[] longTable;
 
@@ -27,6 +30,7 @@ final class KernelWorkload {
     Arrays.setAll(longs, _ -> min + random.nextInt(-2, 3));
     ints = random.ints(random.nextInt(8) == 0 ? 8 : longs.length).toArray();
     longTable = Arrays.stream(ints).asLongStream().toArray();
+    doubles = random.doubles(MAX_ROW_COUNT).toArray();
     int maxStep = random.nextInt(5);
     int indexBound = 1 << random.nextInt(3, 7);
     for (int row = 0; row < MAX_ROW_COUNT; row++) {
@@ -69,5 +73,33 @@ final class KernelWorkload {
     observer.observeResult(bounds.max(), intOutput, rowCount, longOutput, rowCount);
     count = kernels.selectRunStarts(indexes, rowCount, intOutput);
     observer.observeResult(count, intOutput, count, longOutput, 0);
+    runFlagKernels(kernels, intOutput, longOutput, observer);
+  }
+
+  private void runFlagKernels(
+      Kernels kernels, int[] intOutput, long[] longOutput, Observer observer) {
+    int count = kernels.flagLongs(longs, hasNulls ? flags : null, min, max, rowCount, flagOutput);
+    observer.observeResult(
+        count, intOutput, kernels.selectFlags(flagOutput, rowCount, intOutput), longOutput, 0);
+    count = kernels.flagInts(indexes, 3, 40, rowCount, flagOutput);
+    kernels.expandFlags(flags, rowCount, flagOutput);
+    observer.observeResult(
+        count, intOutput, kernels.selectFlags(flagOutput, rowCount, intOutput), longOutput, 0);
+    count = kernels.compactInts(indexes, flags, rowCount, intOutput);
+    kernels.compactLongs(longs, flags, rowCount, longOutput);
+    observer.observeResult(count, intOutput, count, longOutput, count);
+    kernels.compactBooleans(flagOutput, flags, rowCount, flagOutput);
+    kernels.compactDoubles(doubles, flags, rowCount, doubleOutput);
+    for (int row = 0; row < count; row++) {
+      longOutput[row] = Double.doubleToRawLongBits(doubleOutput[row]);
+    }
+    observer.observeResult(
+        0, intOutput, kernels.selectFlags(flagOutput, count, intOutput), longOutput, count);
+    int intCount = Math.min(rowCount, ints.length);
+    System.arraycopy(ints, 0, scratch, 0, intCount);
+    count = kernels.flagMatches(scratch, intCount, flagOutput);
+    observer.observeResult(count, scratch, count, longOutput, 0);
+    observer.observeResult(
+        0, intOutput, kernels.selectFlags(flagOutput, intCount, intOutput), longOutput, 0);
   }
 }

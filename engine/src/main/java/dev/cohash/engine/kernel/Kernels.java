@@ -16,6 +16,33 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
     return KernelTiering.getKernels();
   }
 
+  /** Returns whether selections are faster as flags than as positions. */
+  boolean prefersFlags();
+
+  /** Flags the non-NULL rows in {@code [min, max]}, which is not empty, and returns their count. */
+  int flagLongs(
+      long[] values, boolean @Nullable [] nulls, long min, long max, int rowCount, boolean[] flags);
+
+  int flagInts(int[] values, int min, int max, int rowCount, boolean[] flags);
+
+  /** Like {@link #compactMatches}, but flags the rows. */
+  int flagMatches(int[] values, int rowCount, boolean[] flags);
+
+  /**
+   * Copies the flagged rows to {@code output}, which may be {@code values}; returns their count.
+   */
+  @CanIgnoreReturnValue
+  int compactInts(int[] values, boolean[] flags, int rowCount, int[] output);
+
+  void compactLongs(long[] values, boolean[] flags, int rowCount, long[] output);
+
+  void compactDoubles(double[] values, boolean[] flags, int rowCount, double[] output);
+
+  void compactBooleans(boolean[] values, boolean[] flags, int rowCount, boolean[] output);
+
+  /** Replaces the set flags, in order, by the elements of {@code values}, which is no shorter. */
+  void expandFlags(boolean[] values, int rowCount, boolean[] flags);
+
   /** Selects the rows in {@code [min, max]}, which is not empty, and returns their count. */
   int selectRange(long[] values, long min, long max, int rowCount, int[] selection);
 

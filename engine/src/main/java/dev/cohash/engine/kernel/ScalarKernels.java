@@ -5,6 +5,132 @@ import org.jspecify.annotations.Nullable;
 /** The reference kernels. Their static forms start at any row, to finish the SIMD loops. */
 final class ScalarKernels implements Kernels {
   @Override
+  public boolean prefersFlags() {
+    return false;
+  }
+
+  @Override
+  public int flagLongs(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      long max,
+      int rowCount,
+      boolean[] flags) {
+    return flagLongs(values, nulls, min, max, 0, rowCount, flags);
+  }
+
+  static int flagLongs(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      long max,
+      int start,
+      int end,
+      boolean[] flags) {
+    int flaggedCount = 0;
+    for (int row = start; row < end; row++) {
+      int isRejected = testOutside(values[row] - min, max - min) | readFlag(nulls, row);
+      flags[row] = isRejected == 0;
+      flaggedCount += 1 - isRejected;
+    }
+    return flaggedCount;
+  }
+
+  @Override
+  public int flagInts(int[] values, int min, int max, int rowCount, boolean[] flags) {
+    return flagInts(values, min, max, 0, rowCount, flags);
+  }
+
+  static int flagInts(int[] values, long min, long max, int start, int end, boolean[] flags) {
+    int flaggedCount = 0;
+    for (int row = start; row < end; row++) {
+      int isRejected = testOutside(values[row] - min, max - min);
+      flags[row] = isRejected == 0;
+      flaggedCount += 1 - isRejected;
+    }
+    return flaggedCount;
+  }
+
+  @Override
+  public int flagMatches(int[] values, int rowCount, boolean[] flags) {
+    return flagMatches(values, 0, rowCount, flags, 0);
+  }
+
+  static int flagMatches(int[] values, int start, int end, boolean[] flags, int initialCount) {
+    var _ = flagInts(values, 0, Integer.MAX_VALUE, start, end, flags);
+    return compactInts(values, flags, start, end, values, initialCount);
+  }
+
+  @Override
+  public void expandFlags(boolean[] values, int rowCount, boolean[] flags) {
+    expandFlags(values, 0, rowCount, flags, 0);
+  }
+
+  static void expandFlags(boolean[] values, int start, int end, boolean[] flags, int initialCount) {
+    for (int row = start, count = initialCount; row < end; row++) {
+      flags[row] = flags[row] && values[count++];
+    }
+  }
+
+  @Override
+  public int compactInts(int[] values, boolean[] flags, int rowCount, int[] output) {
+    return compactInts(values, flags, 0, rowCount, output, 0);
+  }
+
+  static int compactInts(
+      int[] values, boolean[] flags, int start, int end, int[] output, int initialCount) {
+    int count = initialCount;
+    for (int row = start; row < end; row++) {
+      output[count] = values[row];
+      count += readFlag(flags, row);
+    }
+    return count;
+  }
+
+  @Override
+  public void compactLongs(long[] values, boolean[] flags, int rowCount, long[] output) {
+    compactLongs(values, flags, 0, rowCount, output, 0);
+  }
+
+  static void compactLongs(
+      long[] values, boolean[] flags, int start, int end, long[] output, int initialCount) {
+    int count = initialCount;
+    for (int row = start; row < end; row++) {
+      output[count] = values[row];
+      count += readFlag(flags, row);
+    }
+  }
+
+  @Override
+  public void compactDoubles(double[] values, boolean[] flags, int rowCount, double[] output) {
+    compactDoubles(values, flags, 0, rowCount, output, 0);
+  }
+
+  static void compactDoubles(
+      double[] values, boolean[] flags, int start, int end, double[] output, int initialCount) {
+    int count = initialCount;
+    for (int row = start; row < end; row++) {
+      output[count] = values[row];
+      count += readFlag(flags, row);
+    }
+  }
+
+  @Override
+  public void compactBooleans(boolean[] values, boolean[] flags, int rowCount, boolean[] output) {
+    compactBooleans(values, flags, 0, rowCount, output, 0);
+  }
+
+  static void compactBooleans(
+      boolean[] values, boolean[] flags, int start, int end, boolean[] output, int initialCount) {
+    int count = initialCount;
+    for (int row = start; row < end; row++) {
+      output[count] = values[row];
+      count += readFlag(flags, row);
+    }
+  }
+
+  @Override
   public int selectRange(long[] values, long min, long max, int rowCount, int[] selection) {
     return selectRange(values, min, max, 0, rowCount, selection, 0);
   }

@@ -11,6 +11,7 @@ import static jdk.incubator.vector.VectorOperators.UGE;
 import static jdk.incubator.vector.VectorOperators.UGT;
 import static jdk.incubator.vector.VectorOperators.ULE;
 
+import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
@@ -26,6 +27,7 @@ final class SimdKernels implements Kernels {
           ? LongVector.SPECIES_512
           : LongVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Integer> INTS = LONGS.withLanes(int.class);
+  private static final VectorSpecies<Double> DOUBLES = LONGS.withLanes(double.class);
 
   /** Ints with as many lanes as {@link #LONGS}. */
   private static final VectorSpecies<Integer> HALF_INTS =
@@ -37,6 +39,125 @@ final class SimdKernels implements Kernels {
   private static final boolean PERMUTES_WINDOWS = LONGS.vectorBitSize() == 512;
 
   private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+
+  @Override
+  public boolean prefersFlags() {
+    return true;
+  }
+
+  @Override
+  public int flagLongs(
+      long[] values,
+      boolean @Nullable [] nulls,
+      long min,
+      long max,
+      int rowCount,
+      boolean[] flags) {
+    int flaggedCount = 0;
+    int row = 0;
+    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+      VectorMask<Long> mask =
+          LongVector.fromArray(LONGS, values, row).sub(min).compare(ULE, max - min);
+      mask.intoArray(flags, row);
+      flaggedCount += mask.trueCount();
+    }
+    for (int nullRow = 0; nulls != null && nullRow < row; nullRow += LONGS.length()) {
+      VectorMask<Long> mask = VectorMask.fromArray(LONGS, flags, nullRow);
+      VectorMask<Long> rejected = mask.and(VectorMask.fromArray(LONGS, nulls, nullRow));
+      mask.xor(rejected).intoArray(flags, nullRow);
+      flaggedCount -= rejected.trueCount();
+    }
+    return flaggedCount + ScalarKernels.flagLongs(values, nulls, min, max, row, rowCount, flags);
+  }
+
+  @Override
+  public int flagInts(int[] values, int min, int max, int rowCount, boolean[] flags) {
+    int flaggedCount = 0;
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      VectorMask<Integer> mask =
+          IntVector.fromArray(INTS, values, row).sub(min).compare(ULE, max - min);
+      mask.intoArray(flags, row);
+      flaggedCount += mask.trueCount();
+    }
+    return flaggedCount + ScalarKernels.flagInts(values, min, max, row, rowCount, flags);
+  }
+
+  @Override
+  public int flagMatches(int[] values, int rowCount, boolean[] flags) {
+    int count = 0;
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      IntVector vector = IntVector.fromArray(INTS, values, row);
+      VectorMask<Integer> mask = vector.compare(VectorOperators.GE, 0);
+      mask.intoArray(flags, row);
+      vector.compress(mask).intoArray(values, count);
+      count += mask.trueCount();
+    }
+    return ScalarKernels.flagMatches(values, row, rowCount, flags, count);
+  }
+
+  @Override
+  public void expandFlags(boolean[] values, int rowCount, boolean[] flags) {
+    int count = 0;
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      long mask = VectorMask.fromArray(INTS, flags, row).toLong();
+      long bits = VectorMask.fromArray(INTS, values, count).toLong();
+      VectorMask.fromLong(INTS, Long.expand(bits, mask)).intoArray(flags, row);
+      count += Long.bitCount(mask);
+    }
+    ScalarKernels.expandFlags(values, row, rowCount, flags, count);
+  }
+
+  @Override
+  public void compactBooleans(boolean[] values, boolean[] flags, int rowCount, boolean[] output) {
+    int count = 0;
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      long mask = VectorMask.fromArray(INTS, flags, row).toLong();
+      long bits = VectorMask.fromArray(INTS, values, row).toLong();
+      VectorMask.fromLong(INTS, Long.compress(bits, mask)).intoArray(output, count);
+      count += Long.bitCount(mask);
+    }
+    ScalarKernels.compactBooleans(values, flags, row, rowCount, output, count);
+  }
+
+  @Override
+  public int compactInts(int[] values, boolean[] flags, int rowCount, int[] output) {
+    int count = 0;
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      VectorMask<Integer> mask = VectorMask.fromArray(INTS, flags, row);
+      IntVector.fromArray(INTS, values, row).compress(mask).intoArray(output, count);
+      count += mask.trueCount();
+    }
+    return ScalarKernels.compactInts(values, flags, row, rowCount, output, count);
+  }
+
+  @Override
+  public void compactLongs(long[] values, boolean[] flags, int rowCount, long[] output) {
+    int count = 0;
+    int row = 0;
+    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+      VectorMask<Long> mask = VectorMask.fromArray(LONGS, flags, row);
+      LongVector.fromArray(LONGS, values, row).compress(mask).intoArray(output, count);
+      count += mask.trueCount();
+    }
+    ScalarKernels.compactLongs(values, flags, row, rowCount, output, count);
+  }
+
+  @Override
+  public void compactDoubles(double[] values, boolean[] flags, int rowCount, double[] output) {
+    int count = 0;
+    int row = 0;
+    for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+      VectorMask<Double> mask = VectorMask.fromArray(DOUBLES, flags, row);
+      DoubleVector.fromArray(DOUBLES, values, row).compress(mask).intoArray(output, count);
+      count += mask.trueCount();
+    }
+    ScalarKernels.compactDoubles(values, flags, row, rowCount, output, count);
+  }
 
   @Override
   public int selectRange(long[] values, long min, long max, int rowCount, int[] selection) {

@@ -2,7 +2,7 @@ package dev.cohash.engine.operator;
 
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
-import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.RowPredicate;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.List;
 public final class FilterOperator extends ForwardingOperator {
   private final Operator input;
   private final RowPredicate[] predicates;
-  private final int[] selection = new int[Chunks.CHUNK_SIZE];
+  private final RowSelection selection = new RowSelection();
 
   public FilterOperator(Operator input, List<Variable> layout, List<Expression> conjuncts) {
     this.input = input;
@@ -45,12 +45,13 @@ public final class FilterOperator extends ForwardingOperator {
   private int filterChunk(int inputRowCount) {
     int rowCount = inputRowCount;
     for (RowPredicate predicate : predicates) {
-      int selectedCount = predicate.selectRows(input, rowCount, selection);
+      predicate.selectRows(input, rowCount, selection);
+      int selectedCount = selection.getRowCount();
       if (selectedCount == 0) {
         return 0;
       }
       if (selectedCount < rowCount) {
-        input.retainRows(selection, selectedCount);
+        input.retainRows(selection);
         rowCount = selectedCount;
       }
     }

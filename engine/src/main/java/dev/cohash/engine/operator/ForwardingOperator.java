@@ -1,6 +1,8 @@
 package dev.cohash.engine.operator;
 
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.Offsets;
 import org.jspecify.annotations.Nullable;
 
@@ -22,5 +24,15 @@ public abstract class ForwardingOperator implements Operator {
   @Override
   public final void retainRows(int[] selection, int rowCount) {
     getDelegate().retainRows(selection, rowCount);
+  }
+
+  @Override
+  public final void retainRows(RowSelection rows) {
+    getDelegate().retainRows(rows);
+  }
+
+  @Override
+  public final @Nullable Codes findCodes(int columnIndex) {
+    return getDelegate().findCodes(columnIndex);
   }
 }

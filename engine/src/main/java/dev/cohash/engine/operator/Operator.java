@@ -2,6 +2,7 @@ package dev.cohash.engine.operator;
 
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.ColumnSource;
 
 /**
@@ -26,4 +27,9 @@ public interface Operator extends ColumnSource {
 
   /** Shrinks the chunk to the rows at the first {@code rowCount > 0} ascending indexes. */
   void retainRows(int[] selection, int rowCount);
+
+  /** Shrinks the chunk to {@code rows}, of which there is at least one. */
+  default void retainRows(RowSelection rows) {
+    retainRows(rows.getPositions(), rows.getRowCount());
+  }
 }

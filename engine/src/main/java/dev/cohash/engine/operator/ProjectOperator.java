@@ -3,6 +3,8 @@ package dev.cohash.engine.operator;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.expression.Projection;
@@ -46,5 +48,16 @@ public final class ProjectOperator implements Operator {
   public void retainRows(int[] selection, int rowCount) {
     input.retainRows(selection, rowCount);
     projection.bindRows(input, rowCount);
+  }
+
+  @Override
+  public void retainRows(RowSelection rows) {
+    input.retainRows(rows);
+    projection.bindRows(input, rows.getRowCount());
+  }
+
+  @Override
+  public @Nullable Codes findCodes(int columnIndex) {
+    return projection.findCodes(columnIndex);
   }
 }

@@ -1,6 +1,7 @@
 package dev.cohash.engine.scan;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
+import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
@@ -8,6 +9,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.GatherBuffer;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.storage.OffsetReader;
 import dev.cohash.storage.TableSnapshot;
@@ -26,8 +28,8 @@ final class ScanChunk {
   /** Decoding a row in a range is about this many times cheaper than by ordinal. */
   private static final int RANGE_DECODING_ADVANTAGE = 16;
 
-  /** The same for text, which a range may have to copy entry by entry. */
-  private static final int TEXT_RANGE_DECODING_ADVANTAGE = 2;
+  /** The same for values that are copied one by one. */
+  private static final int RANGE_COPYING_ADVANTAGE = 2;
 
   /** The same for a column that is selected while it is unpacked. */
   private static final int OFFSET_DECODING_ADVANTAGE = 64;
@@ -36,7 +38,8 @@ final class ScanChunk {
   private final List<ColumnRange> ranges;
   private final RowSelection rows = new RowSelection();
   private final int[] retainedOrdinals = new int[CHUNK_SIZE];
-  private final int[] selection = new int[CHUNK_SIZE];
+
+  private final RowSelection acceptedRows = new RowSelection();
   private TableSnapshot table;
   private int @Nullable [] ordinals;
   private int start;
@@ -57,6 +60,7 @@ final class ScanChunk {
     this.start = start;
     resetRows(table, null, count);
     if (table.hasDeletedRows()) {
+      int[] selection = acceptedRows.getPositionBuffer();
       int liveCount = table.selectLiveRows(start, count, selection);
       for (int row = 0; row < liveCount; row++) {
         selection[row] -= start;
@@ -92,6 +96,13 @@ final class ScanChunk {
     }
   }
 
+  void retainRows(RowSelection retained) {
+    if (!retained.isWhole()) {
+      rows.retainRows(retained);
+      invalidateRetainedRows();
+    }
+  }
+
   private void resetRows(TableSnapshot table, int @Nullable [] ordinals, int count) {
     this.table = table;
     this.ordinals = ordinals;
@@ -99,6 +110,7 @@ final class ScanChunk {
     invalidateRetainedRows();
     for (Column column : columns) {
       column.wholeValues = null;
+      column.wholeOffsets = null;
     }
   }
 
@@ -124,7 +136,8 @@ final class ScanChunk {
         }
       }
       LongVector values = (LongVector) column.getValues();
-      retainRows(selection, range.selectRows(values, rows.getRowCount(), selection));
+      acceptedRows.selectRange(values, range.min(), range.max(), rows.getRowCount());
+      retainRows(acceptedRows);
     }
     return rows.getRowCount();
   }
@@ -146,9 +159,11 @@ final class ScanChunk {
   private final class Column {
     private final ScanColumn reader;
     private final @Nullable OffsetReader offsetReader;
-    private final int rangeAdvantage;
+
     private final GatherBuffer buffer = new GatherBuffer();
-    private int[] offsets = {};
+    private int[] wholeOffsetBuffer = {};
+    private int[] retainedOffsetBuffer = {};
+    private @Nullable Offsets wholeOffsets;
     private @Nullable Vector wholeValues;
     private @Nullable Vector retainedValues;
     private @Nullable Offsets retainedOffsets;
@@ -157,8 +172,6 @@ final class ScanChunk {
       reader = ScanColumn.createColumn(columnIndex, type);
       offsetReader =
           reader instanceof ScanColumn.Stored stored ? stored.reader().createOffsetReader() : null;
-      rangeAdvantage =
-          type.kind().isText() ? TEXT_RANGE_DECODING_ADVANTAGE : RANGE_DECODING_ADVANTAGE;
     }
 
     Vector getValues() {
@@ -172,16 +185,11 @@ final class ScanChunk {
     }
 
     @Nullable Offsets findOffsets() {
-      if (retainedOffsets != null || offsetReader == null) {
-        return retainedOffsets;
+      if (rows.isWhole()) {
+        return findWholeOffsets();
       }
-      ValueBounds bounds =
-          rows.isWhole() || OffsetReader.hasFastSelections() ? openRange(offsetReader) : null;
-      if (bounds != null) {
-        int length = rows.getWholeRowCount() + BitUnpacker.ARRAY_PADDING;
-        offsets = offsets.length < length ? new int[2 * length] : offsets;
-        offsetReader.readOffsets(rows.isWhole() ? null : rows.getFlags(), offsets);
-        retainedOffsets = new Offsets(offsets, bounds.min(), bounds.max());
+      if (retainedOffsets == null) {
+        retainedOffsets = readRetainedOffsets();
       }
       return retainedOffsets;
     }
@@ -193,7 +201,8 @@ final class ScanChunk {
       }
       ValueBounds bounds = openRange(offsetReader);
       if (bounds != null) {
-        rows.retainFlaggedRows(
+        rows.setFlags(
+            rows.getWholeRowCount(),
             offsetReader.selectRange(
                 Math.max(range.min(), bounds.min()),
                 Math.min(range.max(), bounds.max()),
@@ -209,13 +218,57 @@ final class ScanChunk {
           : null;
     }
 
+    private @Nullable Offsets findWholeOffsets() {
+      if (wholeOffsets == null && offsetReader != null) {
+        ValueBounds bounds = openRange(offsetReader);
+        if (bounds != null) {
+          wholeOffsetBuffer = reserveOffsets(wholeOffsetBuffer);
+          offsetReader.readOffsets(null, wholeOffsetBuffer);
+          wholeOffsets = new Offsets(wholeOffsetBuffer, bounds.min(), bounds.max());
+        }
+      }
+      return wholeOffsets;
+    }
+
+    private @Nullable Offsets readRetainedOffsets() {
+      ValueBounds bounds = offsetReader == null ? null : openRange(offsetReader);
+      if (offsetReader == null || bounds == null) {
+        return null;
+      }
+      retainedOffsetBuffer = reserveOffsets(retainedOffsetBuffer);
+      if (wholeOffsets == null && OffsetReader.hasFastSelections()) {
+        offsetReader.readOffsets(rows.getFlags(), retainedOffsetBuffer);
+      } else if (wholeOffsets != null || (wholeValues == null && decodesWholeRange())) {
+        rows.compactInts(requireNonNull(findWholeOffsets()).values(), retainedOffsetBuffer);
+      } else {
+        return null;
+      }
+      return new Offsets(retainedOffsetBuffer, bounds.min(), bounds.max());
+    }
+
+    private int[] reserveOffsets(int[] array) {
+      int length = rows.getWholeRowCount() + BitUnpacker.ARRAY_PADDING;
+      return array.length < length
+          ? new int[Math.min(2 * length, CHUNK_SIZE + BitUnpacker.ARRAY_PADDING)]
+          : array;
+    }
+
+    private boolean decodesWholeRange() {
+      boolean copiesValues =
+          ordinals == null
+              && reader instanceof ScanColumn.Stored stored
+              && stored.reader().copiesValues(table, start);
+      return ordinals == null
+          && rows.hasShare(copiesValues ? RANGE_COPYING_ADVANTAGE : RANGE_DECODING_ADVANTAGE);
+    }
+
     private Vector readRetainedValues() {
       Offsets narrow = findOffsets();
       if (narrow != null) {
         return buffer.widenOffsets(narrow, rows.getRowCount());
       }
-      return wholeValues != null || (ordinals == null && rows.hasShare(rangeAdvantage))
-          ? buffer.gatherRows(getWholeValues(), rows.getPositions(), rows.getRowCount())
+      return wholeValues != null || decodesWholeRange()
+          ? buffer.compactRows(getWholeValues(), rows)
           : reader.gatherRows(table, getRetainedOrdinals(), rows.getRowCount());
     }
 

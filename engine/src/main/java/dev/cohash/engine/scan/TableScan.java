@@ -1,6 +1,7 @@
 package dev.cohash.engine.scan;
 
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.storage.PartitionSnapshot;
@@ -44,5 +45,10 @@ public abstract sealed class TableScan implements Operator permits SequentialSca
   @Override
   public final void retainRows(int[] selection, int rowCount) {
     chunk.retainRows(selection, rowCount);
+  }
+
+  @Override
+  public final void retainRows(RowSelection rows) {
+    chunk.retainRows(rows);
   }
 }

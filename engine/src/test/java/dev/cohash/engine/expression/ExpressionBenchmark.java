@@ -30,6 +30,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.RowSelection;
 import java.lang.management.ManagementFactory;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ final class ExpressionBenchmark {
   static void main() {
     Random random = new Random(1);
     List<ColumnSource> batches = createBatches(random);
-    int[] selection = new int[ROW_COUNT];
+    RowSelection selection = new RowSelection();
     createExpressions()
         .forEach(
             (name, expression) -> {

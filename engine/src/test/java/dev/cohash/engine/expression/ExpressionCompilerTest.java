@@ -18,6 +18,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.fused.LoopTiering;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -73,8 +74,9 @@ class ExpressionCompilerTest {
             .as("%s", description)
             .isEqualTo(expected);
         if (expression.type().equals(DataType.BOOLEAN) && !expected.contains(FAILED)) {
-          int[] selection = new int[rowCount];
-          assertThat(Arrays.copyOf(selection, predicate.selectRows(source, rowCount, selection)))
+          RowSelection selection = new RowSelection();
+          predicate.selectRows(source, rowCount, selection);
+          assertThat(Arrays.copyOf(selection.getPositions(), selection.getRowCount()))
               .as("%s", description)
               .isEqualTo(
                   IntStream.range(0, rowCount)

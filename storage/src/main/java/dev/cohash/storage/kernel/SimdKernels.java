@@ -8,6 +8,7 @@ import static jdk.incubator.vector.VectorOperators.MIN;
 import static jdk.incubator.vector.VectorOperators.UGE;
 
 import java.lang.foreign.MemorySegment;
+import java.util.function.IntUnaryOperator;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -28,7 +29,12 @@ final class SimdKernels {
   private static final VectorSpecies<Integer> INTS = LONGS.withLanes(int.class);
   private static final VectorSpecies<Byte> BYTES = LONGS.withLanes(byte.class);
   private static final LongVector LONG_INDEXES = LongVector.zero(LONGS).addIndex(1);
-  private static final IntVector INT_INDEXES = IntVector.zero(INTS).addIndex(1);
+
+  /** Moves to each lane the four bytes from the one that holds its first bit. */
+  private static final int[] INT_PERMUTATIONS =
+      createIntPatterns(bit -> (bit >>> 3) * 0x01010101 + 0x03020100);
+
+  private static final int[] INT_SHIFTS = createIntPatterns(bit -> bit & 7);
   private static final int INT_GROUP_SIZE = Math.max(Byte.SIZE, INTS.length());
 
   /** Eight values fill whole bytes, so narrower vectors cannot take them in order. */
@@ -90,9 +96,10 @@ final class SimdKernels {
     int groupByteCount = INT_GROUP_SIZE / Byte.SIZE * width;
     for (int lane = 0; lane < INT_GROUP_SIZE; lane += INTS.length()) {
       long firstBit = bitOffset + (long) lane * width;
-      IntVector bits = INT_INDEXES.mul(width).add((int) firstBit & 7);
-      ByteVector permutation = createIntPermutation(bits);
-      IntVector shifts = bits.and(7);
+      int pattern = getIntPatternIndex(width, firstBit);
+      ByteVector permutation =
+          IntVector.fromArray(INTS, INT_PERMUTATIONS, pattern).reinterpretAsBytes();
+      IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, pattern);
       long offset = firstBit >>> 3;
       for (int index = lane; index < count; index += INT_GROUP_SIZE, offset += groupByteCount) {
         permutation
@@ -110,9 +117,10 @@ final class SimdKernels {
   static int selectRange(PackedValues values, int low, int span, boolean[] flags, int firstFlag) {
     int width = values.width();
     int mask = (1 << width) - 1;
-    IntVector bits = INT_INDEXES.mul(width).add((int) values.bitOffset() & 7);
-    ByteVector permutation = createIntPermutation(bits);
-    IntVector shifts = bits.and(7);
+    int pattern = getIntPatternIndex(width, values.bitOffset());
+    ByteVector permutation =
+        IntVector.fromArray(INTS, INT_PERMUTATIONS, pattern).reinterpretAsBytes();
+    IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, pattern);
     MemorySegment memory = values.memory();
     long offset = values.bitOffset() >>> 3;
     int selectedCount = 0;
@@ -140,9 +148,10 @@ final class SimdKernels {
     int width = values.width();
     int mask = (1 << width) - 1;
     int base = values.base();
-    IntVector bits = INT_INDEXES.mul(width).add((int) values.bitOffset() & 7);
-    ByteVector permutation = createIntPermutation(bits);
-    IntVector shifts = bits.and(7);
+    int pattern = getIntPatternIndex(width, values.bitOffset());
+    ByteVector permutation =
+        IntVector.fromArray(INTS, INT_PERMUTATIONS, pattern).reinterpretAsBytes();
+    IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, pattern);
     MemorySegment memory = values.memory();
     long offset = values.bitOffset() >>> 3;
     int end = firstFlag + INTS.loopBound(values.count());
@@ -162,9 +171,20 @@ final class SimdKernels {
     return target;
   }
 
-  /** Moves to each lane the four bytes from the one that holds its bit of {@code bits}. */
-  private static ByteVector createIntPermutation(IntVector bits) {
-    return bits.lanewise(LSHR, 3).mul(0x01010101).add(0x03020100).reinterpretAsBytes();
+  /** A helper that returned a vector would box it wherever the JIT does not inline the call. */
+  private static int getIntPatternIndex(int width, long firstBit) {
+    return (width * Byte.SIZE + ((int) firstBit & 7)) * INTS.length();
+  }
+
+  /** Applies {@code function} to the first bit of each lane, for every width and bit offset. */
+  private static int[] createIntPatterns(IntUnaryOperator function) {
+    int[] patterns = new int[getIntPatternIndex(PackedValues.MAX_WIDTH + 1, 0)];
+    for (int index = 0; index < patterns.length; index++) {
+      int pattern = index / INTS.length();
+      patterns[index] =
+          function.applyAsInt(index % INTS.length() * (pattern / Byte.SIZE) + pattern % Byte.SIZE);
+    }
+    return patterns;
   }
 
   static void expandBits(long bits, boolean[] flags, int target) {

@@ -1,0 +1,102 @@
+package dev.cohash.engine.join;
+
+import static dev.cohash.engine.column.Chunks.NO_ROW;
+
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.LongValues;
+import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.expression.Offsets;
+import dev.cohash.engine.kernel.Kernels;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * Finds the groups of a {@link JoinTable} by the offset of its only key. If most probes miss, as
+ * they do in a filtered dimension, they read one byte per key, which stays in the cache. Immutable.
+ */
+final class DenseKeyIndex {
+  /** Fewer probes do not repay building an index. */
+  static final int MIN_PROBE_COUNT = 1 << 15;
+
+  /** The flags of more keys do not fit the L2 cache. */
+  private static final int MAX_KEY_SPAN = 1 << 19;
+
+  /** The groups of fewer keys fit the L1 cache. */
+  private static final int MIN_FILTERED_KEY_SPAN = 1 << 12;
+
+  private final long min;
+  private final long max;
+
+  // By offset. The last entry stands for NULL and for all keys outside the bounds.
+  private final boolean[] isPresent;
+  private final int[] groups;
+
+  private DenseKeyIndex(LongVector keys, int groupCount, ExecutionLimits limits) {
+    min = keys.min();
+    max = keys.max();
+    isPresent = limits.growArray(new boolean[0], max - min + 2);
+    groups = limits.growArray(new int[0], max - min + 2);
+    Arrays.fill(groups, NO_ROW);
+    for (int group = 0; group < groupCount; group++) {
+      int offset = (int) (keys.values()[group] - min);
+      isPresent[offset] = true;
+      groups[offset] = group;
+    }
+  }
+
+  /** Returns an index of the keys by group, unless they have a NULL or a wide range. */
+  static Optional<DenseKeyIndex> createIndex(Batch keys, ExecutionLimits limits) {
+    LongVector tight =
+        LongValues.tightenBounds((LongVector) keys.columns().getFirst(), keys.rowCount());
+    return tight.nulls() == null
+            && Offsets.canSpan(tight.min(), tight.max())
+            && tight.max() - tight.min() < MAX_KEY_SPAN
+        ? Optional.of(new DenseKeyIndex(tight, keys.rowCount(), limits))
+        : Optional.empty();
+  }
+
+  /** Implements {@link RowLookup#selectMatches} for the key in column {@code keyIndex}. */
+  void selectMatches(
+      ColumnSource left,
+      int keyIndex,
+      int rowCount,
+      boolean expectsMisses,
+      RowSelection leftRows,
+      int[] rightRows) {
+    Kernels kernels = Kernels.getCurrent();
+    int span = (int) (max - min);
+    Offsets offsets = left.findOffsets(keyIndex);
+    if (offsets != null
+        && Offsets.canSpan(Math.min(min, offsets.min()), Math.max(max, offsets.max()))) {
+      clampOffsets(offsets.values(), (int) (offsets.min() - min), span + 1, rowCount, rightRows);
+    } else {
+      LongVector keys = (LongVector) left.getColumn(keyIndex);
+      kernels.computeOffsets(keys.values(), keys.nulls(), min, max, span + 1, rowCount, rightRows);
+    }
+    if (expectsMisses && span >= MIN_FILTERED_KEY_SPAN) {
+      boolean[] flags = leftRows.getFlagBuffer();
+      gatherFlags(isPresent, rightRows, rowCount, flags);
+      leftRows.setFlags(rowCount, kernels.compactInts(rightRows, flags, rowCount, rightRows));
+      kernels.gatherInts(groups, rightRows, leftRows.getRowCount(), rightRows);
+    } else {
+      kernels.gatherInts(groups, rightRows, rowCount, rightRows);
+      leftRows.selectMatches(rightRows, rowCount);
+    }
+  }
+
+  /** Clearing the sign bit moves an offset below the bounds above them. */
+  private static void clampOffsets(int[] offsets, int base, int limit, int rowCount, int[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = Math.min((offsets[row] + base) & Integer.MAX_VALUE, limit);
+    }
+  }
+
+  private static void gatherFlags(boolean[] flags, int[] indexes, int rowCount, boolean[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = flags[indexes[row]];
+    }
+  }
+}
