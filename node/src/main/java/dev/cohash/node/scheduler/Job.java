@@ -243,7 +243,8 @@ public final class Job {
       if (queue.workers.isEmpty()) {
         return queue;
       }
-      long workerNanos = queue.steps.size() * costs.predictStepNanos() / (queue.workers.size() + 1);
+      long stepNanos = queue.isBucketed ? costs.predictStepNanos() : costs.predictLaterStepNanos();
+ long workerNanos = queue.steps.size() * stepNanos / (queue.workers.size() + 1);
       if (workerNanos > bestNanos) {
         best = queue;
         bestNanos = workerNanos;
