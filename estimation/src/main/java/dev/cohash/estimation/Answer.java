@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param rounds one entry per fragment that ran
  * @param relativeError the largest half-width of an interval relative to its estimate, or share of
  *     unseen rows; 0 if exact, and infinite if a row is uncertain
+ * @param medianError the same for the median row, where an unseen row counts as infinitely wide
  */
 public record Answer(
     List<ResultColumn> columns,
     Batch rows,
     @Nullable AnswerLabel label,
     List<RoundStatistics> rounds,
-    double relativeError) {}
+    double relativeError,
+    double medianError) {}

@@ -4,6 +4,7 @@ import static dev.cohash.common.expression.Expressions.createNot;
 import static dev.cohash.common.expression.Expressions.createNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.ImmutableDoubleArray;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
@@ -49,6 +50,9 @@ final class ApproximateRows {
   private final AnswerColumns columns;
   private boolean hasPossiblyMissingRow;
   private double relativeError;
+
+  /** The relative half-width of each row that has estimates. */
+  private final ImmutableDoubleArray.Builder rowErrors = ImmutableDoubleArray.builder();
 
   ApproximateRows(QueryPlan plan, AnswerShape shape, Stage stage, BoundedPlan result) {
     this.plan = plan;
@@ -102,13 +106,23 @@ final class ApproximateRows {
 
   /** See {@link Answer#relativeError}; valid after {@link #collectRows}. */
   double getRelativeError() {
-    double unseenCount =
-        result.unseenRows().stream()
-            .mapToDouble(unseen -> unseen.frequency().expectedCount())
-            .sum();
+
     return rows.getRowCount() == 0
         ? Double.POSITIVE_INFINITY
-        : Math.max(relativeError, unseenCount / rows.getRowCount());
+        : Math.max(relativeError, estimateUnseenCount() / rows.getRowCount());
+  }
+
+  /** See {@link Answer#medianError}; valid after {@link #collectRows}. */
+  double getMedianError() {
+    double[] errors = rowErrors.build().stream().sorted().toArray();
+    double index = (errors.length + estimateUnseenCount()) / 2;
+    return index < errors.length ? errors[(int) index] : Double.POSITIVE_INFINITY;
+  }
+
+  private double estimateUnseenCount() {
+    return result.unseenRows().stream()
+        .mapToDouble(unseen -> unseen.frequency().expectedCount())
+        .sum();
   }
 
   /** Returns false only if hard bounds rule out that the true result has further rows. */
@@ -185,12 +199,12 @@ final class ApproximateRows {
       }
     }
     columns.finishRow(status);
-    relativeError =
-        Math.max(
-            relativeError,
-            status == RowStatus.PRESENT
-                ? computeRelativeError(rowIndex)
-                : Double.POSITIVE_INFINITY);
+    double error =
+        status == RowStatus.PRESENT ? computeRelativeError(rowIndex) : Double.POSITIVE_INFINITY;
+    relativeError = Math.max(relativeError, error);
+    if (status != RowStatus.POSSIBLY_MISSING) {
+      rowErrors.add(error);
+    }
   }
 
   private double computeRelativeError(int rowIndex) {

@@ -52,7 +52,7 @@ public record ErrorTarget(double maxError, double maxPercent, int partitionCount
         if (isLast || answer.relativeError() <= maxError) {
           return best;
         }
-        percent = predictPercent(percent, answer.relativeError());
+        percent = predictPercent(percent, answer.relativeError(), maxError);
       } catch (SqlException error) {
         if (error.getSqlState() != SqlState.INSUFFICIENT_RESOURCES || (isLast && best == null)) {
           throw error;
@@ -65,8 +65,11 @@ public record ErrorTarget(double maxError, double maxPercent, int partitionCount
     }
   }
 
-  /** The squared width is proportional to the missing share per included share. */
-  private double predictPercent(double percent, double relativeError) {
+  /**
+   * Returns the sample that would reach {@code maxError}, given that {@code percent} had {@code
+   * relativeError}. The squared width is proportional to the missing share per included share.
+   */
+  public static double predictPercent(double percent, double relativeError, double maxError) {
     double ratio = (100 / percent - 1) * Math.pow(SAFETY_FACTOR * maxError / relativeError, 2);
     return 100 / (1 + ratio);
   }

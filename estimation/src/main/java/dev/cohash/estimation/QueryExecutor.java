@@ -106,6 +106,7 @@ public final class QueryExecutor {
     AnswerLabel label = createLabel(rounds, false);
     Batch rows;
     double relativeError = 0;
+    double medianError = 0;
     if (label.isExact() || !plan.readsUserTable()) {
       Batch values =
           stage
@@ -125,6 +126,7 @@ public final class QueryExecutor {
       AnswerColumns columns = approximation.collectRows(environment.maxMissingGroups());
       label = createLabel(rounds, approximation.mayMissRows());
       relativeError = approximation.getRelativeError();
+      medianError = approximation.getMedianError();
       if (columns.getRowCount() == 0) {
         columns.appendNullRow();
       }
@@ -135,7 +137,8 @@ public final class QueryExecutor {
         rows,
         plan.readsUserTable() ? label : null,
         rounds.stream().map(QueryExecutor::summarizeRound).toList(),
-        relativeError);
+        relativeError,
+        medianError);
   }
 
   private void checkVersionComplete() {

@@ -65,6 +65,7 @@ final class ErrorTargetTest {
                   Batch.fromRows(List.of(), List.of()),
                   null,
                   List.of(),
+                  computeError(percent),
                   computeError(percent));
             });
   }

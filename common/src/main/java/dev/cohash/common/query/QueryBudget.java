@@ -25,6 +25,11 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
     return startNanos + getScaledNanos() / 3;
   }
 
+  /** Returns the deadline of a pilot run. */
+  public long getPilotEndNanos() {
+    return startNanos + getScaledNanos() / 6;
+  }
+
   /** Returns when a query that still waits for admission is overdue. */
   public long getHalfTimeNanos() {
     return startNanos + getTimeoutNanos() / 2;

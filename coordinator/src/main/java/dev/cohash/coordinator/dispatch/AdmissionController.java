@@ -46,6 +46,7 @@ final class AdmissionController {
   private final Map<Query, Demand> waiting = new LinkedHashMap<>();
   private final Map<Query, Demand> running = new LinkedHashMap<>();
   private boolean isTickScheduled;
+  private volatile int queryCount;
 
   AdmissionController(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -56,12 +57,19 @@ final class AdmissionController {
       waiting.put(query, demand);
       scheduleTick();
     }
+    queryCount = waiting.size() + running.size();
+  }
+
+  /** Returns the number of waiting and running queries. Any thread may call it. */
+  int getQueryCount() {
+    return queryCount;
   }
 
   /** Removes a waiting or running query. */
   void removeQuery(Query query) {
     waiting.remove(query);
     running.remove(query);
+    queryCount = waiting.size() + running.size();
   }
 
   /** Returns whether the load explains a late sample, rather than a slow node. */

@@ -35,6 +35,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,12 +51,16 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
 
   private record Round(Fragment fragment, byte[] encodedFragment, long deadlineNanos) {}
 
+  /** A few buckets with more bytes have too many groups to estimate, so they are not merged. */
+  private static final long MAX_PILOT_BYTES = 24 << 20;
+
   private final EventLoop eventLoop;
   private final Executor decoder;
   private final Manifest manifest;
   private final Demand demand;
   private final QueryRounds rounds;
   private volatile boolean isCanceled;
+  private volatile @Nullable Goal queryGoal;
   private final ExecutionContext context =
       new ExecutionContext(
           () -> isCanceled,
@@ -114,7 +119,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
 
   private QueryRounds.TaskFactory createTaskFactory(
       Fragment fragment, byte[] encodedPlan, boolean isReplicatedOnly) {
-    Goal goal = chooseGoal(fragment);
+    Goal goal = Objects.requireNonNullElseGet(queryGoal, () -> chooseGoal(fragment));
     return (taskId, queryId, sampleShare) ->
         new Task(
             taskId,
@@ -154,6 +159,14 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           usage.hedgeCount());
     }
     MergeLayout layout = outcome.layout();
+    Goal goal = queryGoal;
+    if (layout != null
+        && layout.getByteCount() > MAX_PILOT_BYTES
+        && goal != null
+        && goal.maxShare() < 1) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES, "the result is too large for a pilot run");
+    }
     return new FragmentResult(
         layout == null ? rows : List.of(),
         outcome.results().stream().flatMap(result -> result.listAllUnits().stream()).toList(),
@@ -176,6 +189,11 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   @Override
   public void preferPartitions(BitSet partitions) {
     eventLoop.execute(() -> rounds.setPreferredPartitions(partitions));
+  }
+
+  /** Sets the goal of all later fragments. If null, it follows from the plan of each. */
+  public void setGoal(@Nullable Goal goal) {
+    queryGoal = goal;
   }
 
   /** Lets the preferred partitions exceed the requested sample, which by default they do not. */

@@ -53,6 +53,11 @@ public final class QueryDispatcher {
         state, new Demand(user, samplePercent / 100, false, createBudget(deadlineNanos)));
   }
 
+  /** Returns the number of open queries that have asked for partitions. */
+  public int getQueryCount() {
+    return admission.getQueryCount();
+  }
+
   private QueryBudget createBudget(long deadlineNanos) {
     return new QueryBudget(requester.getTransport().getEventLoop().getTimeNanos(), deadlineNanos);
   }

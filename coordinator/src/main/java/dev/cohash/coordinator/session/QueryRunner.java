@@ -18,6 +18,7 @@ import dev.cohash.estimation.VersionStatus;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.StateRead;
 import dev.cohash.planner.Planner;
+import dev.cohash.rpc.query.SchedulingPolicy.Goal;
 import dev.cohash.sql.QueryEvaluator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,7 +116,7 @@ final class QueryRunner {
             "a recursive query of a partitioned table cannot be estimated",
             "SET cohash.answer_mode = exact, or make the table DISTRIBUTED REPLICATED.");
       }
-      return dispatchPlan(plan, pinned, AnswerMode.EXACT, 100, deadlineNanos).rows();
+      return dispatchPlan(plan, pinned, AnswerMode.EXACT, 100, null, deadlineNanos).rows();
     };
   }
 
@@ -226,7 +227,20 @@ final class QueryRunner {
 
   private Answer executePlan(
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
-    Supplier<Answer> execution = () -> dispatchPlan(plan, read, mode, samplePercent, deadlineNanos);
+    int partitionCount = read.state().catalog().partitionCount();
+    Supplier<Answer> execution =
+        samplePercent == 100
+                && QueryExecutor.allowsApproximation(plan, mode)
+                && PilotRun.isWorthwhile(
+                    services.dispatcher().getQueryCount(),
+                    read.state().manifest().getEntry(0).statistics().countRows())
+            ? () ->
+                PilotRun.runQuery(
+                    partitionCount,
+                    deadlineNanos,
+                    (percent, goal, endNanos) ->
+                        dispatchPlan(plan, read, mode, percent, goal, endNanos))
+            : () -> dispatchPlan(plan, read, mode, samplePercent, null, deadlineNanos);
     return plan.readsUserTable()
         ? services
             .monitoring()
@@ -236,13 +250,19 @@ final class QueryRunner {
   }
 
   private Answer dispatchPlan(
-      QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
+      QueryPlan plan,
+      StateRead read,
+      AnswerMode mode,
+      double samplePercent,
+      @Nullable Goal goal,
+      long deadlineNanos) {
     ClusterState state = read.state();
     try (DispatchedQuery query =
         !QueryExecutor.allowsApproximation(plan, mode) && samplePercent == 100
             ? services.dispatcher().openExactQuery(state, user, deadlineNanos)
             : services.dispatcher().openQuery(state, user, samplePercent, deadlineNanos)) {
       runningQuery = query;
+      query.setGoal(goal);
       if (cancelled) {
         query.cancelQuery();
       }

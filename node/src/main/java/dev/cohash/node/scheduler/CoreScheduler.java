@@ -83,6 +83,7 @@ public final class CoreScheduler {
       jobs.add(job);
       getUser(job.policy.user()).jobs.add(job);
     }
+    queue.limitBuckets(job.policy.goal().maxShare());
     job.queues.add(queue);
   }
 

@@ -1,15 +1,16 @@
 package dev.cohash.node.scheduler;
 
 import java.time.Duration;
+
 /**
  * Predicts the costs of one job from its finished steps and executions. A step's own data never
  * decides whether it starts, so the steps that are never started are missing at random.
  */
 final class CostModel {
   /** This much of a first step may be setup, which every further worker would repeat. */
- private static final long MAX_SETUP_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long MAX_SETUP_NANOS = Duration.ofMillis(25).toNanos();
 
- private long firstStepNanos;
+  private long firstStepNanos;
   private int firstStepCount;
   private long laterStepNanos;
   private int laterStepCount;
@@ -45,10 +46,15 @@ final class CostModel {
 
   /** Returns 0 until a step has finished. */
   long predictStepNanos() {
-    return laterStepCount > 0 ? laterStepNanos / laterStepCount : firstStepNanos / Math.max(1, firstStepCount); }
+    return laterStepCount > 0
+        ? laterStepNanos / laterStepCount
+        : firstStepNanos / Math.max(1, firstStepCount);
+  }
 
   /** Returns the time of a step that another worker could save. */
-  long predictLaterStepNanos() { return Math.max(0, predictStepNanos() - (laterStepCount > 0 ? 0 : MAX_SETUP_NANOS)); }
+  long predictLaterStepNanos() {
+    return Math.max(0, predictStepNanos() - (laterStepCount > 0 ? 0 : MAX_SETUP_NANOS));
+  }
 
   /** Returns the core time that the open executions will need after their last steps. */
   long predictFinishNanos() {

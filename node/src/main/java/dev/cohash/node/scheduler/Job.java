@@ -5,7 +5,6 @@ import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.node.scheduler.Priority.Phase;
 import dev.cohash.rpc.query.SchedulingPolicy;
-import dev.cohash.rpc.query.SchedulingPolicy.Goal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,9 +32,6 @@ public final class Job {
 
   /** Partitions whose progress differs by fewer buckets count as even. */
   private static final int EVEN_BUCKET_COUNT = 4;
-
-  /** A job that a sample can answer overtakes one that it cannot only if this much cheaper. */
-  private static final int ESTIMATE_COST_FACTOR = 8;
 
   /** Similar jobs complete in order of arrival, which is the same on every node. */
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -77,7 +73,7 @@ public final class Job {
 
   /** Closes the queues whose results are due. */
   void checkDeadlines(long nowNanos) {
-    boolean maySample = policy.goal() != Goal.REQUIRE_EXACT;
+    boolean maySample = !policy.goal().requiresExact();
     if (maySample && !hasClosed && costs.getFinishedStepCount() > 0) {
       closeIfDue(nowNanos);
       probeResult(nowNanos);
@@ -95,7 +91,7 @@ public final class Job {
 
   /** Makes the job return the sample that it has, if a sample is of use. */
   void closeEarly() {
-    if (policy.goal() != Goal.REQUIRE_EXACT && !hasClosed && costs.getFinishedStepCount() > 0) {
+    if (!policy.goal().requiresExact() && !hasClosed && costs.getFinishedStepCount() > 0) {
       hasClosed = true;
       abandonNanos = budget.getStopNanos(0, 0) + budget.getOverrunNanos();
     }
@@ -110,7 +106,7 @@ public final class Job {
     long stopNanos =
         budget.getStopNanos(
             costs.predictFinishNanos() / coreCount,
-            canComplete(nowNanos) ? 0 : costs.predictResultBytes(takenCount));
+            canFinish(countQueuedSteps(), nowNanos) ? 0 : costs.predictResultBytes(takenCount));
     long stepNanos = costs.predictStepNanos();
     hasClosed = stopNanos - nowNanos <= stepNanos;
     abandonNanos = nowNanos + stepNanos + budget.getOverrunNanos();
@@ -149,20 +145,25 @@ public final class Job {
       return new Priority(Phase.CLOSING, userStatus, 0);
     }
     int finishedCount = costs.getFinishedStepCount();
-    if (finishedCount < policy.sampleShare() * (finishedCount + countQueuedSteps() + usedCoreCount)
+    int stepCount = finishedCount + countQueuedSteps() + usedCoreCount;
+    if (finishedCount < policy.sampleShare() * stepCount
         && usedNanos < coreCount * MAX_SAMPLING_NANOS) {
       return new Priority(Phase.SAMPLING, userStatus, usedNanos / QUANTUM_NANOS);
     }
     if (share.getStatus() == FairShare.Status.OWED) {
       return new Priority(Phase.OWED, userStatus, usedNanos);
     }
-    if (finishedCount > 0 && canComplete(nowNanos)) {
-      long factor = policy.goal() == Goal.ESTIMATE ? 2 * ESTIMATE_COST_FACTOR : 2;
+    int neededCount = countQueuedSteps() - (int) ((1 - policy.goal().usefulShare()) * stepCount);
+    boolean lacksUsefulShare = neededCount > 0 || policy.goal().usefulShare() == 1;
+    int targetCount = lacksUsefulShare ? neededCount : countQueuedSteps();
+    if (finishedCount > 0 && canFinish(targetCount, nowNanos)) {
       long ageNanos = Math.min(nowNanos - budget.startNanos(), MAX_AGE_NANOS);
       return new Priority(
-          Phase.COMPLETING, userStatus, factor * predictRemainingNanos() - ageNanos);
+          lacksUsefulShare ? Phase.NARROWING : Phase.COMPLETING,
+          userStatus,
+          2 * predictRemainingNanos(targetCount) - ageNanos);
     }
-    Phase phase = policy.goal() == Goal.REQUIRE_EXACT ? Phase.INFEASIBLE : Phase.REFINING;
+    Phase phase = policy.goal().requiresExact() ? Phase.INFEASIBLE : Phase.REFINING;
     return new Priority(phase, userStatus, usedNanos / QUANTUM_NANOS);
   }
 
@@ -185,17 +186,20 @@ public final class Job {
     return stepCount;
   }
 
-  /** Returns the time to finish on all cores. A running step is assumed to be half done. */
-  private long predictRemainingNanos() {
-    long coreNanos = countQueuedSteps() * costs.predictStepNanos() + costs.predictFinishNanos();
+  /**
+   * Returns the time for the running steps, which count as half done, and {@code stepCount} more,
+   * on all cores.
+   */
+  private long predictRemainingNanos(int stepCount) {
+    long coreNanos = stepCount * costs.predictStepNanos() + costs.predictFinishNanos();
     for (Worker worker : workers) {
       coreNanos += worker.getCoreNanos();
     }
     return coreNanos / coreCount;
   }
 
-  private boolean canComplete(long nowNanos) {
-    return predictRemainingNanos() < budget.getStopNanos(0, 0) - nowNanos;
+  private boolean canFinish(int stepCount, long nowNanos) {
+    return predictRemainingNanos(stepCount) < budget.getStopNanos(0, 0) - nowNanos;
   }
 
   /**
@@ -244,7 +248,7 @@ public final class Job {
         return queue;
       }
       long stepNanos = queue.isBucketed ? costs.predictStepNanos() : costs.predictLaterStepNanos();
- long workerNanos = queue.steps.size() * stepNanos / (queue.workers.size() + 1);
+      long workerNanos = queue.steps.size() * stepNanos / (queue.workers.size() + 1);
       if (workerNanos > bestNanos) {
         best = queue;
         bestNanos = workerNanos;

@@ -13,6 +13,8 @@ record Priority(Phase phase, FairShare.Status userStatus, long key)
     SAMPLING,
     /** It is owed core time by the other jobs of its user. */
     OWED,
+    /** It can reach its useful share in time. The key grows with the core time that this needs. */
+    NARROWING,
     /** It can become exact in time. The key grows with the core time that it still needs. */
     COMPLETING,
     /** It cannot become exact, but a larger sample narrows its intervals. */

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /** The buckets of one partition, or some small partitions, whose results are kept together. */
 public final class StepQueue {
   final Deque<Step> steps;
-  final int stepCount;
+  private int stepCount;
   final boolean isBucketed;
   final Function<Worker, CompletableFuture<byte[]>> launcher;
   final List<Worker> workers = new ArrayList<>();
@@ -81,6 +81,14 @@ public final class StepQueue {
 
   public boolean hasFinishedBucket() {
     return hasFinishedBucket;
+  }
+
+  /** Drops all but the first {@code share} of the buckets, before any is taken. */
+  void limitBuckets(double share) {
+    while (isBucketed && steps.size() > Math.ceil(share * Buckets.COUNT)) {
+      steps.removeLast();
+    }
+    stepCount = steps.size();
   }
 
   boolean hasNextStep() {

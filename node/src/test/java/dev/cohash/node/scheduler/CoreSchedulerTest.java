@@ -119,6 +119,24 @@ class CoreSchedulerTest {
   }
 
   @Test
+  void pilotEndsAfterItsShareOfTheBuckets() {
+    Scan pilot = startScan(new Goal(false, 1, 1.0 / 32), 10);
+    simulation.runFor(ofMillis(50));
+
+    assertThat(pilot.getCountedBucketCount()).isEqualTo(4);
+  }
+
+  @Test
+  void usefulSharesPrecedeTheCompletionOfACheaperJob() {
+    Scan cheap = startScan(Goal.ESTIMATE, 30);
+    Scan half = startScan(new Goal(false, 0.5, 1), 90);
+    simulation.runFor(ofSeconds(2));
+
+    assertThat(half.getCountedBucketCount()).isBetween(64, 80);
+    assertThat(cheap.getCountedBucketCount()).isBetween(8, 64);
+  }
+
+  @Test
   void exactJobContinuesUntilItIsCanceled() {
     Scan scan = startScan(Goal.REQUIRE_EXACT, 200);
     simulation.runFor(ofSeconds(3));

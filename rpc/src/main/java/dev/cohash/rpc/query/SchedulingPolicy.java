@@ -13,14 +13,21 @@ public record SchedulingPolicy(
   /** The share of all data that a query reads before any other query is completed. */
   public static final double SAMPLE_FRACTION = 1.0 / 16;
 
-  /** What a part of the data is worth to the query. */
-  public enum Goal {
+  /**
+   * What a part of the data is worth to the query.
+   *
+   * @param requiresExact whether the task continues past its deadline, until it is canceled
+   * @param usefulShare the share of its work below which the answer is expected to be too imprecise
+   * @param maxShare the share of each partition's buckets after which the task ends
+   */
+  public record Goal(boolean requiresExact, double usefulShare, double maxShare) {
     /** A sample gives estimates. */
-    ESTIMATE,
+    public static final Goal ESTIMATE = new Goal(false, 0, 1);
+
     /** A sample gives only some of the rows, as for a listing or the top customers. */
-    PREFER_EXACT,
-    /** A sample is useless, so the task continues until it is canceled. */
-    REQUIRE_EXACT,
+    public static final Goal PREFER_EXACT = new Goal(false, 1, 1);
+
+    public static final Goal REQUIRE_EXACT = new Goal(true, 1, 1);
   }
 
   /** Returns the policy of a task that belongs to no user's query. */
