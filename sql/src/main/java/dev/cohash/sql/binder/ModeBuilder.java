@@ -41,11 +41,11 @@ final class ModeBuilder {
       List<Variable> keys =
           aggregate.keys().stream().map(key -> requireNonNull(copies.get(key))).toList();
       Variable value = requireNonNull(copies.get(mode.getValue().variable()));
-      PlanNode modes =
-          Plans.appendAssignments(
+      // In an estimate several values may be the most frequent. Their aggregate bounds them all.
+PlanNode modes = new PlanNode.Aggregate(
               selectMostFrequent(
                   input, keys, new SortKey(value, mode.getValue().descending(), false)),
-              List.of(new Assignment(mode.getKey(), value)));
+              keys, List.of(new AggregateCall(mode.getKey(), AggregateFunction.MIN, List.of(value), false, null, List.of())));
       plan =
           new PlanNode.Join(
               JoinType.LEFT,
