@@ -38,6 +38,14 @@ a quoted `"1,2"` may be a list. The same inference was not applied to dates, bec
 after thousands of ambiguous rows, and the file is read once. An unknown column stays an error: with a
 nullable column, ignoring a misspelled header would load NULLs.
 
+That sample's table had a primary key, and "none was misread" depended on it. A second sample, for a table
+without a key or a NOT NULL column, had 68 variants, of which two loaded wrong rows silently:
+
+| Variant | Stored | Options | Chosen |
+|---|---|---|---|
+| A last row `Total,,1258.99,...` | A row that doubles each sum | Match the word: Total is a brand. Match the sum: so do the ids 1, 2, 3. | Refuse a row that has both, unless `--load-totals`. A total without a known word still loads. |
+| Separator rows `,,,,` | Rows of NULLs | Always skip: loses such rows of a real export. | Refuse, unless `--empty-rows` says which they are. |
+
 ## Resuming
 
 | Identity of a directory | Assessment |

@@ -27,7 +27,7 @@ So the last step changed the test and not the server. Two differences are left o
 - PostgreSQL keeps the unusable portal of a failed Query until the rollback. Executing it is an error in both, with
   different SQLSTATEs, and describing it succeeds only there.
 
-Sequences in which Cohash refuses a savepoint after a write are skipped. Unknown names are reported at Describe, Bind
+Sequences in which Cohash refuses a rollback to a savepoint between two writes are skipped. Unknown names are reported at Describe, Bind
 or Execute, not at Parse as in PostgreSQL; the sequences do not cover that.
 
 A portal records how many savepoints precede it, and a statement that ends or splits a transaction returns the new

@@ -86,7 +86,7 @@ and `\d t` failed. The markers are now erased from the finished plan.
 
 Savepoints were first refused, since a transaction is one load batch. SQLAlchemy 2 with psycopg 3
 then could not connect: its first type lookup runs under a savepoint. A savepoint that precedes every
-write needs no partial rollback of the batch, so those are supported.
+write needs no partial rollback of the batch, so those are supported. [clients.md](clients.md) extends that.
 
 ## Comparison with PostgreSQL
 A corpus of about 270 statements, many with a dozen or more expressions, ran on PostgreSQL 15 and on

@@ -82,8 +82,14 @@ final class JoinBounder {
     certainCondition = createAnd(certain);
     uncertainCondition = createAnd(uncertain);
     // A limit on an estimated rank makes the true rows unique, but not the possible ones.
-boolean hasUncertainRanks = !right.state().isCertain() && Plans.containsMatch(join.right(), node -> node instanceof PlanNode.Limit || node instanceof PlanNode.Window);
-isRightUnique = !hasUncertainRanks && context.isUnique(join.right(), certainKeys.stream().map(JoinKey::right).toList());
+    boolean hasUncertainRanks =
+        !right.state().isCertain()
+            && Plans.containsMatch(
+                join.right(),
+                node -> node instanceof PlanNode.Limit || node instanceof PlanNode.Window);
+    isRightUnique =
+        !hasUncertainRanks
+            && context.isUnique(join.right(), certainKeys.stream().map(JoinKey::right).toList());
   }
 
   BoundedPlan boundJoin() {

@@ -10,7 +10,6 @@ import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
-import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -42,10 +41,19 @@ final class ModeBuilder {
           aggregate.keys().stream().map(key -> requireNonNull(copies.get(key))).toList();
       Variable value = requireNonNull(copies.get(mode.getValue().variable()));
       // In an estimate several values may be the most frequent. Their aggregate bounds them all.
-PlanNode modes = new PlanNode.Aggregate(
+      PlanNode modes =
+          new PlanNode.Aggregate(
               selectMostFrequent(
                   input, keys, new SortKey(value, mode.getValue().descending(), false)),
-              keys, List.of(new AggregateCall(mode.getKey(), AggregateFunction.MIN, List.of(value), false, null, List.of())));
+              keys,
+              List.of(
+                  new AggregateCall(
+                      mode.getKey(),
+                      AggregateFunction.MIN,
+                      List.of(value),
+                      false,
+                      null,
+                      List.of())));
       plan =
           new PlanNode.Join(
               JoinType.LEFT,

@@ -88,25 +88,35 @@ final class ApproximateAnswerTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {
-"SELECT count(*) AS n FROM orders GROUP BY order_id % 10 ORDER BY 1 DESC LIMIT 1",
-"SELECT n FROM (SELECT count(*) AS n, row_number() OVER (ORDER BY count(*) DESC) AS rank FROM orders GROUP BY order_id % 10) WHERE rank = 1"})
-void joinWithAnUncertainFirstRowHasOneEstimatedRow(String firstRowQuery) {
-ResultTable table = runQuery("SELECT * FROM (SELECT count(*) FROM orders) a LEFT JOIN (%s) b ON true".formatted(firstRowQuery));
+  @ValueSource(
+      strings = {
+        "SELECT count(*) AS n FROM orders GROUP BY order_id % 10 ORDER BY 1 DESC LIMIT 1",
+        "SELECT n FROM (SELECT count(*) AS n, row_number() OVER (ORDER BY count(*) DESC) AS rank FROM orders GROUP BY order_id % 10) WHERE rank = 1"
+      })
+  void joinWithAnUncertainFirstRowHasOneEstimatedRow(String firstRowQuery) {
+    ResultTable table =
+        runQuery(
+            "SELECT * FROM (SELECT count(*) FROM orders) a LEFT JOIN (%s) b ON true"
+                .formatted(firstRowQuery));
 
-assertThat(getColumn(table, "_status")).filteredOn(status -> !"possibly_missing".equals(status)).hasSize(1);
-}
+    assertThat(getColumn(table, "_status"))
+        .filteredOn(status -> !"possibly_missing".equals(status))
+        .hasSize(1);
+  }
 
-@Test
-void modeHasOneRowWhoseBoundsSpanTheNearTies() {
-ResultTable table = runQuery("SELECT mode() WITHIN GROUP (ORDER BY order_id % 10) FROM orders");
+  @Test
+  void modeHasOneRowWhoseBoundsSpanTheNearTies() {
+    ResultTable table = runQuery("SELECT mode() WITHIN GROUP (ORDER BY order_id % 10) FROM orders");
 
-assertThat(getColumn(table, "mode_low")).containsExactly("0");
-assertThat(getColumn(table, "mode_high")).containsExactly("9");
-assertThat(getColumn(runQuery("SELECT mode() WITHIN GROUP (ORDER BY city) FROM customers"), "_status")).containsExactly("uncertain");
-}
+    assertThat(getColumn(table, "mode_low")).containsExactly("0");
+    assertThat(getColumn(table, "mode_high")).containsExactly("9");
+    assertThat(
+            getColumn(
+                runQuery("SELECT mode() WITHIN GROUP (ORDER BY city) FROM customers"), "_status"))
+        .containsExactly("uncertain");
+  }
 
-@Test
+  @Test
   void noticeNamesTheReasons() {
     Answer answer =
         warehouse.executeQuery(
