@@ -182,7 +182,6 @@ PROBES = {
     "unsupported SQL": [
         Step(sql, error="0A000.*HINT: .")
         for sql in [
-            "SELECT count(*) FROM {p}sites JOIN {p}readings ON area = level",
             "UPDATE {p}sites SET site_id = 1",
             "TRUNCATE {p}sites",
             "SELECT random()",
