@@ -26,7 +26,7 @@ expects the matching promise to fail. Its fixture was recorded with pauses only,
 
 ## Findings
 
-No run had a wrong exact answer, a wrong proven value, a stale version, a lost or repeated batch, an unflagged group or a
+Up to the release `bd0cb08`, no run had a wrong exact answer, a wrong proven value, a stale version, a lost or repeated batch, an unflagged group or a
 shortfall in coverage. A key was split during the faults in every run. Every finding concerns P3.
 
 | Finding | Seen | Fix |
@@ -78,6 +78,26 @@ everything; a new warm-up of the load path was suspected, without a measurement,
 `b57fdb2` lowered the limit of `startsNoPartitionThatWouldBeCutOff` from 1,000 to 900 partitions, and changed the workload of
 `answersAreExactAsSoonAsSlowNodesRecover`. With the old limit the first test failed, at 992. `379f260` fixed the system and
 restored both. The other changes to fault tests up to `6703224` add cases, or read as equally strict.
+
+## Extensions for storage format 2
+
+The check's first wrong exact answer came after the release: [retained-replicas.md](retained-replicas.md). The model that traced it also wrote
+these extensions. It had read the source, but had written none of the features.
+
+| Feature | How it is checked | Tried first |
+|---|---|---|
+| Moved rows, `UPDATE` | Shipments change their shipper by `UPDATE` and by upsert. A move races with a write or deletion of its parcels, a second move, and the deletion of its row or its new parent. | |
+| Partly read partitions | Two templates have a predicate that is always true and costs up to 216,000 comparisons a row, under a deadline of 400 ms: 116 of 2,475 answers were partial. One groups by root key, so the groups that it sees measure `_percent_included` from outside. | Deadlines of 50 and 100 ms for ordinary queries: 5 partial answers of 2,271, since most time is fixed cost. The predicate inside a `CASE`: most queries were refused. |
+| Conversion | The old release loads the data, and each node is killed after it first writes a file. The tables must keep cascading without the clause. | |
+| Backups | One every 15 s under the faults. Two are restored, and compared with the oracle at their versions. | |
+| Steps of a commit | The injector watches a node's directory for the file of each step, and then signals. | |
+
+A signal follows its file by some milliseconds, and a small batch takes little longer for a step, so a fault may hit the next one.
+The share of exact hits was not measured.
+
+Three runs of 8 to 10 minutes had no wrong answer among 4,889 exact ones, no lost or repeated batch, and no wrong restore. P3 was violated 8 times, on
+an overloaded machine. Two of those refusals have a cause in the code: a sample of one partition was planned on a node that had just restarted, and
+`TreeDispatch.coverShortfall` replaces the late partitions of a full sample only once another has been included.
 
 ## Mistakes in the check itself
 

@@ -34,7 +34,7 @@ went into the first, because "0 instead of 1" suggested a lost row and not a los
 
 A task retains a replica under its partition index *and content id*, and only under the pair by which it was found
 (`TaskRegistry.acquireReplica`). A chunk holds the replicas that its steps read, so a step's index is never a key for storage. Every path
-to a replica now compares content ids, as the store always did.
+to a replica now compares content ids, as the store always did. The reproduction then had 0 wrong answers of 1,395, in 636 commits.
 
 Giving the replicated-only fragment an index of its own would have removed this collision, and left a lookup that trusts an index.
 
