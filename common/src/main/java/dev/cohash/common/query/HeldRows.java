@@ -17,12 +17,13 @@ public interface HeldRows {
   long getByteCount();
 
   /**
-   * Merges {@code rangeCount} of the ranges, and returns the result of {@code ownerFragment} on
-   * each. Every range counts the same units. May fail with a {@link ResultLostException}.
+   * Merges the groups range by range, and returns the result of {@code ownerFragment} on each range.
+   * Every range counts the same units. May fail with a {@link ResultLostException}.
    *
+   * @param sampleDivisor a power of two; only the groups with one in this many hashes are merged
    * @param ownerFragment reads replicated tables, and as its input 0 the merged rows of one range
    */
-  CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int rangeCount);
+  CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int sampleDivisor);
 
   /** Once some rows are lost, returns a result in which they are computed again or left out. */
   Optional<CompletableFuture<FragmentResult>> findReplacement();

@@ -276,7 +276,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int rangeCount) {
+    public CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int sampleDivisor) {
       RangePlan plan = RangePlan.createPlan(round.fragment(), ownerFragment);
       byte[] ownerPlan = plan.toBytes();
       QueryRounds.TaskFactory tasks =
@@ -286,7 +286,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
               new RangeRequest.Owner(
                   ownerPlan, sentPieces.isEmpty() ? List.of() : List.of(sentPieces.get(index)));
       return Futures.composeOn(
-              eventLoop, () -> rounds.mergeRanges(tasks, layout, rangeCount, owners))
+              eventLoop, () -> rounds.mergeRanges(tasks, layout, sampleDivisor, owners))
           .thenApplyAsync(this::decodeRanges, decoder);
     }
 

@@ -110,11 +110,11 @@ final class QueryRounds implements AdmissionController.Query {
     }
   }
 
-  /** Merges {@code rangeCount} ranges of a finished round; see {@link RangeDispatch}. */
+  /** Merges the ranges of a finished round; see {@link RangeDispatch}. */
   CompletableFuture<RangeDispatch.Result> mergeRanges(
       TaskFactory taskFactory,
       MergeLayout layout,
-      int rangeCount,
+      int sampleDivisor,
       IntFunction<RangeRequest.Owner> owners) {
     if (failure != null) {
       return CompletableFuture.failedFuture(failure);
@@ -122,7 +122,7 @@ final class QueryRounds implements AdmissionController.Query {
     Task task = taskFactory.createTask(requester.getRandom().nextLong(), queryId, 1);
     RoundBudget budget = new RoundBudget(eventLoop.getTimeNanos(), demand.budget().deadlineNanos());
     CompletableFuture<RangeDispatch.Result> merge =
-        new RangeDispatch(requester, layout, task, budget, owners).startDispatch(rangeCount);
+        new RangeDispatch(requester, layout, task, budget, owners).startDispatch(sampleDivisor);
     rangeMerges.removeIf(CompletableFuture::isDone);
     rangeMerges.add(merge);
     return merge.thenApply(

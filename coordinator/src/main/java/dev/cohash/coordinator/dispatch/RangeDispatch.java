@@ -77,29 +77,31 @@ final class RangeDispatch {
     client = new RangeClient(requester);
   }
 
-  /** Requests {@code rangeCount} evenly spaced ranges. Failing the result stops the dispatch. */
+  /** Requests one in {@code sampleDivisor} hashes. Failing the result stops the dispatch. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  CompletableFuture<Result> startDispatch(int rangeCount) {
-    requestedCount = rangeCount;
+  CompletableFuture<Result> startDispatch(int sampleDivisor) {
+    int rangeCount = Math.max(layout.getRangeCount(), sampleDivisor);
+    requestedCount = rangeCount / sampleDivisor;
     completion.whenComplete(
         (_, _) -> {
           client.closeClient();
           resultMemory.setByteCount(0);
         });
-    for (int index = 0; index < rangeCount; index++) {
-      enqueueRange(index * layout.getRangeCount() / rangeCount, 0);
+    for (int index = 0; index < rangeCount; index += sampleDivisor) {
+enqueueRange(new HashRange(index, rangeCount), 0);
     }
     return completion;
   }
 
-  private void enqueueRange(int rangeIndex, int attemptIndex) {
+  private void enqueueRange(HashRange range, int attemptIndex) {
+int rangeIndex = range.index() * layout.getRangeCount() / range.count();
     MergeTree tree = layout.createTree(rangeIndex, attemptIndex, witnessesBySuspect.keySet());
     RangeRequest request =
         new RangeRequest(
             requester.getRandom().nextLong(),
             task,
             budget.getTimeoutNanos(),
-            new HashRange(rangeIndex, layout.getRangeCount()),
+            range,
             tree,
             owners.apply(rangeIndex));
     queuedRequests
@@ -141,7 +143,7 @@ final class RangeDispatch {
               () -> completion.complete(new Result(List.of(), Set.copyOf(lostHolders))));
     } else {
       if (response.rows() == null) {
-        enqueueRange(request.range().index(), attemptIndex + 1);
+        enqueueRange(request.range(), attemptIndex + 1);
       }
       sendRequests(request.tree().node());
     }

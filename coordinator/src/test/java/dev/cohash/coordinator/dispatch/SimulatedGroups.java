@@ -92,7 +92,7 @@ record SimulatedGroups(long heldByteCount) {
     if (held == null) {
       return CompletableFuture.completedFuture(checkGroups(result, result.partialResults()));
     }
-    return held.mergeRanges(OWNER_FRAGMENT, held.getRangeCount())
+    return held.mergeRanges(OWNER_FRAGMENT, 1)
         .thenApply(
             ranges -> {
               assertThat(

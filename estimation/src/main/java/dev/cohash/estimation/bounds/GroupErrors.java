@@ -58,10 +58,12 @@ public record GroupErrors(
   /**
    * Returns a random sample of about {@code share} of the groups, with their part of the unseen
    * amounts.
+   *
+   * @param givenShare the share of all groups that these are
    */
-  GroupErrors selectGroups(double share, RandomGenerator random) {
+  GroupErrors selectGroups(double share, double givenShare, RandomGenerator random) {
     int[] groups =
-        IntStream.range(0, getGroupCount()).filter(_ -> random.nextDouble() < share).toArray();
+        IntStream.range(0, getGroupCount()).filter(_ -> random.nextDouble() < share / givenShare).toArray();
     UnaryOperator<double[]> select =
         values -> Arrays.stream(groups).mapToDouble(group -> values[group]).toArray();
     Map<Expression, Column> selected = new LinkedHashMap<>();

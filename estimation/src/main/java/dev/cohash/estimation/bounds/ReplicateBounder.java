@@ -66,7 +66,7 @@ record ReplicateBounder(
     ReplicateEnvelope envelope =
         plan.results().stream().allMatch(result -> dependsOnOneGroup(result, plan))
             ? null
-            : runVariants(() -> new ReplicateEnvelope(plan, context, random)).orElse(null);
+            : runVariants(() -> new ReplicateEnvelope(plan, 1, context, random)).orElse(null);
     if (envelope == null) {
       return worstCase.get();
     }
@@ -104,7 +104,7 @@ record ReplicateBounder(
         : rows.addUnseenRows(new UnseenRows(Map.of(), UnseenRows.Frequency.createLimited(0), null));
   }
 
-  private static <T> Optional<T> runVariants(Supplier<T> execution) {
+  static <T> Optional<T> runVariants(Supplier<T> execution) {
     try {
       return Optional.of(execution.get());
     } catch (SqlException error) {

@@ -59,12 +59,13 @@ final class ReplicateEnvelope {
   private final double clusterSize;
   private final double missingShare;
 
-  ReplicateEnvelope(ReplicatePlan fullPlan, BoundingContext context, RandomGenerator random) {
+  /** {@code fullPlan} reads a random {@code givenShare} of the groups; the margins are for all. */
+ReplicateEnvelope(ReplicatePlan fullPlan, double givenShare, BoundingContext context, RandomGenerator random) {
     this.context = context;
     double groupCount =
         fullPlan.inputs().stream().mapToInt(input -> input.getErrors().getGroupCount()).sum();
-    sampledShare = fullPlan.isSeparable() ? Math.min(1, MAX_SAMPLED_GROUP_COUNT / groupCount) : 1;
-    plan = fullPlan.selectGroups(sampledShare, random);
+    sampledShare = fullPlan.isSeparable() ? givenShare * Math.min(1, MAX_SAMPLED_GROUP_COUNT / groupCount) : 1;
+    plan = fullPlan.selectGroups(sampledShare, givenShare, random);
     int replicateCount =
         Math.clamp(
             Math.round(GROUP_BUDGET / (sampledShare * groupCount)),

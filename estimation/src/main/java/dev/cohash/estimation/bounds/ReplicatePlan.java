@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import dev.cohash.common.expression.ScalarFunction;
 import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
@@ -184,10 +185,16 @@ record ReplicatePlan(
     };
   }
 
-  ReplicatePlan selectGroups(double share, RandomGenerator random) {
+  /** Returns this plan for a caller that does not use the replicates of its extremes. */
+  ReplicatePlan ignoreExtremes() {
+    return new ReplicatePlan(node, inputs, keyCount, results, Set.of());
+  }
+
+  /** See {@link GroupErrors#selectGroups}. */
+  ReplicatePlan selectGroups(double share, double givenShare, RandomGenerator random) {
     return new ReplicatePlan(
         node,
-        inputs.stream().map(input -> input.selectGroups(share, random)).toList(),
+        inputs.stream().map(input -> input.selectGroups(share, givenShare, random)).toList(),
         keyCount,
         results,
         extremes);
@@ -253,9 +260,16 @@ record ReplicatePlan(
       values.add(
           call.function() == AggregateFunction.COUNT
               ? keepWhere(negatePredicate(isAbsent(value)), ONE)
-              : ValueEncoding.encodeExpression(value));
+              : encodeProbedValue(value)); } return values; }
+
+  /** Skips the exact terms of a variance, which a probe does not need and would box row by row. */
+  private static Expression encodeProbedValue(Expression value) {
+    if (value instanceof Call call && call.function() == ScalarFunction.EXACT_NUMERIC) {
+      return encodeProbedValue(call.arguments().getFirst());
     }
-    return values;
+    return value instanceof Call call && call.function() == ScalarFunction.MULTIPLY && call.type().kind() == TypeKind.NUMERIC
+        ? createProduct(encodeProbedValue(call.arguments().getFirst()), encodeProbedValue(call.arguments().getLast()))
+        : ValueEncoding.encodeExpression(value);
   }
 
   /** Replaces the sources by inputs, and passes their additional columns up the plan. */

@@ -19,6 +19,11 @@ public interface Source {
     return Optional.empty();
   }
 
+  /** Returns empty unless {@link #boundRows} would have to gather and bound too many groups. */
+  default Optional<HeldGroups> findHeldGroups() {
+    return Optional.empty();
+  }
+
   /** Returns empty unless the rows are estimated groups whose errors can be imitated. */
   default Optional<GroupErrors> describeErrors(BoundingContext context) {
     return Optional.empty();

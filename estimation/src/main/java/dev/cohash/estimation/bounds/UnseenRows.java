@@ -74,6 +74,10 @@ public record UnseenRows(
           isSample);
     }
 
+    Frequency scaleCount(double factor) {
+      return new Frequency(factor * maxCount, factor * expectedCount, ratio, outlierCount, clusterSize, isSample);
+    }
+
     /** Returns the frequency after an operator whose output rows are no longer a sample. */
     Frequency dropSample() {
       return new Frequency(maxCount, expectedCount, ratio, outlierCount, clusterSize, false);

@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.statistics.PointEstimates;
+import java.util.Map;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
@@ -207,6 +209,15 @@ final class GroupGather implements GatherTask {
     BitSet partitions = (BitSet) design.outliers().clone();
     partitions.andNot(source.getProfile().getDistribution(design.rowCovariate()).outliers());
     return partitions;
+  }
+
+  /** Returns each output as an expression over the merged rows, if it is an estimate of that form. */
+  Optional<Map<Variable, Expression>> findPointEstimates(FragmentResult result) {
+    if (design == null || bounder != null || decomposition.hasValueSets()
+        || result.getCompletePartitions().cardinality() == scope.catalog().partitionCount()) {
+      return Optional.empty();
+    }
+    return PointEstimates.createEstimates(decomposition, design, new PartitionSample(source, result, design.outliers()));
   }
 
   Set<Expression> getSmoothExpressions() {

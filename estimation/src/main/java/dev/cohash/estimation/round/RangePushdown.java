@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.plan.RankLimit;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
@@ -45,6 +47,10 @@ record RangePushdown(
       PlanNode first = new PlanNode.Gather(RowGather.keepFirstRows(limit, ranged));
       return replaceInput(
           limit, limit.input() instanceof PlanNode.Sort sort ? replaceInput(sort, first) : first);
+    }
+    if (node instanceof PlanNode.Filter(PlanNode.Window window, Expression predicate) && window.input() instanceof PlanNode.Gather(PlanNode ranged)) {
+      RankLimit limit = RankLimit.findLimit(window, Expressions.splitConjuncts(predicate));
+      return limit == null ? node : replaceInput(node, replaceInput(window, new PlanNode.Gather(limit.filterRows(ranged, window, variables::createVariable))));
     }
     if (node.getInputs().size() != 1
         || !(node.getInputs().getFirst() instanceof PlanNode.Gather(PlanNode ranged))) {

@@ -176,7 +176,9 @@ public final class RoundScheduler {
               selection);
       return new SiteResult(relation, !selection.hasIncompleteRound);
     }
-    Source relation = task.interpretResult(result, rows, this::runReplicatedQuery);
+    Source relation = task instanceof GroupGather groups && rows instanceof PlanNode.Gather held
+        ? new HeldGroupSource(groups, result, held, this::runReplicatedQuery, executor, scope.variables(), budget.deadlineNanos())
+        : task.interpretResult(result, rows, this::runReplicatedQuery);
     if (hasExactInputs) {
       return new SiteResult(
           relation, !site.isPartitioned() || (rowSample.isEmpty() && isComplete(result)));

@@ -81,17 +81,18 @@ final class StageExecutor {
     PlanNode key = Plans.renumberVariables(ranged);
     Batch rows = gatheredRows.get(key);
     if (rows == null) {
-      rows = mergeRanges(ranged, findHeldRows(ranged).getRangeCount());
+      rows = mergeRanges(ranged, 1);
       gatheredRows.put(key, rows);
     }
     return rows;
   }
 
-  private Batch mergeRanges(PlanNode ranged, int rangeCount) {
+  /** Runs the input of a Gather on one in {@code sampleDivisor} groups. */
+Batch mergeRanges(PlanNode ranged, int sampleDivisor) {
     List<Batch> parts =
         RoundScheduler.awaitResult(
             findHeldRows(ranged)
-                .mergeRanges(scope.createFragment(ranged, null, List.of()), rangeCount));
+                .mergeRanges(scope.createFragment(ranged, null, List.of()), sampleDivisor));
     return Batch.concatenateBatches(
         ranged.getOutputs().stream().map(Variable::type).toList(), parts);
   }

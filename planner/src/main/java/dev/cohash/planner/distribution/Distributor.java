@@ -1,5 +1,6 @@
 package dev.cohash.planner.distribution;
 
+import dev.cohash.common.plan.RankLimit;
 import com.google.common.math.LongMath;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;

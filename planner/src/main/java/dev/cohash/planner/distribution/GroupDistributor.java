@@ -1,5 +1,6 @@
 package dev.cohash.planner.distribution;
 
+import dev.cohash.common.plan.RankLimit;
 import com.google.common.collect.Sets;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -39,7 +40,7 @@ record GroupDistributor(PlannerContext context) {
           SplitPlan needed =
               limit == null
                   ? rows
-                  : rows.mapLocal(local -> limit.filterRows(local, window, context));
+                  : rows.mapLocal(local -> limit.filterRows(local, window, context::createVariable));
           return window.replaceInputs(List.of(needed.mergeParts(context)));
         });
   }

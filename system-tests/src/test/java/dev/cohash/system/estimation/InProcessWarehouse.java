@@ -1,5 +1,7 @@
 package dev.cohash.system.estimation;
 
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -288,6 +290,7 @@ public final class InProcessWarehouse implements AutoCloseable {
         new InProcessNodes(partitionCount, InProcessWarehouse.this::getSnapshot, EXECUTION);
 
     private Duration timeout = Duration.ofMinutes(10);
+private BiFunction<Fragment, FragmentResult, FragmentResult> holder = (_, result) -> result;
 
     private RepeatedQuery(QueryPlan logicalPlan, Manifest statistics) {
       plan = Planner.planQuery(logicalPlan, getCatalog(), statistics, () -> {});
@@ -300,6 +303,17 @@ public final class InProcessWarehouse implements AutoCloseable {
     /** Sets the time for which the query plans its rounds; nothing enforces it. */
     void setTimeout(Duration timeout) {
       this.timeout = timeout;
+    }
+
+    /**
+     * Makes the nodes hold every grouping, with no time to gather many estimated groups. Returns a
+     * counter of the rows that the range owners send.
+     */
+    public LongAdder holdResults() {
+      LongAdder rowCount = new LongAdder();
+      timeout = Duration.ZERO;
+      holder = (fragment, result) -> InProcessRanges.holdResult(fragment, result, getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX), rowCount);
+      return rowCount;
     }
 
     public ResultTable computeTruth() {
@@ -338,7 +352,7 @@ public final class InProcessWarehouse implements AutoCloseable {
 
     private Answer executeFragments(AnswerMode mode, Function<Fragment, FragmentResult> results) {
       FragmentRunner runner =
-          (fragment, _) -> CompletableFuture.completedFuture(results.apply(fragment));
+          (fragment, _) -> CompletableFuture.completedFuture(holder.apply(fragment, results.apply(fragment)));
       long deadlineNanos = System.nanoTime() + timeout.toNanos();
       return QueryExecutor.executeQuery(
           plan,

@@ -1,26 +1,23 @@
-package dev.cohash.planner.distribution;
+package dev.cohash.common.plan;
 
+import java.util.function.BiFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
-import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
-import dev.cohash.planner.support.PlannerContext;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A filter that keeps the top rows of each window partition. A row's rank among the rows of one
- * data partition is at most its true rank, so rows ranked past {@code maxRank} there need not be
+ * data partition or hash range is at most its true rank, so rows ranked past {@code maxRank} there need not be
  * gathered.
  */
-record RankLimit(WindowCall.Function function, long maxRank) {
+public record RankLimit(WindowCall.Function function, long maxRank) {
   private static final Set<WindowCall.Function> RANKING_FUNCTIONS =
       Set.of(
           WindowCall.Function.ROW_NUMBER, WindowCall.Function.RANK, WindowCall.Function.DENSE_RANK);
@@ -28,7 +25,7 @@ record RankLimit(WindowCall.Function function, long maxRank) {
       Set.of(ScalarFunction.EQUAL, ScalarFunction.LESS, ScalarFunction.LESS_OR_EQUAL);
 
   /** Returns the limit that one of {@code conjuncts} puts on a window that only ranks, if any. */
-  static @Nullable RankLimit findLimit(PlanNode.Window window, List<Expression> conjuncts) {
+  public static @Nullable RankLimit findLimit(PlanNode.Window window, List<Expression> conjuncts) {
     if (window.calls().size() != 1
         || !RANKING_FUNCTIONS.contains(window.calls().getFirst().function())) {
       return null;
@@ -46,8 +43,8 @@ record RankLimit(WindowCall.Function function, long maxRank) {
   }
 
   /** Returns the rows of {@code local} that are within this limit in their own partition. */
-  PlanNode filterRows(PlanNode local, PlanNode.Window window, PlannerContext context) {
-    Variable rank = context.createVariable("partition_rank", DataType.BIGINT);
+  public PlanNode filterRows(PlanNode local, PlanNode.Window window, BiFunction<String, DataType, Variable> variables) {
+    Variable rank = variables.apply("partition_rank", DataType.BIGINT);
     PlanNode ranked =
         new PlanNode.Window(
             local,
