@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import dev.cohash.common.manifest.PartitionEntry;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -32,6 +33,9 @@ final class DeltaStager {
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MIN_TRANSFER_BYTES = 8 << 20;
   private static final int MAX_TRANSFERS_PER_NODE = 4;
+
+/** Fewer bytes of replicated tables, over all nodes, are sent faster than a relay adds its hop. */
+private static final long MIN_RELAYED_BYTES = 16 << 20;
 
   private final LoadContext context;
   private final long stagingId;
@@ -200,21 +204,39 @@ final class DeltaStager {
                     deltasByNode
                         .computeIfAbsent(nodeId, _ -> new TreeMap<>())
                         .put(partitionIndex, deltas.get(partitionIndex))));
+    Map<Integer, Integer> relayGroups = findRelayGroups(nodesByPartition.getOrDefault(PartitionEntry.REPLICATED_PARTITION_INDEX, List.of()));
+    Map<Integer, DeltaTransfer> relaysByGroup = new HashMap<>();
     deltasByNode.forEach(
         (nodeId, nodeDeltas) -> {
           for (List<Integer> partitionIndexes : dividePartitions(nodeDeltas)) {
-            DeltaTransfer transfer =
-                new DeltaTransfer(
-                    context,
-                    stagingId,
-                    nodeId,
-                    Maps.toMap(partitionIndexes, index -> requireNonNull(nodeDeltas.get(index))),
-                    spool);
+            Integer group = partitionIndexes.contains(PartitionEntry.REPLICATED_PARTITION_INDEX) ? relayGroups.get(nodeId) : null;
+            DeltaTransfer transfer = new DeltaTransfer(context, stagingId, nodeId,
+                    Maps.toMap(partitionIndexes, index -> requireNonNull(nodeDeltas.get(index))), spool, relaysByGroup.get(group));
+            if (group != null) {
+              relaysByGroup.putIfAbsent(group, transfer);
+            }
             var _ = transfer.getCompletion().whenComplete((_, _) -> completions.add(transfer));
             transfers.add(transfer);
             stragglers.recordRequest();
           }
         });
+  }
+
+  /**
+   * Returns, by node id, the id of a group of nodes in one cell, of which only one is sent the
+   * replicated tables. Empty if sending them to all of {@code nodeIds} is cheap.
+   */
+  private Map<Integer, Integer> findRelayGroups(List<Integer> nodeIds) {
+    DeltaBuilder.PartitionDeltas replicated = deltas.get(PartitionEntry.REPLICATED_PARTITION_INDEX);
+    Map<Integer, Integer> groups = new HashMap<>();
+    if (replicated != null && nodeIds.size() > 2 && nodeIds.size() * replicated.extents().stream().mapToLong(SpoolFile.Extent::length).sum() >= MIN_RELAYED_BYTES) {
+      for (List<Integer> cell : state.placement().cells()) {
+        for (List<Integer> group : Lists.partition(cell, DeltaTransfer.RELAY_GROUP_SIZE)) {
+          group.forEach(nodeId -> groups.put(nodeId, group.getFirst()));
+        }
+      }
+    }
+    return groups;
   }
 
   /** A transfer waits for each piece, so several are needed to keep a node and its link busy. */

@@ -1,5 +1,8 @@
 package dev.cohash.load;
 
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.rpc.Address;
+import java.util.concurrent.CompletionException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.load.StageDeltas;
@@ -23,33 +26,45 @@ final class DeltaTransfer {
 
   private static final double MIN_BYTES_PER_SECOND = 10e6;
 
-  private record Piece(CompletableFuture<?> response, long startNanos, long timeoutNanos) {}
+  /** The nodes that get the replicated tables through one relay, itself included. */
+static final int RELAY_GROUP_SIZE = 14;
+
+private record Piece(CompletableFuture<?> response, long startNanos, long timeoutNanos) {}
 
   private final LoadContext context;
   private final long stagingId;
-  private final long transferId = ThreadLocalRandom.current().nextLong();
+  
   private final int nodeId;
   private final Map<Integer, DeltaBuilder.PartitionDeltas> deltas;
   private final SpoolFile spool;
-  private final CompletableFuture<Void> completion;
-  private int pieceIndex;
+  private final @Nullable DeltaTransfer relay;
+private final CompletableFuture<Void> completion;
+
+/** Completes with true like {@link #completion}, or with false once a piece is slow or fails. */
+private final CompletableFuture<Boolean> isTimely = new CompletableFuture<>();
+
+
+  private long transferId;
+private int pieceIndex;
   private long sentBytes;
   private volatile long firstPieceNanos;
   private volatile @Nullable Piece sentPiece;
   private volatile boolean abandoned;
 
-  DeltaTransfer(
-      LoadContext context,
+  /** The node copies the replicated tables from the node of {@code relay}, if that one is timely. */
+DeltaTransfer(LoadContext context,
       long stagingId,
       int nodeId,
       Map<Integer, DeltaBuilder.PartitionDeltas> deltas,
-      SpoolFile spool) {
+      SpoolFile spool, @Nullable DeltaTransfer relay) {
+this.relay = relay;
     this.context = context;
     this.stagingId = stagingId;
     this.nodeId = nodeId;
     this.deltas = deltas;
     this.spool = spool;
     this.completion = CompletableFuture.runAsync(this::sendDeltas, Thread::startVirtualThread);
+var _ = completion.whenComplete((_, failure) -> isTimely.complete(failure == null));
   }
 
   int getNodeId() {
@@ -89,12 +104,33 @@ final class DeltaTransfer {
   }
 
   private void sendDeltas() {
+    DeltaBuilder.PartitionDeltas replicated = deltas.get(PartitionEntry.REPLICATED_PARTITION_INDEX);
+    if (relay != null && replicated != null && relay.isTimely.join()) {
+      Address address = context.metadata().getLastKnownState().getNode(relay.nodeId).getAddress();
+      try {
+        sendPieces(new StageDeltas.Relay(address, replicated.extents().size()));
+        return;
+      } catch (CompletionException _) {
+        // The node has discarded the transfer, and the relay may be the cause.
+      }
+    }
+    sendPieces(null);
+  }
+
+  private void sendPieces(StageDeltas.@Nullable Relay source) {
+    transferId = ThreadLocalRandom.current().nextLong();
+    pieceIndex = 0;
     List<Map.Entry<Integer, SpoolFile.Extent>> piece = new ArrayList<>();
     int pieceBytes = 0;
     for (Map.Entry<Integer, DeltaBuilder.PartitionDeltas> partition : deltas.entrySet()) {
       for (SpoolFile.Extent extent : partition.getValue().extents()) {
+        if (source != null && partition.getKey() == PartitionEntry.REPLICATED_PARTITION_INDEX) {
+          // The relay serves its whole group at once.
+          sentBytes += (long) RELAY_GROUP_SIZE * extent.length();
+          continue;
+        }
         if (pieceBytes > 0 && pieceBytes + extent.length() > PIECE_BYTES) {
-          sendPiece(piece, pieceBytes, false);
+          sendPiece(piece, pieceBytes, false, null);
           piece.clear();
           pieceBytes = 0;
         }
@@ -102,11 +138,11 @@ final class DeltaTransfer {
         pieceBytes += extent.length();
       }
     }
-    sendPiece(piece, pieceBytes, true);
+    sendPiece(piece, pieceBytes, true, source);
   }
 
   private void sendPiece(
-      List<Map.Entry<Integer, SpoolFile.Extent>> piece, int pieceBytes, boolean last) {
+      List<Map.Entry<Integer, SpoolFile.Extent>> piece, int pieceBytes, boolean last, StageDeltas.@Nullable Relay source) {
     int kibibytes = Math.min(Math.ceilDiv(pieceBytes, 1024), LoadService.MAX_TRANSFER_KIBIBYTES);
     context.transferKibibytes().acquireUninterruptibly(kibibytes);
     CompletableFuture<?> response;
@@ -133,13 +169,12 @@ final class DeltaTransfer {
       }
       response =
           context.sendRequest(
-              nodeId, new StageDeltas(nodeId, stagingId, transferId, pieceIndex++, last, bytes));
+              nodeId, new StageDeltas(nodeId, stagingId, transferId, pieceIndex++, last, bytes, source));
       sentPiece = new Piece(response, startNanos, timeoutNanos);
       // A stalled node must not keep the budget from its substitutes.
-      response
-          .handle((_, _) -> true)
-          .completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS)
-          .join();
+      if (!response.handle((_, _) -> true).completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS).join()) {
+ isTimely.complete(false);
+}
     } finally {
       context.transferKibibytes().release(kibibytes);
     }

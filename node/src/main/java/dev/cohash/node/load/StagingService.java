@@ -1,5 +1,9 @@
 package dev.cohash.node.load;
 
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.replication.ReadDeltas;
+import java.util.List;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -18,12 +22,16 @@ import java.util.Objects;
 /** Writes the deltas that loaders send. A transfer that stops arriving is discarded. */
 public final class StagingService {
   private static final Duration TRANSFER_IDLE_TIMEOUT = Duration.ofMinutes(2);
+private static final Duration RELAY_PAGE_TIMEOUT = Duration.ofSeconds(5);
 
   private final int nodeId;
   private final ReplicaStore store;
+private final Transport transport;
   private final Cache<Long, Transfer> transfers;
 
-  private StagingService(int nodeId, ReplicaStore store, EventLoop eventLoop) {
+  private StagingService(int nodeId, ReplicaStore store, Transport transport) {
+EventLoop eventLoop = transport.getEventLoop();
+this.transport = transport;
     this.nodeId = nodeId;
     this.store = store;
     transfers =
@@ -53,7 +61,7 @@ public final class StagingService {
 
   public static void registerHandler(Transport transport, int nodeId, ReplicaStore store) {
     transport.registerBlockingHandler(
-        StageDeltas.class, new StagingService(nodeId, store, transport.getEventLoop())::stagePiece);
+        StageDeltas.class, new StagingService(nodeId, store, transport)::stagePiece);
   }
 
   private Acknowledgement stagePiece(StageDeltas piece) {
@@ -91,7 +99,22 @@ public final class StagingService {
             .formatted(piece.pieceIndex(), piece.stagingId()));
   }
 
-  private static final class Transfer {
+  private void copyReplicatedDeltas(long stagingId, StageDeltas.Relay relay, StagingWriter writer) {
+    ReadDeltas request = new ReadDeltas(stagingId, List.of(PartitionEntry.REPLICATED_PARTITION_INDEX), 0);
+    int deltaCount = 0;
+    while (!request.partitionIndexes().isEmpty()) {
+      ReadDeltas.Page page = Futures.awaitResult(transport.sendRequest(relay.address(), request, RELAY_PAGE_TIMEOUT));
+      page.deltas().forEach(delta -> writer.appendDelta(delta.partitionIndex(), delta.bytes()));
+      deltaCount += page.deltas().size();
+      request = page.remainder();
+    }
+    if (deltaCount != relay.deltaCount()) {
+      throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s has %d replicated deltas of staging id %d, not %d".formatted(relay.address(), deltaCount, stagingId, relay.deltaCount()));
+    }
+  }
+
+  private final class Transfer {
     private final StagingWriter writer;
     private int pieceCount;
     private boolean closed;
@@ -110,8 +133,10 @@ public final class StagingService {
       closed =
           true; // Until the piece is whole, so that a duplicate cannot continue a failed write.
       piece.deltas().forEach(delta -> writer.appendDelta(delta.partitionIndex(), delta.bytes()));
-      if (piece.last()) {
-        writer.finishStaging();
+      if (piece.relay() != null) {
+copyReplicatedDeltas(piece.stagingId(), piece.relay(), writer);
+}
+if (piece.last()) { writer.finishStaging();
       }
       closed = false;
       pieceCount++;

@@ -28,7 +28,7 @@ class StagingServiceTest {
       var response =
           loader.sendRequest(
               node.getLocalAddress(),
-              new StageDeltas(0, 1, 1, 0, false, List.of()),
+              new StageDeltas(0, 1, 1, 0, false, List.of(), null),
               Duration.ofSeconds(10));
       simulation.runFor(Duration.ofMinutes(1));
       assertThat(response).isCompleted();

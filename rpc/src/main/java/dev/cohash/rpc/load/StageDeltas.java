@@ -1,5 +1,7 @@
 package dev.cohash.rpc.load;
 
+import dev.cohash.rpc.Address;
+import org.jspecify.annotations.Nullable;
 import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Bulk;
 import dev.cohash.rpc.Request;
@@ -12,6 +14,7 @@ import java.util.List;
  * @param nodeId the intended node; another one that has taken over its address refuses
  * @param transferId random, and the same for all pieces
  * @param pieceIndex counts from 0; a piece is sent after the previous one is acknowledged
+ * @param relay if not null, it has further deltas of the transfer
  */
 public record StageDeltas(
     int nodeId,
@@ -19,8 +22,11 @@ public record StageDeltas(
     long transferId,
     int pieceIndex,
     boolean last,
-    List<PartitionBytes> deltas)
+    List<PartitionBytes> deltas, @Nullable Relay relay)
     implements Request<Acknowledgement>, Bulk {
-  /** One encoded delta. */
+  /** A node that has staged the {@code deltaCount} deltas of the replicated tables. */
+public record Relay(Address address, int deltaCount) {}
+
+/** One encoded delta. */
   public record PartitionBytes(int partitionIndex, byte[] bytes) {}
 }
