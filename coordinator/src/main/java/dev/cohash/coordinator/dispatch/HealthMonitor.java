@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.dispatch;
 
+import dev.cohash.rpc.cluster.NodeInfo;
+import java.util.stream.Stream;
 import static dev.cohash.rpc.membership.FailureDetector.NO_TIMEOUT;
 
 import dev.cohash.coordinator.dispatch.Topology.Cell;
@@ -96,10 +98,28 @@ public final class HealthMonitor implements NodeHealth {
     return (preferred.isEmpty() ? others : preferred).stream().limit(AGGREGATOR_COUNT).toList();
   }
 
-  /** A member that sees most of its cell as down may itself be cut off from it. */
+  /**
+   * A member that sees most of its cell as down may itself be cut off from it, unless those nodes
+   * are silent to this process too.
+   */
   private boolean isPreferred(Address member, Cell cell) {
     CellStatus status = statuses.get(member);
-    return status == null || 2 * status.downNodeIds().size() <= cell.members().size();
+    return status == null || 2 * status.downNodeIds().size() <= cell.members().size() || 2 * countDisputed(status, cell) <= countResponsive(cell.addresses().stream());
+  }
+
+  private long countDisputed(CellStatus status, Cell cell) {
+    return countResponsive(cell.members().stream().filter(member -> status.downNodeIds().contains(member.id())).map(NodeInfo::getAddress));
+  }
+
+  private long countResponsive(Stream<Address> members) {
+    return members.filter(member -> detector.getStatus(member, NO_TIMEOUT) == PeerStatus.RESPONSIVE).count();
+  }
+
+  private void recordStatus(Address member, Cell cell, CellStatus status) {
+    statuses.put(member, status);
+    if (!isPreferred(member, cell)) {
+      cell.addresses().forEach(detector::probePeer);
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The detector handles a missing response.
@@ -124,7 +144,7 @@ public final class HealthMonitor implements NodeHealth {
         if (isMonitored) {
           transport
               .sendRequest(member, new CellStatusRequest(cell.members()), HEARTBEAT_INTERVAL)
-              .thenAccept(response -> statuses.put(member, response));
+              .thenAccept(response -> recordStatus(member, cell, response));
         }
         if (isMonitored || !isResponsive) {
           detector.probePeer(member);
