@@ -90,8 +90,7 @@ public final class Coordinator implements AutoCloseable {
 
   private static SessionServices startServices(
       MetadataConfig config, ChannelSecurity security, Closer closer) throws IOException {
-    Transport transport =
-        new NettyTransport(config.coordinatorAddresses().get(config.coordinatorIndex()), security);
+    NettyTransport transport = new NettyTransport(config.coordinatorAddresses().get(config.coordinatorIndex()), security);
     closer.register(transport::close);
     MetadataService metadata = MetadataService.start(config, transport);
     closer.register(metadata::close);
@@ -101,7 +100,7 @@ public final class Coordinator implements AutoCloseable {
         new LoadService(metadata, transport, health::isUp, config.dataDirectory().resolve("spool"));
     closer.register(loader::close);
     Monitoring monitoring =
-        new Monitoring(metadata, transport, config.dataDirectory().resolve("query-log"));
+        new Monitoring(metadata, transport, transport.getTraffic(), config.dataDirectory().resolve("query-log"));
     closer.register(monitoring::close);
     Workload workload = QueryWarmUp.runQueries(config.dataDirectory().resolve("warm-up"));
     transport.registerRequestHandler(

@@ -1,5 +1,6 @@
 package dev.cohash.rpc;
 
+import java.util.concurrent.atomic.LongAdder;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.cohash.common.codec.WireCodec;
@@ -70,7 +71,8 @@ public final class NettyTransport implements Transport {
   private final Map<Long, PendingRequest<?>> pendingRequests = new ConcurrentHashMap<>();
   private final List<Consumer<Address>> disconnectListeners = new CopyOnWriteArrayList<>();
   private final AtomicLong lastRequestId = new AtomicLong();
-  private final ChannelSecurity security;
+  private final MessageTraffic traffic = new MessageTraffic(new LongAdder(), new LongAdder());
+private final ChannelSecurity security;
   private final Address localAddress;
 
   /** Listens in plaintext on {@code address}, which peers must be able to reach. */
@@ -118,8 +120,12 @@ public final class NettyTransport implements Transport {
     return eventLoop;
   }
 
-  @Override
-  public void sendMessage(Address destination, Message message) {
+  public MessageTraffic getTraffic() {
+return traffic;
+}
+
+@Override
+public void sendMessage(Address destination, Message message) {
     if (controlGroup.isShuttingDown()) {
       return;
     }
@@ -131,6 +137,7 @@ public final class NettyTransport implements Transport {
       return;
     }
     Frame frame = Frame.encodeFrame(Kind.MESSAGE, 0, message);
+traffic.sentBytes().add(frame.payload().length);
     getConnection(new Route(destination, message instanceof Bulk)).writeFrame(frame);
   }
 
@@ -390,7 +397,8 @@ public final class NettyTransport implements Transport {
     Object value = WireCodec.decodeValue(frame.payload(), handler.type());
     long requestId = frame.requestId();
     if (frame.kind() == Kind.MESSAGE) {
-      return CompletableFuture.runAsync(
+      traffic.receivedBytes().add(frame.payload().length);
+return CompletableFuture.runAsync(
           () -> handleMessage(handler, peer, value), this::runOnEventLoop);
     }
     Class<?> responseType = HandlerRegistry.getResponseType((Request<?>) value);

@@ -1,5 +1,7 @@
 package dev.cohash.bench.peak;
 
+import com.google.common.collect.Streams;
+import java.util.function.ToLongFunction;
 import dev.cohash.demo.client.ResultTable;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.ProcessEntry;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongBinaryOperator;
 
 /** Cumulative work of a cluster at one moment. {@code totals} has an entry per coordinator. */
 public record ClusterCounters(List<Totals> totals, Map<Long, Duration> cpuTimeByPid) {
@@ -21,9 +24,19 @@ public record ClusterCounters(List<Totals> totals, Map<Long, Duration> cpuTimeBy
    *
    * @param requestedCount partitions that the rounds of queries asked for
    * @param executionCount partition executions, including hedges and retries
+   * @param sentBytes with {@code receivedBytes}, the query messages exchanged with the nodes
    */
-  public record Totals(long requestedCount, long executionCount) {
-    static final Totals ZERO = new Totals(0, 0);
+  public record Totals(long requestedCount, long executionCount, long sentBytes, long receivedBytes, long cpuMillis) {
+    static final Totals ZERO = new Totals(0, 0, 0, 0, 0);
+
+    private Totals combineCounts(Totals other, LongBinaryOperator operator) {
+      return new Totals(operator.applyAsLong(requestedCount, other.requestedCount), operator.applyAsLong(executionCount, other.executionCount),
+          operator.applyAsLong(sentBytes, other.sentBytes), operator.applyAsLong(receivedBytes, other.receivedBytes), operator.applyAsLong(cpuMillis, other.cpuMillis));
+    }
+
+    double getExecutionRatio() {
+      return (double) executionCount / requestedCount;
+    }
   }
 
   public static ClusterCounters readCounters(LocalCluster cluster) throws IOException {
@@ -58,20 +71,15 @@ public record ClusterCounters(List<Totals> totals, Map<Long, Duration> cpuTimeBy
         .reduce(Duration.ZERO, Duration::plus);
   }
 
-  /** Counts a coordinator that has restarted since {@code start} only from its restart. */
   public double getExecutionRatioSince(ClusterCounters start) {
-    long requestedCount = 0;
-    long executionCount = 0;
-    for (int index = 0; index < totals.size(); index++) {
-      Totals after = totals.get(index);
-      Totals before =
-          start.totals.get(index).requestedCount() <= after.requestedCount()
-              ? start.totals.get(index)
-              : Totals.ZERO;
-      requestedCount += after.requestedCount() - before.requestedCount();
-      executionCount += after.executionCount() - before.executionCount();
-    }
-    return (double) executionCount / requestedCount;
+    return getTotalsSince(start).getExecutionRatio();
+  }
+
+  /** Counts a coordinator that has restarted since {@code start} only from its restart. */
+  Totals getTotalsSince(ClusterCounters start) {
+    return Streams.zip(totals.stream(), start.totals.stream(),
+            (after, before) -> before.requestedCount() <= after.requestedCount() ? after.combineCounts(before, Math::subtractExact) : after)
+        .reduce(Totals.ZERO, (sum, next) -> sum.combineCounts(next, Long::sum));
   }
 
   private static List<Totals> readTotals(List<String> sqlUrls) {
@@ -79,11 +87,8 @@ public record ClusterCounters(List<Totals> totals, Map<Long, Duration> cpuTimeBy
     for (String sqlUrl : sqlUrls) {
       try (Connection connection = SqlUrl.openConnection(sqlUrl, Duration.ofSeconds(10))) {
         ResultTable row = ResultTable.runQuery(connection, "SELECT * FROM cohash.query_totals");
-        totals.add(
-            new Totals(
-                Long.parseLong(
-                    Objects.requireNonNull(row.getValue(0, "requested_partition_count"))),
-                Long.parseLong(Objects.requireNonNull(row.getValue(0, "execution_count")))));
+        ToLongFunction<String> read = column -> Long.parseLong(Objects.requireNonNull(row.getValue(0, column)));
+        totals.add(new Totals(read.applyAsLong("requested_partition_count"), read.applyAsLong("execution_count"), read.applyAsLong("sent_bytes"), read.applyAsLong("received_bytes"), read.applyAsLong("cpu_ms")));
       } catch (SQLException e) {
         totals.add(Totals.ZERO); // The coordinator is down.
       }

@@ -71,7 +71,7 @@ public final class PeakScenario {
           System.currentTimeMillis() - System.nanoTime() / 1_000_000,
           loader.getLatencies(),
           loader.getFailures(),
-          after.getExecutionRatioSince(before),
+          after.getTotalsSince(before),
           after.getCpuTimeSince(before));
     }
   }

@@ -31,7 +31,7 @@ public record RecordedRun(
     long epochOffsetMillis,
     List<Duration> loadLatencies,
     List<String> loadFailures,
-    double executionRatio,
+    ClusterCounters.Totals totals,
     Duration cpuTime) {
   static RecordedRun readFile(Path file) throws IOException {
     try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {

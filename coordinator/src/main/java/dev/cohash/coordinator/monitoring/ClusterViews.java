@@ -35,19 +35,12 @@ final class ClusterViews {
             "query_totals",
             () ->
                 List.of(
-                    Stream.of(
-                            totals.exactCount,
-                            totals.approximateCount,
-                            totals.requestedPartitionCount,
-                            totals.executionCount,
-                            totals.hedgeCount)
-                        .map(LongAdder::sum)
-                        .toList()),
+                    List.of(totals.exactCount.sum(), totals.approximateCount.sum(), totals.requestedPartitionCount.sum(), totals.executionCount.sum(), totals.hedgeCount.sum(), totals.traffic.sentBytes().sum(), totals.traffic.receivedBytes().sum(), QueryTotals.readCpuTime().toMillis())),
             createCount("exact_count"),
             createCount("approximate_count"),
             createCount("requested_partition_count"),
             createCount("execution_count"),
-            createCount("hedge_count")),
+            createCount("hedge_count"), createCount("sent_bytes"), createCount("received_bytes"), createCount("cpu_ms")),
         createView(
             "cluster",
             views::listCluster,

@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.monitoring;
 
+import dev.cohash.rpc.MessageTraffic;
 import com.google.common.collect.ImmutableList;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.Transport;
@@ -18,9 +19,9 @@ public final class Monitoring implements AutoCloseable {
   private final List<SystemTable> clusterViews;
   private final NodeMetricsPoller nodeMetrics;
 
-  public Monitoring(MetadataService metadata, Transport transport, Path logDirectory)
+  public Monitoring(MetadataService metadata, Transport transport, MessageTraffic traffic, Path logDirectory)
       throws IOException {
-    QueryTotals totals = new QueryTotals();
+    QueryTotals totals = new QueryTotals(traffic);
     Metrics metrics = new Metrics(registry, totals);
     nodeMetrics = new NodeMetricsPoller(metadata, transport);
     ClusterMetrics.registerMetrics(registry, metadata, nodeMetrics);

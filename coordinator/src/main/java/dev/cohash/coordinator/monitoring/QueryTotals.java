@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.monitoring;
 
+import dev.cohash.rpc.MessageTraffic;
+import java.time.Duration;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.RoundStatistics;
@@ -12,6 +14,17 @@ final class QueryTotals {
   final LongAdder requestedPartitionCount = new LongAdder();
   final LongAdder executionCount = new LongAdder();
   final LongAdder hedgeCount = new LongAdder();
+
+  final MessageTraffic traffic;
+
+  QueryTotals(MessageTraffic traffic) {
+    this.traffic = traffic;
+  }
+
+  /** Returns the CPU time of the whole process, loads included. */
+  static Duration readCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
 
   void recordAnswer(Answer answer) {
     if (answer.label() != null) {
