@@ -22,7 +22,6 @@ import dev.cohash.pgwire.ScramVerifier;
 import dev.cohash.pgwire.SessionFactory;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
-import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.WarmUpRequest;
 import dev.cohash.rpc.query.WarmUpRequest.Workload;
 import java.io.IOException;
@@ -90,7 +89,8 @@ public final class Coordinator implements AutoCloseable {
 
   private static SessionServices startServices(
       MetadataConfig config, ChannelSecurity security, Closer closer) throws IOException {
-    NettyTransport transport = new NettyTransport(config.coordinatorAddresses().get(config.coordinatorIndex()), security);
+    NettyTransport transport =
+        new NettyTransport(config.coordinatorAddresses().get(config.coordinatorIndex()), security);
     closer.register(transport::close);
     MetadataService metadata = MetadataService.start(config, transport);
     closer.register(metadata::close);
@@ -100,7 +100,11 @@ public final class Coordinator implements AutoCloseable {
         new LoadService(metadata, transport, health::isUp, config.dataDirectory().resolve("spool"));
     closer.register(loader::close);
     Monitoring monitoring =
-        new Monitoring(metadata, transport, transport.getTraffic(), config.dataDirectory().resolve("query-log"));
+        new Monitoring(
+            metadata,
+            transport,
+            transport.getTraffic(),
+            config.dataDirectory().resolve("query-log"));
     closer.register(monitoring::close);
     Workload workload = QueryWarmUp.runQueries(config.dataDirectory().resolve("warm-up"));
     transport.registerRequestHandler(

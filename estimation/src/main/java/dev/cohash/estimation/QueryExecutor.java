@@ -243,6 +243,7 @@ public final class QueryExecutor {
         missingCounts,
         result.executionCount(),
         result.hedgeCount(),
-        round.rowCount());
+        round.rowCount(),
+        result.heldRows() == null ? 0 : result.heldRows().getRangeCount());
   }
 }

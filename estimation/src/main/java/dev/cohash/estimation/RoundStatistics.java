@@ -12,6 +12,8 @@ import java.util.Map;
  * @param countedBucketCount over all partitions
  * @param executionCount partition executions requested, including hedges and retries
  * @param rowCount the rows of the merged result
+ * @param rangeCount the hash ranges in which the nodes merged the rows, which are then not counted;
+ *     else 0
  */
 public record RoundStatistics(
     int roundNumber,
@@ -21,4 +23,5 @@ public record RoundStatistics(
     Map<MissingReason, Integer> missingPartitionCounts,
     int executionCount,
     int hedgeCount,
-    int rowCount) {}
+    int rowCount,
+    int rangeCount) {}

@@ -1,11 +1,11 @@
 package dev.cohash.load;
 
-import dev.cohash.common.manifest.PartitionEntry;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.PartitionDelta;
 import dev.cohash.rpc.cluster.Placement;
@@ -34,8 +34,10 @@ final class DeltaStager {
   private static final long MIN_TRANSFER_BYTES = 8 << 20;
   private static final int MAX_TRANSFERS_PER_NODE = 4;
 
-/** Fewer bytes of replicated tables, over all nodes, are sent faster than a relay adds its hop. */
-private static final long MIN_RELAYED_BYTES = 16 << 20;
+  /**
+   * Fewer bytes of replicated tables, over all nodes, are sent faster than a relay adds its hop.
+   */
+  private static final long MIN_RELAYED_BYTES = 16 << 20;
 
   private final LoadContext context;
   private final long stagingId;
@@ -204,14 +206,25 @@ private static final long MIN_RELAYED_BYTES = 16 << 20;
                     deltasByNode
                         .computeIfAbsent(nodeId, _ -> new TreeMap<>())
                         .put(partitionIndex, deltas.get(partitionIndex))));
-    Map<Integer, Integer> relayGroups = findRelayGroups(nodesByPartition.getOrDefault(PartitionEntry.REPLICATED_PARTITION_INDEX, List.of()));
+    Map<Integer, Integer> relayGroups =
+        findRelayGroups(
+            nodesByPartition.getOrDefault(PartitionEntry.REPLICATED_PARTITION_INDEX, List.of()));
     Map<Integer, DeltaTransfer> relaysByGroup = new HashMap<>();
     deltasByNode.forEach(
         (nodeId, nodeDeltas) -> {
           for (List<Integer> partitionIndexes : dividePartitions(nodeDeltas)) {
-            Integer group = partitionIndexes.contains(PartitionEntry.REPLICATED_PARTITION_INDEX) ? relayGroups.get(nodeId) : null;
-            DeltaTransfer transfer = new DeltaTransfer(context, stagingId, nodeId,
-                    Maps.toMap(partitionIndexes, index -> requireNonNull(nodeDeltas.get(index))), spool, relaysByGroup.get(group));
+            Integer group =
+                partitionIndexes.contains(PartitionEntry.REPLICATED_PARTITION_INDEX)
+                    ? relayGroups.get(nodeId)
+                    : null;
+            DeltaTransfer transfer =
+                new DeltaTransfer(
+                    context,
+                    stagingId,
+                    nodeId,
+                    Maps.toMap(partitionIndexes, index -> requireNonNull(nodeDeltas.get(index))),
+                    spool,
+                    relaysByGroup.get(group));
             if (group != null) {
               relaysByGroup.putIfAbsent(group, transfer);
             }
@@ -229,7 +242,10 @@ private static final long MIN_RELAYED_BYTES = 16 << 20;
   private Map<Integer, Integer> findRelayGroups(List<Integer> nodeIds) {
     DeltaBuilder.PartitionDeltas replicated = deltas.get(PartitionEntry.REPLICATED_PARTITION_INDEX);
     Map<Integer, Integer> groups = new HashMap<>();
-    if (replicated != null && nodeIds.size() > 2 && nodeIds.size() * replicated.extents().stream().mapToLong(SpoolFile.Extent::length).sum() >= MIN_RELAYED_BYTES) {
+    if (replicated != null
+        && nodeIds.size() > 2
+        && nodeIds.size() * replicated.extents().stream().mapToLong(SpoolFile.Extent::length).sum()
+            >= MIN_RELAYED_BYTES) {
       for (List<Integer> cell : state.placement().cells()) {
         for (List<Integer> group : Lists.partition(cell, DeltaTransfer.RELAY_GROUP_SIZE)) {
           group.forEach(nodeId -> groups.put(nodeId, group.getFirst()));

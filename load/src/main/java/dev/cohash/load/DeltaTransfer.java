@@ -1,16 +1,16 @@
 package dev.cohash.load;
 
-import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.rpc.Address;
-import java.util.concurrent.CompletionException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.rpc.Address;
 import dev.cohash.rpc.load.StageDeltas;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,44 +27,47 @@ final class DeltaTransfer {
   private static final double MIN_BYTES_PER_SECOND = 10e6;
 
   /** The nodes that get the replicated tables through one relay, itself included. */
-static final int RELAY_GROUP_SIZE = 14;
+  static final int RELAY_GROUP_SIZE = 14;
 
-private record Piece(CompletableFuture<?> response, long startNanos, long timeoutNanos) {}
+  private record Piece(CompletableFuture<?> response, long startNanos, long timeoutNanos) {}
 
   private final LoadContext context;
   private final long stagingId;
-  
+
   private final int nodeId;
   private final Map<Integer, DeltaBuilder.PartitionDeltas> deltas;
   private final SpoolFile spool;
   private final @Nullable DeltaTransfer relay;
-private final CompletableFuture<Void> completion;
+  private final CompletableFuture<Void> completion;
 
-/** Completes with true like {@link #completion}, or with false once a piece is slow or fails. */
-private final CompletableFuture<Boolean> isTimely = new CompletableFuture<>();
-
+  /** Completes with true like {@link #completion}, or with false once a piece is slow or fails. */
+  private final CompletableFuture<Boolean> isTimely = new CompletableFuture<>();
 
   private long transferId;
-private int pieceIndex;
+  private int pieceIndex;
   private long sentBytes;
   private volatile long firstPieceNanos;
   private volatile @Nullable Piece sentPiece;
   private volatile boolean abandoned;
 
-  /** The node copies the replicated tables from the node of {@code relay}, if that one is timely. */
-DeltaTransfer(LoadContext context,
+  /**
+   * The node copies the replicated tables from the node of {@code relay}, if that one is timely.
+   */
+  DeltaTransfer(
+      LoadContext context,
       long stagingId,
       int nodeId,
       Map<Integer, DeltaBuilder.PartitionDeltas> deltas,
-      SpoolFile spool, @Nullable DeltaTransfer relay) {
-this.relay = relay;
+      SpoolFile spool,
+      @Nullable DeltaTransfer relay) {
+    this.relay = relay;
     this.context = context;
     this.stagingId = stagingId;
     this.nodeId = nodeId;
     this.deltas = deltas;
     this.spool = spool;
     this.completion = CompletableFuture.runAsync(this::sendDeltas, Thread::startVirtualThread);
-var _ = completion.whenComplete((_, failure) -> isTimely.complete(failure == null));
+    var _ = completion.whenComplete((_, failure) -> isTimely.complete(failure == null));
   }
 
   int getNodeId() {
@@ -142,7 +145,10 @@ var _ = completion.whenComplete((_, failure) -> isTimely.complete(failure == nul
   }
 
   private void sendPiece(
-      List<Map.Entry<Integer, SpoolFile.Extent>> piece, int pieceBytes, boolean last, StageDeltas.@Nullable Relay source) {
+      List<Map.Entry<Integer, SpoolFile.Extent>> piece,
+      int pieceBytes,
+      boolean last,
+      StageDeltas.@Nullable Relay source) {
     int kibibytes = Math.min(Math.ceilDiv(pieceBytes, 1024), LoadService.MAX_TRANSFER_KIBIBYTES);
     context.transferKibibytes().acquireUninterruptibly(kibibytes);
     CompletableFuture<?> response;
@@ -169,12 +175,16 @@ var _ = completion.whenComplete((_, failure) -> isTimely.complete(failure == nul
       }
       response =
           context.sendRequest(
-              nodeId, new StageDeltas(nodeId, stagingId, transferId, pieceIndex++, last, bytes, source));
+              nodeId,
+              new StageDeltas(nodeId, stagingId, transferId, pieceIndex++, last, bytes, source));
       sentPiece = new Piece(response, startNanos, timeoutNanos);
       // A stalled node must not keep the budget from its substitutes.
-      if (!response.handle((_, _) -> true).completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS).join()) {
- isTimely.complete(false);
-}
+      if (!response
+          .handle((_, _) -> true)
+          .completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS)
+          .join()) {
+        isTimely.complete(false);
+      }
     } finally {
       context.transferKibibytes().release(kibibytes);
     }

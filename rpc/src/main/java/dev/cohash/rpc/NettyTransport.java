@@ -1,6 +1,5 @@
 package dev.cohash.rpc;
 
-import java.util.concurrent.atomic.LongAdder;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.cohash.common.codec.WireCodec;
@@ -32,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -72,7 +72,7 @@ public final class NettyTransport implements Transport {
   private final List<Consumer<Address>> disconnectListeners = new CopyOnWriteArrayList<>();
   private final AtomicLong lastRequestId = new AtomicLong();
   private final MessageTraffic traffic = new MessageTraffic(new LongAdder(), new LongAdder());
-private final ChannelSecurity security;
+  private final ChannelSecurity security;
   private final Address localAddress;
 
   /** Listens in plaintext on {@code address}, which peers must be able to reach. */
@@ -121,11 +121,11 @@ private final ChannelSecurity security;
   }
 
   public MessageTraffic getTraffic() {
-return traffic;
-}
+    return traffic;
+  }
 
-@Override
-public void sendMessage(Address destination, Message message) {
+  @Override
+  public void sendMessage(Address destination, Message message) {
     if (controlGroup.isShuttingDown()) {
       return;
     }
@@ -137,7 +137,7 @@ public void sendMessage(Address destination, Message message) {
       return;
     }
     Frame frame = Frame.encodeFrame(Kind.MESSAGE, 0, message);
-traffic.sentBytes().add(frame.payload().length);
+    traffic.sentBytes().add(frame.payload().length);
     getConnection(new Route(destination, message instanceof Bulk)).writeFrame(frame);
   }
 
@@ -398,7 +398,7 @@ traffic.sentBytes().add(frame.payload().length);
     long requestId = frame.requestId();
     if (frame.kind() == Kind.MESSAGE) {
       traffic.receivedBytes().add(frame.payload().length);
-return CompletableFuture.runAsync(
+      return CompletableFuture.runAsync(
           () -> handleMessage(handler, peer, value), this::runOnEventLoop);
     }
     Class<?> responseType = HandlerRegistry.getResponseType((Request<?>) value);

@@ -1,7 +1,6 @@
 package dev.cohash.bench.peak;
 
 import com.google.common.collect.Streams;
-import java.util.function.ToLongFunction;
 import dev.cohash.demo.client.ResultTable;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.ProcessEntry;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongBinaryOperator;
+import java.util.function.ToLongFunction;
 
 /** Cumulative work of a cluster at one moment. {@code totals} has an entry per coordinator. */
 public record ClusterCounters(List<Totals> totals, Map<Long, Duration> cpuTimeByPid) {
@@ -26,12 +26,21 @@ public record ClusterCounters(List<Totals> totals, Map<Long, Duration> cpuTimeBy
    * @param executionCount partition executions, including hedges and retries
    * @param sentBytes with {@code receivedBytes}, the query messages exchanged with the nodes
    */
-  public record Totals(long requestedCount, long executionCount, long sentBytes, long receivedBytes, long cpuMillis) {
+  public record Totals(
+      long requestedCount,
+      long executionCount,
+      long sentBytes,
+      long receivedBytes,
+      long cpuMillis) {
     static final Totals ZERO = new Totals(0, 0, 0, 0, 0);
 
     private Totals combineCounts(Totals other, LongBinaryOperator operator) {
-      return new Totals(operator.applyAsLong(requestedCount, other.requestedCount), operator.applyAsLong(executionCount, other.executionCount),
-          operator.applyAsLong(sentBytes, other.sentBytes), operator.applyAsLong(receivedBytes, other.receivedBytes), operator.applyAsLong(cpuMillis, other.cpuMillis));
+      return new Totals(
+          operator.applyAsLong(requestedCount, other.requestedCount),
+          operator.applyAsLong(executionCount, other.executionCount),
+          operator.applyAsLong(sentBytes, other.sentBytes),
+          operator.applyAsLong(receivedBytes, other.receivedBytes),
+          operator.applyAsLong(cpuMillis, other.cpuMillis));
     }
 
     double getExecutionRatio() {
@@ -77,8 +86,13 @@ public record ClusterCounters(List<Totals> totals, Map<Long, Duration> cpuTimeBy
 
   /** Counts a coordinator that has restarted since {@code start} only from its restart. */
   Totals getTotalsSince(ClusterCounters start) {
-    return Streams.zip(totals.stream(), start.totals.stream(),
-            (after, before) -> before.requestedCount() <= after.requestedCount() ? after.combineCounts(before, Math::subtractExact) : after)
+    return Streams.zip(
+            totals.stream(),
+            start.totals.stream(),
+            (after, before) ->
+                before.requestedCount() <= after.requestedCount()
+                    ? after.combineCounts(before, Math::subtractExact)
+                    : after)
         .reduce(Totals.ZERO, (sum, next) -> sum.combineCounts(next, Long::sum));
   }
 
@@ -87,8 +101,15 @@ public record ClusterCounters(List<Totals> totals, Map<Long, Duration> cpuTimeBy
     for (String sqlUrl : sqlUrls) {
       try (Connection connection = SqlUrl.openConnection(sqlUrl, Duration.ofSeconds(10))) {
         ResultTable row = ResultTable.runQuery(connection, "SELECT * FROM cohash.query_totals");
-        ToLongFunction<String> read = column -> Long.parseLong(Objects.requireNonNull(row.getValue(0, column)));
-        totals.add(new Totals(read.applyAsLong("requested_partition_count"), read.applyAsLong("execution_count"), read.applyAsLong("sent_bytes"), read.applyAsLong("received_bytes"), read.applyAsLong("cpu_ms")));
+        ToLongFunction<String> read =
+            column -> Long.parseLong(Objects.requireNonNull(row.getValue(0, column)));
+        totals.add(
+            new Totals(
+                read.applyAsLong("requested_partition_count"),
+                read.applyAsLong("execution_count"),
+                read.applyAsLong("sent_bytes"),
+                read.applyAsLong("received_bytes"),
+                read.applyAsLong("cpu_ms")));
       } catch (SQLException e) {
         totals.add(Totals.ZERO); // The coordinator is down.
       }

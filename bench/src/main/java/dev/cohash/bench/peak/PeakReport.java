@@ -156,7 +156,8 @@ public final class PeakReport {
                     .sum()),
             answers.stream().mapToLong(LabeledAnswer::totalPartitionCount).sum()));
     table.addRow(
-        "Executions per partition", String.format(Locale.ROOT, "%.4f", run.totals().getExecutionRatio()));
+        "Executions per partition",
+        String.format(Locale.ROOT, "%.4f", run.totals().getExecutionRatio()));
     table.addRow("Queries with a healthy replica of every partition", healthy.size());
     table.addRow("  of those, exact", formatShare(healthy, Outcome::isExact));
     table.addRow("  latency p50 / p99 / max, ms", formatLatencies(healthy));
@@ -165,9 +166,15 @@ public final class PeakReport {
         "CPU of all processes per query, ms",
         run.cpuTime().isZero() ? "-" : run.cpuTime().toMillis() / Math.max(1, outcomes.size()));
     int queryCount = Math.max(1, outcomes.size());
-    table.addRow("Coordinator CPU per query, with the loads, ms", run.totals().cpuMillis() / queryCount);
-    table.addRow("Coordinator kB per query, sent / received", run.totals().sentBytes() / 1000 / queryCount + " / " + run.totals().receivedBytes() / 1000 / queryCount);
-    table.addRow("Batches acknowledged / failed",
+    table.addRow(
+        "Coordinator CPU per query, with the loads, ms", run.totals().cpuMillis() / queryCount);
+    table.addRow(
+        "Coordinator kB per query, sent / received",
+        run.totals().sentBytes() / 1000 / queryCount
+            + " / "
+            + run.totals().receivedBytes() / 1000 / queryCount);
+    table.addRow(
+        "Batches acknowledged / failed",
         run.loadLatencies().size() + " / " + run.loadFailures().size());
     table.addRow(
         "Batch latency p50 / p99 / max, ms",

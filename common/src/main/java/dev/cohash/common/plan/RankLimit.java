@@ -1,6 +1,5 @@
 package dev.cohash.common.plan;
 
-import java.util.function.BiFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -10,12 +9,13 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.type.DataType;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A filter that keeps the top rows of each window partition. A row's rank among the rows of one
- * data partition or hash range is at most its true rank, so rows ranked past {@code maxRank} there need not be
- * gathered.
+ * data partition or hash range is at most its true rank, so rows ranked past {@code maxRank} there
+ * need not be gathered.
  */
 public record RankLimit(WindowCall.Function function, long maxRank) {
   private static final Set<WindowCall.Function> RANKING_FUNCTIONS =
@@ -43,7 +43,8 @@ public record RankLimit(WindowCall.Function function, long maxRank) {
   }
 
   /** Returns the rows of {@code local} that are within this limit in their own partition. */
-  public PlanNode filterRows(PlanNode local, PlanNode.Window window, BiFunction<String, DataType, Variable> variables) {
+  public PlanNode filterRows(
+      PlanNode local, PlanNode.Window window, BiFunction<String, DataType, Variable> variables) {
     Variable rank = variables.apply("partition_rank", DataType.BIGINT);
     PlanNode ranked =
         new PlanNode.Window(

@@ -17,8 +17,8 @@ public interface HeldRows {
   long getByteCount();
 
   /**
-   * Merges the groups range by range, and returns the result of {@code ownerFragment} on each range.
-   * Every range counts the same units. May fail with a {@link ResultLostException}.
+   * Merges the groups range by range, and returns the result of {@code ownerFragment} on each
+   * range. Every range counts the same units. May fail with a {@link ResultLostException}.
    *
    * @param sampleDivisor a power of two; only the groups with one in this many hashes are merged
    * @param ownerFragment reads replicated tables, and as its input 0 the merged rows of one range

@@ -1,13 +1,12 @@
 package dev.cohash.coordinator.dispatch;
 
-import dev.cohash.rpc.cluster.NodeInfo;
-import java.util.stream.Stream;
 import static dev.cohash.rpc.membership.FailureDetector.NO_TIMEOUT;
 
 import dev.cohash.coordinator.dispatch.Topology.Cell;
 import dev.cohash.metadata.ClusterState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.membership.CellStatusRequest;
 import dev.cohash.rpc.membership.CellStatusRequest.CellStatus;
 import dev.cohash.rpc.membership.FailureDetector;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,15 +104,22 @@ public final class HealthMonitor implements NodeHealth {
    */
   private boolean isPreferred(Address member, Cell cell) {
     CellStatus status = statuses.get(member);
-    return status == null || 2 * status.downNodeIds().size() <= cell.members().size() || 2 * countDisputed(status, cell) <= countResponsive(cell.addresses().stream());
+    return status == null
+        || 2 * status.downNodeIds().size() <= cell.members().size()
+        || 2 * countDisputed(status, cell) <= countResponsive(cell.addresses().stream());
   }
 
   private long countDisputed(CellStatus status, Cell cell) {
-    return countResponsive(cell.members().stream().filter(member -> status.downNodeIds().contains(member.id())).map(NodeInfo::getAddress));
+    return countResponsive(
+        cell.members().stream()
+            .filter(member -> status.downNodeIds().contains(member.id()))
+            .map(NodeInfo::getAddress));
   }
 
   private long countResponsive(Stream<Address> members) {
-    return members.filter(member -> detector.getStatus(member, NO_TIMEOUT) == PeerStatus.RESPONSIVE).count();
+    return members
+        .filter(member -> detector.getStatus(member, NO_TIMEOUT) == PeerStatus.RESPONSIVE)
+        .count();
   }
 
   private void recordStatus(Address member, Cell cell, CellStatus status) {

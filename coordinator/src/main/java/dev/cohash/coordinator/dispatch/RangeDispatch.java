@@ -88,13 +88,13 @@ final class RangeDispatch {
           resultMemory.setByteCount(0);
         });
     for (int index = 0; index < rangeCount; index += sampleDivisor) {
-enqueueRange(new HashRange(index, rangeCount), 0);
+      enqueueRange(new HashRange(index, rangeCount), 0);
     }
     return completion;
   }
 
   private void enqueueRange(HashRange range, int attemptIndex) {
-int rangeIndex = range.index() * layout.getRangeCount() / range.count();
+    int rangeIndex = range.index() * layout.getRangeCount() / range.count();
     MergeTree tree = layout.createTree(rangeIndex, attemptIndex, witnessesBySuspect.keySet());
     RangeRequest request =
         new RangeRequest(

@@ -16,9 +16,7 @@ import dev.cohash.sql.SystemTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The views in schema {@code cohash} that describe the cluster. */
 final class ClusterViews {
@@ -35,12 +33,23 @@ final class ClusterViews {
             "query_totals",
             () ->
                 List.of(
-                    List.of(totals.exactCount.sum(), totals.approximateCount.sum(), totals.requestedPartitionCount.sum(), totals.executionCount.sum(), totals.hedgeCount.sum(), totals.traffic.sentBytes().sum(), totals.traffic.receivedBytes().sum(), QueryTotals.readCpuTime().toMillis())),
+                    List.of(
+                        totals.exactCount.sum(),
+                        totals.approximateCount.sum(),
+                        totals.requestedPartitionCount.sum(),
+                        totals.executionCount.sum(),
+                        totals.hedgeCount.sum(),
+                        totals.traffic.sentBytes().sum(),
+                        totals.traffic.receivedBytes().sum(),
+                        QueryTotals.readCpuTime().toMillis())),
             createCount("exact_count"),
             createCount("approximate_count"),
             createCount("requested_partition_count"),
             createCount("execution_count"),
-            createCount("hedge_count"), createCount("sent_bytes"), createCount("received_bytes"), createCount("cpu_ms")),
+            createCount("hedge_count"),
+            createCount("sent_bytes"),
+            createCount("received_bytes"),
+            createCount("cpu_ms")),
         createView(
             "cluster",
             views::listCluster,

@@ -53,8 +53,14 @@ final class Metrics {
         "Partition executions, including hedges and retries.",
         totals.executionCount);
     addCounter("cohash_hedges_total", "Executions on a second replica.", totals.hedgeCount);
-addCounter("cohash_query_sent_bytes_total", "Query messages to the nodes.", totals.traffic.sentBytes());
-addCounter("cohash_query_received_bytes_total", "Query messages from the nodes.", totals.traffic.receivedBytes());
+    addCounter(
+        "cohash_query_sent_bytes_total",
+        "Query messages to the nodes.",
+        totals.traffic.sentBytes());
+    addCounter(
+        "cohash_query_received_bytes_total",
+        "Query messages from the nodes.",
+        totals.traffic.receivedBytes());
     JvmMemoryMetrics.builder().register(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);

@@ -1,8 +1,8 @@
 package dev.cohash.coordinator.monitoring;
 
-import dev.cohash.rpc.MessageTraffic;
 import com.google.common.collect.ImmutableList;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.rpc.MessageTraffic;
 import dev.cohash.rpc.Transport;
 import dev.cohash.sql.SystemTable;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -19,7 +19,8 @@ public final class Monitoring implements AutoCloseable {
   private final List<SystemTable> clusterViews;
   private final NodeMetricsPoller nodeMetrics;
 
-  public Monitoring(MetadataService metadata, Transport transport, MessageTraffic traffic, Path logDirectory)
+  public Monitoring(
+      MetadataService metadata, Transport transport, MessageTraffic traffic, Path logDirectory)
       throws IOException {
     QueryTotals totals = new QueryTotals(traffic);
     Metrics metrics = new Metrics(registry, totals);

@@ -1,10 +1,10 @@
 package dev.cohash.coordinator.monitoring;
 
-import dev.cohash.rpc.MessageTraffic;
-import java.time.Duration;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.RoundStatistics;
+import dev.cohash.rpc.MessageTraffic;
+import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Counts the work of a coordinator's answered queries since it started. Thread-safe. */

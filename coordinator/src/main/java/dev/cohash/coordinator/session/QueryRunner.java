@@ -306,11 +306,11 @@ final class QueryRunner {
   }
 
   private static String formatRound(RoundStatistics round) {
-    return "Round %d: time=%s rows=%d partitions=%d executions=%d hedges=%d missing=%s"
+    return "Round %d: time=%s %s partitions=%d executions=%d hedges=%d missing=%s"
         .formatted(
             round.roundNumber(),
             formatMillis(round.elapsedTime().toNanos()),
-            round.rowCount(),
+            round.rangeCount() == 0 ? "rows=" + round.rowCount() : "ranges=" + round.rangeCount(),
             round.includedPartitionCount(),
             round.executionCount(),
             round.hedgeCount(),

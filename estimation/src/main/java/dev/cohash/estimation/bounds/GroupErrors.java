@@ -63,7 +63,9 @@ public record GroupErrors(
    */
   GroupErrors selectGroups(double share, double givenShare, RandomGenerator random) {
     int[] groups =
-        IntStream.range(0, getGroupCount()).filter(_ -> random.nextDouble() < share / givenShare).toArray();
+        IntStream.range(0, getGroupCount())
+            .filter(_ -> random.nextDouble() < share / givenShare)
+            .toArray();
     UnaryOperator<double[]> select =
         values -> Arrays.stream(groups).mapToDouble(group -> values[group]).toArray();
     Map<Expression, Column> selected = new LinkedHashMap<>();

@@ -91,7 +91,8 @@ final class GroupReplicator {
   /** Returns a replicator with the same columns for about {@code share} of the groups. */
   GroupReplicator selectGroups(double share, double givenShare, RandomGenerator random) {
     return share < 1
-        ? new GroupReplicator(errors.selectGroups(share, givenShare, random), variables, sign, random)
+        ? new GroupReplicator(
+            errors.selectGroups(share, givenShare, random), variables, sign, random)
         : this;
   }
 

@@ -1,5 +1,15 @@
 package dev.cohash.estimation.bounds;
 
+import static dev.cohash.common.expression.Expressions.createCoalesce;
+import static dev.cohash.estimation.bounds.DoubleExpressions.MINUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -10,7 +20,9 @@ import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -18,81 +30,120 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static dev.cohash.common.expression.Expressions.createCoalesce;
-import static dev.cohash.estimation.bounds.DoubleExpressions.MINUS_INFINITY;
-import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
-import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 
 /**
- * Bounds an Aggregate of {@link HeldGroups}. Their owners compute its estimate from all of them, and
- * replicates of their sample give the margins. Where replicates do not apply, the bounds are open.
+ * Bounds an Aggregate of {@link HeldGroups}. Their owners compute its estimate from all of them,
+ * and replicates of their sample give the margins. Where replicates do not apply, the bounds are
+ * open.
  */
-record HeldAggregateBounder(PlanNode.Aggregate aggregate, Function<PlanNode, @Nullable Source> sources, BoundingContext context) {
+record HeldAggregateBounder(
+    PlanNode.Aggregate aggregate,
+    Function<PlanNode, @Nullable Source> sources,
+    BoundingContext context) {
   /** Returns empty unless all other inputs of the Aggregate are certain. */
   Optional<BoundedPlan> boundAggregate(PlanNode site, HeldGroups groups) {
-    return readEstimates(aggregate).map(plan -> {
-      PlanNode estimates = new PlanNode.Values(plan.getOutputs(), context.executePlan(plan));
-      List<Variable> outputs = aggregate.calls().stream().map(AggregateCall::output).toList();
-      List<Expression> results = Stream.concat(outputs.stream(), context.findExpressions(outputs).stream()).toList();
-      return addMargins(estimates, results, computeMargins(site, groups, results));
-    });
+    return readEstimates(aggregate)
+        .map(
+            plan -> {
+              // The owners work while this thread runs the replicates.
+              CompletableFuture<Batch> estimates =
+                  CompletableFuture.supplyAsync(
+                      () -> context.executePlan(plan), Thread::startVirtualThread);
+              List<Variable> outputs =
+                  aggregate.calls().stream().map(AggregateCall::output).toList();
+              List<Expression> results =
+                  Stream.concat(outputs.stream(), context.findExpressions(outputs).stream())
+                      .toList();
+              List<List<@Nullable Object>> margins = computeMargins(site, groups, results);
+              return addMargins(
+                  new PlanNode.Values(plan.getOutputs(), QueryFutures.awaitResult(estimates)),
+                  results,
+                  margins);
+            });
   }
 
   private Optional<PlanNode> readEstimates(PlanNode node) {
     Source source = sources.apply(node);
     if (source != null) {
-      return source.findHeldGroups().map(HeldGroups::estimates)
-          .or(() -> Optional.of(source.boundRows(context)).filter(BoundedPlan::isCertain).map(BoundedPlan::node))
+      return source
+          .findHeldGroups()
+          .map(HeldGroups::estimates)
+          .or(
+              () ->
+                  Optional.of(source.boundRows(context))
+                      .filter(BoundedPlan::isCertain)
+                      .map(BoundedPlan::node))
           .map(rows -> Plans.selectOutputs(rows, node.getOutputs()));
     }
-    List<PlanNode> inputs = node.getInputs().stream().flatMap(input -> readEstimates(input).stream()).toList();
-    return inputs.size() < node.getInputs().size() ? Optional.empty() : Optional.of(node.replaceInputs(inputs));
+    List<PlanNode> inputs =
+        node.getInputs().stream().flatMap(input -> readEstimates(input).stream()).toList();
+    return inputs.size() < node.getInputs().size()
+        ? Optional.empty()
+        : Optional.of(node.replaceInputs(inputs));
   }
 
   /** Returns, for each reliable row, its keys, TRUE, and the two margins of each result or NULL. */
-  private List<List<@Nullable Object>> computeMargins(PlanNode site, HeldGroups groups, List<Expression> results) {
+  private List<List<@Nullable Object>> computeMargins(
+      PlanNode site, HeldGroups groups, List<Expression> results) {
     // Replicates would gather any other held groups.
-    if (context.requiresHardBounds() || PlanBounder.findHeldGroups(aggregate.input(), sources).size() > 1) {
+    if (context.requiresHardBounds()
+        || PlanBounder.findHeldGroups(aggregate.input(), sources).size() > 1) {
       return List.of();
     }
     RandomGenerator random = new SplittableRandom(0);
     Source sample = groups.subsets().apply(groups.sample());
-    ReplicatePlan plan = ReplicatePlan.createPlan(aggregate, node -> node.equals(site) ? sample : sources.apply(node), context, random).orElse(null);
+    ReplicatePlan plan =
+        ReplicatePlan.createPlan(
+                aggregate,
+                node -> node.equals(site) ? sample : sources.apply(node),
+                context,
+                random)
+            .orElse(null);
     if (plan == null || !plan.ignoreExtremes().isSeparable()) {
       return List.of();
     }
-    ReplicateEnvelope envelope = ReplicateBounder.runVariants(() -> new ReplicateEnvelope(plan.ignoreExtremes(), groups.sampledShare(), context, random)).orElse(null);
+    ReplicateEnvelope envelope =
+        ReplicateBounder.runVariants(
+                () ->
+                    new ReplicateEnvelope(
+                        plan.ignoreExtremes(), groups.sampledShare(), context, random))
+            .orElse(null);
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (int rowIndex = 0; envelope != null && rowIndex < envelope.getEstimates().rowCount(); rowIndex++) {
+    for (int rowIndex = 0;
+        envelope != null && rowIndex < envelope.getEstimates().rowCount();
+        rowIndex++) {
       if (envelope.isReliable(rowIndex)) {
         List<@Nullable Object> sampled = envelope.getEstimates().getRow(rowIndex);
         List<@Nullable Object> row = new ArrayList<>(sampled.subList(0, plan.keyCount()));
         row.add(true);
         for (Expression result : results) {
           int index = plan.results().indexOf(result);
-          Range margins = Collections.disjoint(plan.extremes(), Expressions.getVariables(result))
-              ? envelope.computeInterval(index, rowIndex).addOffset(-(Double) requireNonNull(sampled.get(plan.keyCount() + index)))
-              : null;
+          Range margins =
+              Collections.disjoint(plan.extremes(), Expressions.getVariables(result))
+                  ? envelope
+                      .computeInterval(index, rowIndex)
+                      .addOffset(-(Double) requireNonNull(sampled.get(plan.keyCount() + index)))
+                  : null;
           row.add(margins == null ? null : margins.low());
           row.add(margins == null ? null : margins.high());
         }
         rows.add(row);
       }
     }
-    return rows;
+    return List.copyOf(rows);
   }
 
-  private BoundedPlan addMargins(PlanNode estimates, List<Expression> results, List<List<@Nullable Object>> marginRows) {
-    List<JoinKey> keys = aggregate.keys().stream().map(key -> new JoinKey(key, context.createVariable(key.name(), key.type()), true)).toList();
+  private BoundedPlan addMargins(
+      PlanNode estimates, List<Expression> results, List<List<@Nullable Object>> marginRows) {
+    List<JoinKey> keys =
+        aggregate.keys().stream()
+            .map(key -> new JoinKey(key, context.createVariable(key.name(), key.type()), true))
+            .toList();
     List<Variable> marginColumns = new ArrayList<>(keys.stream().map(JoinKey::right).toList());
     Variable isReliable = context.createVariable("is_reliable", DataType.BOOLEAN);
     marginColumns.add(isReliable);
@@ -102,18 +153,46 @@ record HeldAggregateBounder(PlanNode.Aggregate aggregate, Function<PlanNode, @Nu
       Variable lowMargin = context.createVariable("low_margin", DataType.DOUBLE);
       Variable highMargin = context.createVariable("high_margin", DataType.DOUBLE);
       marginColumns.addAll(List.of(lowMargin, highMargin));
-      // An expression without margins has no estimate of its own, and is bounded through its operands.
-      Expression center = columns.bindExpression(DoubleExpressions.keepWhere(negatePredicate(isAbsent(lowMargin)), ValueEncoding.encodeExpression(result)));
-      boolean isCount = aggregate.calls().stream().anyMatch(call -> call.function() == AggregateFunction.COUNT && call.output().equals(result));
-      values.put(result, columns.bindValue(new BoundedValue(
-          result instanceof Variable ? result : center,
-          createGreatest(createSum(center, lowMargin), isCount ? ZERO : MINUS_INFINITY),
-          createCoalesce(createSum(center, highMargin), PLUS_INFINITY),
-          isAbsent(center), Literal.FALSE)));
+      // An expression without margins has no estimate of its own, and is bounded through its
+      // operands.
+      Expression center =
+          columns.bindExpression(
+              DoubleExpressions.keepWhere(
+                  negatePredicate(isAbsent(lowMargin)), ValueEncoding.encodeExpression(result)));
+      boolean isCount =
+          aggregate.calls().stream()
+              .anyMatch(
+                  call ->
+                      call.function() == AggregateFunction.COUNT && call.output().equals(result));
+      values.put(
+          result,
+          columns.bindValue(
+              new BoundedValue(
+                  result instanceof Variable ? result : center,
+                  createGreatest(createSum(center, lowMargin), isCount ? ZERO : MINUS_INFINITY),
+                  createCoalesce(createSum(center, highMargin), PLUS_INFINITY),
+                  isAbsent(center),
+                  Literal.FALSE)));
     }
-    RowState state = columns.bindState(new RowState(Literal.TRUE, keys.isEmpty() ? Literal.TRUE : negatePredicate(isAbsent(isReliable)), ZERO));
-    PlanNode joined = new PlanNode.Join(JoinType.LEFT, estimates, Plans.createValues(marginColumns, marginRows), keys, Literal.TRUE);
-    return new BoundedPlan(columns.buildPlan(joined), values, state, keys.isEmpty() ? List.of() : List.of(UnseenRows.UNKNOWN), List.of())
+    RowState state =
+        columns.bindState(
+            new RowState(
+                Literal.TRUE,
+                keys.isEmpty() ? Literal.TRUE : negatePredicate(isAbsent(isReliable)),
+                ZERO));
+    PlanNode joined =
+        new PlanNode.Join(
+            JoinType.LEFT,
+            estimates,
+            Plans.createValues(marginColumns, marginRows),
+            keys,
+            Literal.TRUE);
+    return new BoundedPlan(
+            columns.buildPlan(joined),
+            values,
+            state,
+            keys.isEmpty() ? List.of() : List.of(UnseenRows.UNKNOWN),
+            List.of())
         .retainVariables(aggregate.getOutputs());
   }
 }

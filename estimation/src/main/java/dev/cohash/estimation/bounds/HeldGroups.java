@@ -5,6 +5,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import java.util.List;
 import java.util.function.Function;
+
 /**
  * Estimated groups that stay on the nodes, because they are too many to be bounded one by one.
  *
@@ -13,4 +14,10 @@ import java.util.function.Function;
  * @param sample the merged columns of a random {@code sampledShare} of the groups
  * @param subsets returns the relation of some groups, given their merged columns
  */
-public record HeldGroups(PlanNode estimates, List<Variable> mergedColumns, int keyCount, Batch sample, double sampledShare, Function<Batch, Source> subsets) {}
+public record HeldGroups(
+    PlanNode estimates,
+    List<Variable> mergedColumns,
+    int keyCount,
+    Batch sample,
+    double sampledShare,
+    Function<Batch, Source> subsets) {}

@@ -1,11 +1,14 @@
 package dev.cohash.estimation.bounds;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.math.LongMath;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -17,12 +20,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import dev.cohash.common.plan.Assignment;
 
 /**
- * Bounds a Filter or a Limit of {@link HeldGroups}. Their owners apply it to the point estimates, and
- * only the groups that pass, with the runners-up and the random sample, are bounded one by one.
+ * Bounds a Filter or a Limit of {@link HeldGroups}. Their owners apply it to the point estimates,
+ * and only the groups that pass, with the runners-up and the random sample, are bounded one by one.
  */
 final class HeldSelectionBounder {
   /** The groups after the last one of a limit that are tested for overtaking it. */
@@ -33,7 +34,11 @@ final class HeldSelectionBounder {
   private final PlanNode site;
   private final HeldGroups groups;
 
-  HeldSelectionBounder(Function<PlanNode, @Nullable Source> sources, BoundingContext context, PlanNode site, HeldGroups groups) {
+  HeldSelectionBounder(
+      Function<PlanNode, @Nullable Source> sources,
+      BoundingContext context,
+      PlanNode site,
+      HeldGroups groups) {
     this.sources = sources;
     this.context = context;
     this.site = site;
@@ -42,27 +47,53 @@ final class HeldSelectionBounder {
 
   /** Returns empty unless each row of {@code selection} comes from one of the groups. */
   Optional<BoundedPlan> boundSelection(PlanNode selection) {
-    return createCandidatePlan(selection).map(candidates -> {
-      Batch rows = context.executePlan(addSample(candidates));
-      if (context.measuresSelection()) {
-        context.recordSelection(rows.rowCount(), (long) (groups.sample().rowCount() / groups.sampledShare()));
-      }
-      Source subset = subsetContext -> scaleUnseenGroups(groups.subsets().apply(rows).boundRows(subsetContext));
-      BoundedPlan result = new PlanBounder(context, node -> node.equals(site) ? subset : sources.apply(node)).boundPlan(selection);
-      // The groups that were left out may belong in the result, with any values.
-      double maxCount = selection instanceof PlanNode.Limit limit ? requireNonNull(limit.count()) : Double.POSITIVE_INFINITY;
-      return result.addUnseenRows(new UnseenRows(Map.of(), UnseenRows.Frequency.createLimited(maxCount), null));
-    });
+    return createCandidatePlan(selection)
+        .map(
+            candidates -> {
+              Batch rows = context.executePlan(addSample(candidates));
+              if (context.measuresSelection()) {
+                context.recordSelection(
+                    rows.rowCount(), (long) (groups.sample().rowCount() / groups.sampledShare()));
+              }
+              Source subset =
+                  subsetContext ->
+                      scaleUnseenGroups(groups.subsets().apply(rows).boundRows(subsetContext));
+              BoundedPlan result =
+                  new PlanBounder(context, node -> node.equals(site) ? subset : sources.apply(node))
+                      .boundPlan(selection);
+              // The groups that were left out may belong in the result, with any values.
+              double maxCount =
+                  selection instanceof PlanNode.Limit limit
+                      ? requireNonNull(limit.count())
+                      : Double.POSITIVE_INFINITY;
+              return result.addUnseenRows(
+                  new UnseenRows(Map.of(), UnseenRows.Frequency.createLimited(maxCount), null));
+            });
   }
 
   private Optional<PlanNode> createCandidatePlan(PlanNode selection) {
-    if (selection instanceof PlanNode.Limit(PlanNode input, long offset, Long count) && count != null) {
-      return readEstimates(input).map(rows -> new PlanNode.Limit(rows, 0, LongMath.saturatedAdd(LongMath.saturatedAdd(offset, count), RUNNER_UP_COUNT)));
+    if (selection instanceof PlanNode.Limit(PlanNode input, long offset, Long count)
+        && count != null) {
+      return readEstimates(input)
+          .map(
+              rows ->
+                  new PlanNode.Limit(
+                      rows,
+                      0,
+                      LongMath.saturatedAdd(
+                          LongMath.saturatedAdd(offset, count), RUNNER_UP_COUNT)));
     }
     if (selection instanceof PlanNode.Filter(PlanNode.Window window, Expression predicate)) {
       RankLimit limit = RankLimit.findLimit(window, Expressions.splitConjuncts(predicate));
-      return limit == null ? Optional.empty() : readEstimates(window.input()).map(rows ->
-          new RankLimit(limit.function(), LongMath.saturatedAdd(limit.maxRank(), RUNNER_UP_COUNT)).filterRows(rows, window, context::createVariable));
+      return limit == null
+          ? Optional.empty()
+          : readEstimates(window.input())
+              .map(
+                  rows ->
+                      new RankLimit(
+                              limit.function(),
+                              LongMath.saturatedAdd(limit.maxRank(), RUNNER_UP_COUNT))
+                          .filterRows(rows, window, context::createVariable));
     }
     return selection instanceof PlanNode.Filter ? readEstimates(selection) : Optional.empty();
   }
@@ -73,14 +104,23 @@ final class HeldSelectionBounder {
       return Optional.of(groups.estimates());
     }
     if (!readsSite(node)) {
-      return Optional.of(new PlanBounder(context, sources).boundPlan(node)).filter(BoundedPlan::isCertain).map(BoundedPlan::node);
+      return Optional.of(new PlanBounder(context, sources).boundPlan(node))
+          .filter(BoundedPlan::isCertain)
+          .map(BoundedPlan::node);
     }
-    boolean isRowWise = switch (node) {
-      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Sort _ -> true;
-      case PlanNode.Join join -> readsSite(join.right()) ? join.type() == JoinType.INNER && !readsSite(join.left()) : join.type() != JoinType.FULL;
-      default -> false;
-    };
-    List<PlanNode> inputs = isRowWise ? node.getInputs().stream().flatMap(input -> readEstimates(input).stream()).toList() : List.of();
+    boolean isRowWise =
+        switch (node) {
+          case PlanNode.Filter _, PlanNode.Project _, PlanNode.Sort _ -> true;
+          case PlanNode.Join join ->
+              readsSite(join.right())
+                  ? join.type() == JoinType.INNER && !readsSite(join.left())
+                  : join.type() != JoinType.FULL;
+          default -> false;
+        };
+    List<PlanNode> inputs =
+        isRowWise
+            ? node.getInputs().stream().flatMap(input -> readEstimates(input).stream()).toList()
+            : List.of();
     if (inputs.size() < node.getInputs().size()) {
       return Optional.empty();
     }
@@ -96,19 +136,36 @@ final class HeldSelectionBounder {
     return Plans.containsMatch(node, site::equals);
   }
 
-  /** The sample shows the estimator the ordinary groups, and whether those could be selected too. */
+  /**
+   * The sample shows the estimator the ordinary groups, and whether those could be selected too.
+   */
   private PlanNode addSample(PlanNode candidates) {
     List<Variable> columns = groups.mergedColumns();
     Batch selected = context.executePlan(Plans.selectOutputs(candidates, columns));
     return new PlanNode.Aggregate(
-        new PlanNode.Values(columns, Batch.concatenateBatches(selected.types(), List.of(selected, groups.sample()))),
+        new PlanNode.Values(
+            columns,
+            Batch.concatenateBatches(selected.types(), List.of(selected, groups.sample()))),
         columns.subList(0, groups.keyCount()),
-        columns.stream().skip(groups.keyCount())
-            .map(column -> AggregateCall.createCall(context.createVariable(column.name(), column.type()), AggregateFunction.ANY_VALUE, column)).toList());
+        columns.stream()
+            .skip(groups.keyCount())
+            .map(
+                column ->
+                    AggregateCall.createCall(
+                        context.createVariable(column.name(), column.type()),
+                        AggregateFunction.ANY_VALUE,
+                        column))
+            .toList());
   }
 
   /** The number of unseen groups was estimated from the rare groups of the sample alone. */
   private BoundedPlan scaleUnseenGroups(BoundedPlan rows) {
-    return rows.replaceUnseenRows(rows.unseenRows().stream().map(unseen -> unseen.replaceFrequency(unseen.frequency().scaleCount(1 / groups.sampledShare()))).toList());
+    return rows.replaceUnseenRows(
+        rows.unseenRows().stream()
+            .map(
+                unseen ->
+                    unseen.replaceFrequency(
+                        unseen.frequency().scaleCount(1 / groups.sampledShare())))
+            .toList());
   }
 }

@@ -40,31 +40,43 @@ public final class PlanBounder {
     if (held.isPresent()) {
       return held.get();
     }
-    return node instanceof PlanNode.Aggregate aggregate ? new ReplicateBounder(aggregate, sources, context)
+    return node instanceof PlanNode.Aggregate aggregate
+        ? new ReplicateBounder(aggregate, sources, context)
             .boundAggregate(() -> boundOperator(node))
         : boundOperator(node);
   }
 
   /** Returns empty unless {@code node} reduces groups that are too many to be gathered. */
   private Optional<BoundedPlan> boundHeldGroups(PlanNode node) {
-    if (!(node instanceof PlanNode.Aggregate || node instanceof PlanNode.Limit || node instanceof PlanNode.Filter)) {
+    if (!(node instanceof PlanNode.Aggregate
+        || node instanceof PlanNode.Limit
+        || node instanceof PlanNode.Filter)) {
       return Optional.empty();
     }
-    return findHeldGroups(node.getInputs().getFirst(), sources).stream().findFirst().flatMap(held ->
-        node instanceof PlanNode.Aggregate aggregate
-            ? new HeldAggregateBounder(aggregate, sources, context).boundAggregate(held.getKey(), held.getValue())
-            : new HeldSelectionBounder(sources, context, held.getKey(), held.getValue()).boundSelection(node));
+    return findHeldGroups(node.getInputs().getFirst(), sources).stream()
+        .findFirst()
+        .flatMap(
+            held ->
+                node instanceof PlanNode.Aggregate aggregate
+                    ? new HeldAggregateBounder(aggregate, sources, context)
+                        .boundAggregate(held.getKey(), held.getValue())
+                    : new HeldSelectionBounder(sources, context, held.getKey(), held.getValue())
+                        .boundSelection(node));
   }
 
   /** Returns the held groups, by their node, that no Aggregate or Limit of {@code plan} reduces. */
-  static List<Map.Entry<PlanNode, HeldGroups>> findHeldGroups(PlanNode plan, Function<PlanNode, @Nullable Source> sources) {
+  static List<Map.Entry<PlanNode, HeldGroups>> findHeldGroups(
+      PlanNode plan, Function<PlanNode, @Nullable Source> sources) {
     Source source = sources.apply(plan);
     if (source != null) {
       return source.findHeldGroups().map(groups -> Map.entry(plan, groups)).stream().toList();
     }
-    return plan instanceof PlanNode.Aggregate || (plan instanceof PlanNode.Limit limit && limit.count() != null)
+    return plan instanceof PlanNode.Aggregate
+            || (plan instanceof PlanNode.Limit limit && limit.count() != null)
         ? List.of()
-        : plan.getInputs().stream().flatMap(input -> findHeldGroups(input, sources).stream()).toList();
+        : plan.getInputs().stream()
+            .flatMap(input -> findHeldGroups(input, sources).stream())
+            .toList();
   }
 
   private BoundedPlan boundOperator(PlanNode node) {

@@ -60,11 +60,13 @@ final class ReplicateEnvelope {
   private final double missingShare;
 
   /** {@code fullPlan} reads a random {@code givenShare} of the groups; the margins are for all. */
-ReplicateEnvelope(ReplicatePlan fullPlan, double givenShare, BoundingContext context, RandomGenerator random) {
+  ReplicateEnvelope(
+      ReplicatePlan fullPlan, double givenShare, BoundingContext context, RandomGenerator random) {
     this.context = context;
     double groupCount =
         fullPlan.inputs().stream().mapToInt(input -> input.getErrors().getGroupCount()).sum();
-    sampledShare = fullPlan.isSeparable() ? givenShare * Math.min(1, MAX_SAMPLED_GROUP_COUNT / groupCount) : 1;
+    sampledShare =
+        fullPlan.isSeparable() ? givenShare * Math.min(1, MAX_SAMPLED_GROUP_COUNT / groupCount) : 1;
     plan = fullPlan.selectGroups(sampledShare, givenShare, random);
     int replicateCount =
         Math.clamp(

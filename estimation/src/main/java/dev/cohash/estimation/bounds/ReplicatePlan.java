@@ -1,6 +1,5 @@
 package dev.cohash.estimation.bounds;
 
-import dev.cohash.common.expression.ScalarFunction;
 import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
@@ -13,6 +12,7 @@ import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
@@ -260,15 +260,22 @@ record ReplicatePlan(
       values.add(
           call.function() == AggregateFunction.COUNT
               ? keepWhere(negatePredicate(isAbsent(value)), ONE)
-              : encodeProbedValue(value)); } return values; }
+              : encodeProbedValue(value));
+    }
+    return values;
+  }
 
   /** Skips the exact terms of a variance, which a probe does not need and would box row by row. */
   private static Expression encodeProbedValue(Expression value) {
     if (value instanceof Call call && call.function() == ScalarFunction.EXACT_NUMERIC) {
       return encodeProbedValue(call.arguments().getFirst());
     }
-    return value instanceof Call call && call.function() == ScalarFunction.MULTIPLY && call.type().kind() == TypeKind.NUMERIC
-        ? createProduct(encodeProbedValue(call.arguments().getFirst()), encodeProbedValue(call.arguments().getLast()))
+    return value instanceof Call call
+            && call.function() == ScalarFunction.MULTIPLY
+            && call.type().kind() == TypeKind.NUMERIC
+        ? createProduct(
+            encodeProbedValue(call.arguments().getFirst()),
+            encodeProbedValue(call.arguments().getLast()))
         : ValueEncoding.encodeExpression(value);
   }
 

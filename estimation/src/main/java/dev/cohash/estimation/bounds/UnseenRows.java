@@ -75,7 +75,8 @@ public record UnseenRows(
     }
 
     Frequency scaleCount(double factor) {
-      return new Frequency(factor * maxCount, factor * expectedCount, ratio, outlierCount, clusterSize, isSample);
+      return new Frequency(
+          factor * maxCount, factor * expectedCount, ratio, outlierCount, clusterSize, isSample);
     }
 
     /** Returns the frequency after an operator whose output rows are no longer a sample. */

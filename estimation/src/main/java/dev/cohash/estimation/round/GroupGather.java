@@ -1,7 +1,5 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.statistics.PointEstimates;
-import java.util.Map;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
@@ -33,11 +31,13 @@ import dev.cohash.estimation.statistics.GroupEstimator;
 import dev.cohash.estimation.statistics.MomentDesign;
 import dev.cohash.estimation.statistics.PartitionSample;
 import dev.cohash.estimation.statistics.PercentileSelector;
+import dev.cohash.estimation.statistics.PointEstimates;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -211,13 +211,18 @@ final class GroupGather implements GatherTask {
     return partitions;
   }
 
-  /** Returns each output as an expression over the merged rows, if it is an estimate of that form. */
+  /**
+   * Returns each output as an expression over the merged rows, if it is an estimate of that form.
+   */
   Optional<Map<Variable, Expression>> findPointEstimates(FragmentResult result) {
-    if (design == null || bounder != null || decomposition.hasValueSets()
+    if (design == null
+        || bounder != null
+        || decomposition.hasValueSets()
         || result.getCompletePartitions().cardinality() == scope.catalog().partitionCount()) {
       return Optional.empty();
     }
-    return PointEstimates.createEstimates(decomposition, design, new PartitionSample(source, result, design.outliers()));
+    return PointEstimates.createEstimates(
+        decomposition, design, new PartitionSample(source, result, design.outliers()));
   }
 
   Set<Expression> getSmoothExpressions() {

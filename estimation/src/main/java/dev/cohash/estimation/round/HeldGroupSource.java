@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import dev.cohash.common.expression.Expression;
@@ -7,6 +9,7 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
@@ -15,14 +18,12 @@ import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.GroupErrors;
 import dev.cohash.estimation.bounds.HeldGroups;
+import dev.cohash.estimation.bounds.Source;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
-import dev.cohash.common.plan.Assignment;
-import dev.cohash.estimation.bounds.Source;
 
 /** Estimated groups whose merged rows are held by the nodes. See journal/range-merge.md. */
 final class HeldGroupSource implements Source {
@@ -45,19 +46,37 @@ final class HeldGroupSource implements Source {
   private final StageExecutor executor;
   private final Supplier<Optional<HeldGroups>> heldGroups;
 
-  HeldGroupSource(GroupGather gather, FragmentResult result, PlanNode.Gather rows, Function<PlanNode, Optional<Batch>> replicatedQueries, StageExecutor executor, VariableAllocator variables, long deadlineNanos) {
+  HeldGroupSource(
+      GroupGather gather,
+      FragmentResult result,
+      PlanNode.Gather rows,
+      Function<PlanNode, Optional<Batch>> replicatedQueries,
+      StageExecutor executor,
+      VariableAllocator variables,
+      long deadlineNanos) {
     allGroups = gather.interpretResult(result, rows, replicatedQueries);
     this.rows = rows;
     this.executor = executor;
     interpreter = subset -> gather.interpretResult(result, subset, _ -> Optional.empty());
-    int keyCount = ((PlanNode.Aggregate) requireNonNull(gather.getFragment().mergePlan())).keys().size();
-    heldGroups = Suppliers.memoize(() -> {
-      long maxCount = Math.max(MIN_GATHERED_COUNT, Math.min((deadlineNanos - System.nanoTime()) / NANOS_PER_GROUP,
-          MemoryPool.getProcessPool().getAvailableBytes() / BYTES_PER_VALUE / rows.getOutputs().size()));
-      return requireNonNull(result.heldRows()).getByteCount() / Long.BYTES <= maxCount
-          ? Optional.empty()
-          : gather.findPointEstimates(result).flatMap(estimates -> sampleGroups(maxCount, estimates, keyCount, variables));
-    });
+    int keyCount =
+        ((PlanNode.Aggregate) requireNonNull(gather.getFragment().mergePlan())).keys().size();
+    heldGroups =
+        Suppliers.memoize(
+            () -> {
+              long maxCount =
+                  Math.max(
+                      MIN_GATHERED_COUNT,
+                      Math.min(
+                          (deadlineNanos - System.nanoTime()) / NANOS_PER_GROUP,
+                          MemoryPool.getProcessPool().getAvailableBytes()
+                              / BYTES_PER_VALUE
+                              / rows.getOutputs().size()));
+              return requireNonNull(result.heldRows()).getByteCount() / Long.BYTES <= maxCount
+                  ? Optional.empty()
+                  : gather
+                      .findPointEstimates(result)
+                      .flatMap(estimates -> sampleGroups(maxCount, estimates, keyCount, variables));
+            });
   }
 
   @Override
@@ -75,20 +94,37 @@ final class HeldGroupSource implements Source {
     return heldGroups.get();
   }
 
-  private Optional<HeldGroups> sampleGroups(long maxGatheredCount, Map<Variable, Expression> estimates, int keyCount, VariableAllocator variables) {
+  private Optional<HeldGroups> sampleGroups(
+      long maxGatheredCount,
+      Map<Variable, Expression> estimates,
+      int keyCount,
+      VariableAllocator variables) {
     Batch probe = executor.mergeRanges(rows.input(), PROBE_DIVISOR);
     long groupCount = (long) probe.rowCount() * PROBE_DIVISOR;
     if (groupCount <= maxGatheredCount) {
       return Optional.empty();
     }
     int divisor = (int) Math.min(PROBE_DIVISOR, Long.highestOneBit(groupCount / MIN_SAMPLED_COUNT));
-    Map<Variable, Variable> copies = Maps.toMap(rows.getOutputs(), output -> variables.createVariable(output.name(), output.type()));
-    PlanNode merged = Plans.transformBottomUp(rows, node -> Plans.mapVariables(node, output -> requireNonNull(copies.get(output))));
-    List<Assignment> assignments = estimates.entrySet().stream()
-        .map(entry -> new Assignment(entry.getKey(), Expressions.substituteVariables(entry.getValue(), copies))).toList();
-    return Optional.of(new HeldGroups(
-        Plans.appendAssignments(merged, assignments), merged.getOutputs(), keyCount,
-        divisor == PROBE_DIVISOR ? probe : executor.mergeRanges(rows.input(), divisor), 1.0 / divisor,
-        subset -> interpreter.apply(new PlanNode.Values(rows.getOutputs(), subset))));
+    Map<Variable, Variable> copies =
+        Maps.toMap(
+            rows.getOutputs(), output -> variables.createVariable(output.name(), output.type()));
+    PlanNode merged =
+        Plans.transformBottomUp(
+            rows, node -> Plans.mapVariables(node, output -> requireNonNull(copies.get(output))));
+    List<Assignment> assignments =
+        estimates.entrySet().stream()
+            .map(
+                entry ->
+                    new Assignment(
+                        entry.getKey(), Expressions.substituteVariables(entry.getValue(), copies)))
+            .toList();
+    return Optional.of(
+        new HeldGroups(
+            Plans.appendAssignments(merged, assignments),
+            merged.getOutputs(),
+            keyCount,
+            divisor == PROBE_DIVISOR ? probe : executor.mergeRanges(rows.input(), divisor),
+            1.0 / divisor,
+            subset -> interpreter.apply(new PlanNode.Values(rows.getOutputs(), subset))));
   }
 }

@@ -1,9 +1,8 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.plan.RankLimit;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.plan.AggregateCall;
@@ -12,6 +11,7 @@ import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.RankLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -48,9 +48,17 @@ record RangePushdown(
       return replaceInput(
           limit, limit.input() instanceof PlanNode.Sort sort ? replaceInput(sort, first) : first);
     }
-    if (node instanceof PlanNode.Filter(PlanNode.Window window, Expression predicate) && window.input() instanceof PlanNode.Gather(PlanNode ranged)) {
+    if (node instanceof PlanNode.Filter(PlanNode.Window window, Expression predicate)
+        && window.input() instanceof PlanNode.Gather(PlanNode ranged)) {
       RankLimit limit = RankLimit.findLimit(window, Expressions.splitConjuncts(predicate));
-      return limit == null ? node : replaceInput(node, replaceInput(window, new PlanNode.Gather(limit.filterRows(ranged, window, variables::createVariable))));
+      return limit == null
+          ? node
+          : replaceInput(
+              node,
+              replaceInput(
+                  window,
+                  new PlanNode.Gather(
+                      limit.filterRows(ranged, window, variables::createVariable))));
     }
     if (node.getInputs().size() != 1
         || !(node.getInputs().getFirst() instanceof PlanNode.Gather(PlanNode ranged))) {

@@ -1,9 +1,9 @@
 package dev.cohash.estimation.round;
 
 import static com.google.common.base.Preconditions.checkState;
+import static dev.cohash.common.query.QueryFutures.awaitResult;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.error.SqlException;
@@ -38,10 +38,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the fragments of one query, each as soon as its inputs are ready. The time before the
@@ -176,9 +174,17 @@ public final class RoundScheduler {
               selection);
       return new SiteResult(relation, !selection.hasIncompleteRound);
     }
-    Source relation = task instanceof GroupGather groups && rows instanceof PlanNode.Gather held
-        ? new HeldGroupSource(groups, result, held, this::runReplicatedQuery, executor, scope.variables(), budget.deadlineNanos())
-        : task.interpretResult(result, rows, this::runReplicatedQuery);
+    Source relation =
+        task instanceof GroupGather groups && rows instanceof PlanNode.Gather held
+            ? new HeldGroupSource(
+                groups,
+                result,
+                held,
+                this::runReplicatedQuery,
+                executor,
+                scope.variables(),
+                budget.deadlineNanos())
+            : task.interpretResult(result, rows, this::runReplicatedQuery);
     if (hasExactInputs) {
       return new SiteResult(
           relation, !site.isPartitioned() || (rowSample.isEmpty() && isComplete(result)));
@@ -345,18 +351,5 @@ public final class RoundScheduler {
                 }));
     awaitResult(all);
     return futures.stream().map(CompletableFuture::join).toList();
-  }
-
-  static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
-    try {
-      return future.get();
-    } catch (InterruptedException interruption) {
-      Thread.currentThread().interrupt();
-      throw new SqlException(
-          SqlState.QUERY_CANCELED, "canceling statement due to user request", null, interruption);
-    } catch (ExecutionException failure) {
-      Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
-      throw new IllegalStateException(failure);
-    }
   }
 }

@@ -6,6 +6,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.HeldRows;
+import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
@@ -88,9 +89,9 @@ final class StageExecutor {
   }
 
   /** Runs the input of a Gather on one in {@code sampleDivisor} groups. */
-Batch mergeRanges(PlanNode ranged, int sampleDivisor) {
+  Batch mergeRanges(PlanNode ranged, int sampleDivisor) {
     List<Batch> parts =
-        RoundScheduler.awaitResult(
+        QueryFutures.awaitResult(
             findHeldRows(ranged)
                 .mergeRanges(scope.createFragment(ranged, null, List.of()), sampleDivisor));
     return Batch.concatenateBatches(

@@ -1,37 +1,37 @@
 package dev.cohash.node.load;
 
-import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.rpc.Futures;
-import dev.cohash.rpc.replication.ReadDeltas;
-import java.util.List;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalNotification;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.StageDeltas;
+import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.storage.ReplicaStore;
 import dev.cohash.storage.StagingWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 
 /** Writes the deltas that loaders send. A transfer that stops arriving is discarded. */
 public final class StagingService {
   private static final Duration TRANSFER_IDLE_TIMEOUT = Duration.ofMinutes(2);
-private static final Duration RELAY_PAGE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RELAY_PAGE_TIMEOUT = Duration.ofSeconds(5);
 
   private final int nodeId;
   private final ReplicaStore store;
-private final Transport transport;
+  private final Transport transport;
   private final Cache<Long, Transfer> transfers;
 
   private StagingService(int nodeId, ReplicaStore store, Transport transport) {
-EventLoop eventLoop = transport.getEventLoop();
-this.transport = transport;
+    EventLoop eventLoop = transport.getEventLoop();
+    this.transport = transport;
     this.nodeId = nodeId;
     this.store = store;
     transfers =
@@ -100,17 +100,21 @@ this.transport = transport;
   }
 
   private void copyReplicatedDeltas(long stagingId, StageDeltas.Relay relay, StagingWriter writer) {
-    ReadDeltas request = new ReadDeltas(stagingId, List.of(PartitionEntry.REPLICATED_PARTITION_INDEX), 0);
+    ReadDeltas request =
+        new ReadDeltas(stagingId, List.of(PartitionEntry.REPLICATED_PARTITION_INDEX), 0);
     int deltaCount = 0;
     while (!request.partitionIndexes().isEmpty()) {
-      ReadDeltas.Page page = Futures.awaitResult(transport.sendRequest(relay.address(), request, RELAY_PAGE_TIMEOUT));
+      ReadDeltas.Page page =
+          Futures.awaitResult(transport.sendRequest(relay.address(), request, RELAY_PAGE_TIMEOUT));
       page.deltas().forEach(delta -> writer.appendDelta(delta.partitionIndex(), delta.bytes()));
       deltaCount += page.deltas().size();
       request = page.remainder();
     }
     if (deltaCount != relay.deltaCount()) {
-      throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "%s has %d replicated deltas of staging id %d, not %d".formatted(relay.address(), deltaCount, stagingId, relay.deltaCount()));
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s has %d replicated deltas of staging id %d, not %d"
+              .formatted(relay.address(), deltaCount, stagingId, relay.deltaCount()));
     }
   }
 
@@ -134,9 +138,10 @@ this.transport = transport;
           true; // Until the piece is whole, so that a duplicate cannot continue a failed write.
       piece.deltas().forEach(delta -> writer.appendDelta(delta.partitionIndex(), delta.bytes()));
       if (piece.relay() != null) {
-copyReplicatedDeltas(piece.stagingId(), piece.relay(), writer);
-}
-if (piece.last()) { writer.finishStaging();
+        copyReplicatedDeltas(piece.stagingId(), piece.relay(), writer);
+      }
+      if (piece.last()) {
+        writer.finishStaging();
       }
       closed = false;
       pieceCount++;

@@ -1,6 +1,5 @@
 package dev.cohash.planner.distribution;
 
-import dev.cohash.common.plan.RankLimit;
 import com.google.common.math.LongMath;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
@@ -8,6 +7,7 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.NullAnalysis;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.RankLimit;
 import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.Rewrites;

@@ -1,6 +1,5 @@
 package dev.cohash.planner.distribution;
 
-import dev.cohash.common.plan.RankLimit;
 import com.google.common.collect.Sets;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
@@ -8,6 +7,7 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.plan.RankLimit;
 import dev.cohash.planner.rewrite.PredicatePushdown;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.ArrayList;
@@ -40,7 +40,8 @@ record GroupDistributor(PlannerContext context) {
           SplitPlan needed =
               limit == null
                   ? rows
-                  : rows.mapLocal(local -> limit.filterRows(local, window, context::createVariable));
+                  : rows.mapLocal(
+                      local -> limit.filterRows(local, window, context::createVariable));
           return window.replaceInputs(List.of(needed.mergeParts(context)));
         });
   }

@@ -1,11 +1,11 @@
 package dev.cohash.rpc.load;
 
-import dev.cohash.rpc.Address;
-import org.jspecify.annotations.Nullable;
 import dev.cohash.rpc.Acknowledgement;
+import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Bulk;
 import dev.cohash.rpc.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One piece of a transfer, which becomes one file on the node. The acknowledgement of the last
@@ -22,11 +22,12 @@ public record StageDeltas(
     long transferId,
     int pieceIndex,
     boolean last,
-    List<PartitionBytes> deltas, @Nullable Relay relay)
+    List<PartitionBytes> deltas,
+    @Nullable Relay relay)
     implements Request<Acknowledgement>, Bulk {
   /** A node that has staged the {@code deltaCount} deltas of the replicated tables. */
-public record Relay(Address address, int deltaCount) {}
+  public record Relay(Address address, int deltaCount) {}
 
-/** One encoded delta. */
+  /** One encoded delta. */
   public record PartitionBytes(int partitionIndex, byte[] bytes) {}
 }

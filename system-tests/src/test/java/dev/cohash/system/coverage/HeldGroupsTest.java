@@ -1,5 +1,7 @@
 package dev.cohash.system.coverage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.demo.client.ResultTable;
 import dev.cohash.demo.retail.RetailSpec;
@@ -15,14 +17,16 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Queries whose groups are merged on the nodes, against the same queries merged in one process. */
 final class HeldGroupsTest {
-  private static final int DRAW_COUNT = Integer.getInteger("cohash.heldGroups.drawCount", 8);
-  private static final int PARTITION_COUNT = Integer.getInteger("cohash.heldGroups.partitionCount", 200);
+  private static final int DRAW_COUNT = Integer.getInteger("cohash.heldGroups.drawCount", 5);
+  private static final int PARTITION_COUNT =
+      Integer.getInteger("cohash.heldGroups.partitionCount", 200);
 
   /** About 400,000 groups. */
-  private static final String GROUPS = """
+  private static final String GROUPS =
+      """
       WITH g AS (SELECT product_id, date_trunc('week', order_date)::date AS week,
           sum(quantity) AS units, sum(amount) AS revenue
         FROM line_items JOIN orders USING (order_id) GROUP BY 1, 2)
@@ -33,7 +37,9 @@ final class HeldGroupsTest {
 
   @BeforeAll
   static void loadTables() throws IOException {
-    warehouse = InProcessWarehouse.createRetail(directory, PARTITION_COUNT, new RetailSpec(1, 1_500_000, 0), 1);
+    warehouse =
+        InProcessWarehouse.createRetail(
+            directory, PARTITION_COUNT, new RetailSpec(1, 1_500_000, 0), 1);
   }
 
   @AfterAll
@@ -42,34 +48,36 @@ final class HeldGroupsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT * FROM g ORDER BY revenue DESC, 1, 2 LIMIT 10 OFFSET 3",
-    "SELECT * FROM g WHERE units > 300 ORDER BY 1, 2",
-    "SELECT count(*), avg(units), max(revenue) FROM g",
-    "SELECT count(*), sum(units) FROM g WHERE units < 0",
-    "SELECT category, regr_slope(ln(units), ln(revenue / units)) FROM g JOIN products USING (product_id) WHERE revenue > 0 GROUP BY 1 ORDER BY 1",
-    "SELECT sum(units - previous) FROM (SELECT units, lag(units) OVER (PARTITION BY product_id ORDER BY week) AS previous FROM g) w",
-    "SELECT * FROM (SELECT g.*, rank() OVER (PARTITION BY week ORDER BY units DESC) AS r FROM g) w WHERE r <= 2 ORDER BY 1, 2",
-    "SELECT sum(m) FROM (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY units) AS m FROM g GROUP BY product_id) p",
-    "SELECT week, units > 5, count(*) FROM g GROUP BY ROLLUP (1, 2) ORDER BY 1, 2",
-    "SELECT count(*) FROM g WHERE revenue > (SELECT avg(revenue) FROM g)",
-    "SELECT store_id, count(DISTINCT product_id), sum(amount) FROM line_items JOIN orders USING (order_id) GROUP BY 1 ORDER BY 1"
-  })
+  @ValueSource(
+      strings = {
+        "SELECT * FROM g ORDER BY revenue DESC, 1, 2 LIMIT 10 OFFSET 3",
+        "SELECT * FROM g WHERE units > 300 ORDER BY 1, 2",
+        "SELECT count(*), avg(units), max(revenue) FROM g",
+        "SELECT count(*), sum(units) FROM g WHERE units < 0",
+        "SELECT category, regr_slope(ln(units), ln(revenue / units)) FROM g JOIN products USING (product_id) WHERE revenue > 0 GROUP BY 1 ORDER BY 1",
+        "SELECT sum(units - previous) FROM (SELECT units, lag(units) OVER (PARTITION BY product_id ORDER BY week) AS previous FROM g) w",
+        "SELECT * FROM (SELECT g.*, rank() OVER (PARTITION BY week ORDER BY units DESC) AS r FROM g) w WHERE r <= 2 ORDER BY 1, 2",
+        "SELECT sum(m) FROM (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY units) AS m FROM g GROUP BY product_id) p",
+        "SELECT week, units > 5, count(*) FROM g GROUP BY ROLLUP (1, 2) ORDER BY 1, 2",
+        "SELECT count(*) FROM g WHERE revenue > (SELECT avg(revenue) FROM g)",
+        "SELECT store_id, count(DISTINCT product_id), sum(amount) FROM line_items JOIN orders USING (order_id) GROUP BY 1 ORDER BY 1"
+      })
   void ownersReduceTheGroups(String sql) {
     assertThat(compareWithOneProcess(sql)).isLessThan(5_000);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT count(DISTINCT units), percentile_disc(0.9) WITHIN GROUP (ORDER BY revenue) FROM g",
-    "SELECT count(*), count(units) FROM products p LEFT JOIN g ON g.product_id = p.product_id AND units > 50",
-    "SELECT count(*), count(units) FROM g FULL JOIN stores ON store_id = units",
-    "SELECT sum(a.units * b.units) FROM g a JOIN g b ON a.product_id = b.product_id AND a.week = b.week + 7",
-    "SELECT sum(r) FROM (SELECT dense_rank() OVER (PARTITION BY week ORDER BY units) AS r FROM g) w",
-    "SELECT sum(n * n) FROM (SELECT count(*) AS n FROM g GROUP BY product_id % 10, units) c",
-    "SELECT channel, promotion_id, discount::float8 * 0 * (quantity - 2) = 0, sum(amount) FROM line_items JOIN orders USING (order_id) GROUP BY 1, 2, discount::float8 * 0 * (quantity - 2) ORDER BY 1, 2",
-    "SELECT quantity * interval '1 day', count(*) FROM line_items GROUP BY 1, discount / quantity ORDER BY 1, 2"
-  })
+  @ValueSource(
+      strings = {
+        "SELECT count(DISTINCT units), percentile_disc(0.9) WITHIN GROUP (ORDER BY revenue) FROM g",
+        "SELECT count(*), count(units) FROM products p LEFT JOIN g ON g.product_id = p.product_id AND units > 50",
+        "SELECT count(*), count(units) FROM g FULL JOIN stores ON store_id = units",
+        "SELECT sum(a.units * b.units) FROM g a JOIN g b ON a.product_id = b.product_id AND a.week = b.week + 7",
+        "SELECT sum(r) FROM (SELECT dense_rank() OVER (PARTITION BY week ORDER BY units) AS r FROM g) w",
+        "SELECT sum(n * n) FROM (SELECT count(*) AS n FROM g GROUP BY product_id % 10, units) c",
+        "SELECT channel, promotion_id, discount::float8 * 0 * (quantity - 2) = 0, sum(amount) FROM line_items JOIN orders USING (order_id) GROUP BY 1, 2, discount::float8 * 0 * (quantity - 2) ORDER BY 1, 2",
+        "SELECT quantity * interval '1 day', count(*) FROM line_items GROUP BY 1, discount / quantity ORDER BY 1, 2"
+      })
   void otherPlansHaveTheSameResult(String sql) {
     assertThat(compareWithOneProcess(sql)).isPositive();
   }
@@ -84,26 +92,30 @@ final class HeldGroupsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT product_id, week, revenue FROM g ORDER BY revenue DESC, 1, 2 LIMIT 20",
-    "SELECT product_id, week, units FROM g WHERE units > 300",
-    "SELECT product_id, week, units FROM (SELECT g.*, rank() OVER (PARTITION BY category ORDER BY units DESC) AS r FROM g JOIN products USING (product_id)) w WHERE r <= 2",
-    "SELECT category, avg(revenue) AS mean_revenue, count(*) AS weeks FROM g JOIN products USING (product_id) GROUP BY 1",
-    "SELECT category, regr_slope(ln(units), ln(revenue / units)) AS slope FROM g JOIN products USING (product_id) WHERE revenue > 0 GROUP BY 1",
-    "SELECT count(*) AS weeks, sum(revenue) AS revenue FROM g WHERE revenue > 100"
-  })
+  @ValueSource(
+      strings = {
+        "SELECT product_id, week, revenue FROM g ORDER BY revenue DESC, 1, 2 LIMIT 20",
+        "SELECT product_id, week, units FROM g WHERE units > 300",
+        "SELECT product_id, week, units FROM (SELECT g.*, rank() OVER (PARTITION BY category ORDER BY units DESC) AS r FROM g JOIN products USING (product_id)) w WHERE r <= 2",
+        "SELECT category, avg(revenue) AS mean_revenue, count(*) AS weeks FROM g JOIN products USING (product_id) GROUP BY 1",
+        "SELECT category, regr_slope(ln(units), ln(revenue / units)) AS slope FROM g JOIN products USING (product_id) WHERE revenue > 0 GROUP BY 1",
+        "SELECT count(*) AS weeks, sum(revenue) AS revenue FROM g WHERE revenue > 100"
+      })
   void intervalsCoverWithoutGatheringTheGroups(String sql) {
     InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(GROUPS + sql);
     ResultTable truth = query.computeTruth();
-    LongAdder rowCount = Boolean.getBoolean("nohold") ? new LongAdder() : query.holdResults(); //DEBUG
+    LongAdder rowCount = query.holdResults();
     SplittableRandom random = new SplittableRandom(1);
-    for (double percent : List.of(50.0, 95.0, 99.5)) {
+    for (double percent : List.of(50.0, 99.5)) {
       SampleTally tally = new SampleTally(truth);
-      long t0 = System.nanoTime(); //DEBUG
       for (int draw = 0; draw < DRAW_COUNT; draw++) {
         tally.addAnswer(query.runSample(percent, random));
+        assertThat(rowCount.sumThenReset()).isLessThan(60_000);
       }
-      System.out.printf(">> %.50s %s cov %.3f open %.2f ratio %.1f err %.4f wrong %.3f present %d rows %d ms %d %s%n", sql.substring(7), percent, tally.getCoverage(), tally.getAnswers().getOpenShare(), tally.getWidthRatio(), tally.getTrueError(), tally.getWrongPresentRate(), tally.getAnswers().getPresentRowCount(), rowCount.sumThenReset()/DRAW_COUNT, (System.nanoTime()-t0)/1000000/DRAW_COUNT, tally.listFailures()); //DEBUG
+      assertThat(tally.listFailures()).isEmpty();
+      if (percent > 99) {
+        assertThat(tally.getAnswers().getOpenShare()).isLessThan(0.5);
+      }
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.cohash.system.estimation;
 
-import java.util.Optional;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.HeldRows;
@@ -12,20 +11,40 @@ import dev.cohash.engine.RangePlan;
 import dev.cohash.storage.PartitionSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+
 /** Merges results by hash ranges, as the nodes do with large ones. */
-record InProcessRanges(Fragment fragment, List<byte[]> results, PartitionSnapshot replicated, LongAdder gatheredRowCount) implements HeldRows {
+record InProcessRanges(
+    Fragment fragment,
+    List<byte[]> results,
+    PartitionSnapshot replicated,
+    LongAdder gatheredRowCount)
+    implements HeldRows {
   private static final int RANGE_COUNT = 4;
   private static final int PIECE_COUNT = 16;
 
   /** Returns {@code result} with held rows, however few they are, if its fragment allows that. */
-  static FragmentResult holdResult(Fragment fragment, FragmentResult result, PartitionSnapshot replicated, LongAdder gatheredRowCount) {
+  static FragmentResult holdResult(
+      Fragment fragment,
+      FragmentResult result,
+      PartitionSnapshot replicated,
+      LongAdder gatheredRowCount) {
     if (fragment.rangeKeyIndexes().isEmpty() || result.partialResults().isEmpty()) {
       return result;
     }
-    List<byte[]> results = result.partialResults().stream().map(rows -> SplitBatches.splitRows(rows, fragment.rangeKeyIndexes(), PIECE_COUNT)).toList();
-    return new FragmentResult(List.of(), result.units(), result.missingPartitions(), result.executionCount(), result.hedgeCount(), new InProcessRanges(fragment, results, replicated, gatheredRowCount));
+    List<byte[]> results =
+        result.partialResults().stream()
+            .map(rows -> SplitBatches.splitRows(rows, fragment.rangeKeyIndexes(), PIECE_COUNT))
+            .toList();
+    return new FragmentResult(
+        List.of(),
+        result.units(),
+        result.missingPartitions(),
+        result.executionCount(),
+        result.hedgeCount(),
+        new InProcessRanges(fragment, results, replicated, gatheredRowCount));
   }
 
   @Override
@@ -46,13 +65,18 @@ record InProcessRanges(Fragment fragment, List<byte[]> results, PartitionSnapsho
     List<Batch> ranges = new ArrayList<>();
     for (int index = 0; index < rangeCount; index += sampleDivisor) {
       HashRange range = new HashRange(index, rangeCount);
-      byte[] part = plan.mergeRange(range, results.subList(0, 1), List.of(), context).toPackedBytes();
-      Batch merged = plan.mergeRange(range, results.subList(1, results.size()), List.of(part), context);
+      byte[] part =
+          plan.mergeRange(range, results.subList(0, 1), List.of(), context).toPackedBytes();
+      Batch merged =
+          plan.mergeRange(range, results.subList(1, results.size()), List.of(part), context);
       ranges.add(Batch.fromBytes(plan.finishRange(merged, replicated, context).toPackedBytes()));
       gatheredRowCount.add(ranges.getLast().rowCount());
     }
-    return CompletableFuture.completedFuture(ranges); }
+    return CompletableFuture.completedFuture(ranges);
+  }
 
-@Override
-public Optional<CompletableFuture<FragmentResult>> findReplacement() { return Optional.empty(); }
+  @Override
+  public Optional<CompletableFuture<FragmentResult>> findReplacement() {
+    return Optional.empty();
+  }
 }

@@ -1,7 +1,5 @@
 package dev.cohash.system.estimation;
 
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -66,6 +64,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -290,7 +290,7 @@ public final class InProcessWarehouse implements AutoCloseable {
         new InProcessNodes(partitionCount, InProcessWarehouse.this::getSnapshot, EXECUTION);
 
     private Duration timeout = Duration.ofMinutes(10);
-private BiFunction<Fragment, FragmentResult, FragmentResult> holder = (_, result) -> result;
+    private BiFunction<Fragment, FragmentResult, FragmentResult> holder = (_, result) -> result;
 
     private RepeatedQuery(QueryPlan logicalPlan, Manifest statistics) {
       plan = Planner.planQuery(logicalPlan, getCatalog(), statistics, () -> {});
@@ -312,7 +312,13 @@ private BiFunction<Fragment, FragmentResult, FragmentResult> holder = (_, result
     public LongAdder holdResults() {
       LongAdder rowCount = new LongAdder();
       timeout = Duration.ZERO;
-      holder = (fragment, result) -> InProcessRanges.holdResult(fragment, result, getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX), rowCount);
+      holder =
+          (fragment, result) ->
+              InProcessRanges.holdResult(
+                  fragment,
+                  result,
+                  getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX),
+                  rowCount);
       return rowCount;
     }
 
@@ -352,7 +358,8 @@ private BiFunction<Fragment, FragmentResult, FragmentResult> holder = (_, result
 
     private Answer executeFragments(AnswerMode mode, Function<Fragment, FragmentResult> results) {
       FragmentRunner runner =
-          (fragment, _) -> CompletableFuture.completedFuture(holder.apply(fragment, results.apply(fragment)));
+          (fragment, _) ->
+              CompletableFuture.completedFuture(holder.apply(fragment, results.apply(fragment)));
       long deadlineNanos = System.nanoTime() + timeout.toNanos();
       return QueryExecutor.executeQuery(
           plan,

@@ -1,0 +1,29 @@
+package dev.cohash.common.query;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** Awaits the parts of a query that run on other threads. */
+public final class QueryFutures {
+  private QueryFutures() {}
+
+  /** Blocks until {@code future} completes, and throws its failure unwrapped. */
+  public static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new SqlException(
+          SqlState.QUERY_CANCELED, "canceling statement due to user request", null, interruption);
+    } catch (ExecutionException failure) {
+      Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
+      throw new IllegalStateException(failure);
+    }
+  }
+}
