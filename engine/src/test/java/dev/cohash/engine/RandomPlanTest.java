@@ -7,6 +7,7 @@ import static dev.cohash.engine.TestDatabase.ORDERS;
 import static dev.cohash.engine.TestDatabase.PRODUCTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.expression.Variable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -89,6 +90,22 @@ class RandomPlanTest {
         plans ->
             plans.createAggregate(
                 plans.createJoin(plans.createCustomerRelation(), plans.createCustomerRelation())));
+  }
+
+  /** The join's left keys determine the other columns only for some types and conditions. */
+  @Test
+  void matchesReferenceOnGroupingsByJoinKeyAndAttribute() {
+    checkPlans(
+        PLAN_COUNT / 2,
+        SMALL_PARTITIONS,
+        plans -> {
+          PlanNode.Join join = (PlanNode.Join) plans.createJoin(plans.createScan(ORDERS), plans.createScan(PRODUCTS));
+          List<Variable> keys =
+              join.getOutputs().stream()
+                  .filter(output -> output.name().equals("label") || join.keys().stream().anyMatch(key -> key.left().equals(output)))
+                  .toList();
+          return new PlanNode.Aggregate(join, keys, List.of());
+        });
   }
 
   @Test

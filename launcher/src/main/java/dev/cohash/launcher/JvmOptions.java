@@ -11,7 +11,16 @@ import java.util.Locale;
  * local cluster and {@code bin/cohash} take them from here. See journal/node-jvm.md.
  */
 public final class JvmOptions {
-  private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
+  /**
+   * A kernel that is inlined into a large method may exceed the JIT's limits, and then boxes its
+   * vectors for good. Only the helpers that pass vectors must be inlined.
+   */
+  private static final List<String> VECTOR_OPTIONS =
+      List.of("--add-modules=jdk.incubator.vector", "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=dontinline,*.SimdKernels::*",
+          "-XX:CompileCommand=inline,*.SimdKernels::loadInts",
+          "-XX:CompileCommand=inline,*.SimdKernels::storeInts");
+
   private static final String MIN_BUCKETED_ROW_COUNT_PROPERTY = "cohash.minBucketedRowCount";
   private static final long MIN_NODE_HEAP_MIB = 256;
   private static final long MIN_COORDINATOR_HEAP_MIB = 1024;
@@ -115,7 +124,7 @@ public final class JvmOptions {
     if (nodeCount > coreCount) {
       options.addAll(SHARED_CORE_COMPILER_OPTIONS);
     } else {
-      options.add(VECTOR_MODULE);
+      options.addAll(VECTOR_OPTIONS);
     }
     // A test puts small partitions in bucket order with this property.
     String minBucketedRowCount = System.getProperty(MIN_BUCKETED_ROW_COUNT_PROPERTY);

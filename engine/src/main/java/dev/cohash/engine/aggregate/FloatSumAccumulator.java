@@ -14,6 +14,14 @@ import java.util.BitSet;
 
 /** SUM of floating-point values, accumulated in double precision. */
 final class FloatSumAccumulator implements Accumulator {
+  /** Rows use the stripes of their group in turn, so that an addition need not wait for a store. */
+  private static final int STRIPE_COUNT = 4;
+
+  private static final int MAX_STRIPED_GROUP_COUNT = 4096;
+
+  /** Shorter chunks are added in row order, as PostgreSQL adds a small table. */
+  private static final int MIN_STRIPED_ROW_COUNT = 512;
+
   private final DataType outputType;
   private final ExecutionLimits limits;
   private final EmptyGroups emptyGroups;
@@ -22,6 +30,11 @@ final class FloatSumAccumulator implements Accumulator {
   private final BitSet nonFiniteGroups = new BitSet();
 
   private double[] sums = {};
+
+/** Further parts of the first {@link #stripedGroupCount} sums. */
+private double[] stripes = {};
+
+private int stripedGroupCount;
 
   FloatSumAccumulator(DataType outputType, ExecutionLimits limits) {
     this.limits = limits;
@@ -48,14 +61,13 @@ final class FloatSumAccumulator implements Accumulator {
     }
     if (nulls != null) {
       for (int row = 0; row < rowCount; row++) {
-        output[groups[row]] += nulls[row] ? 0 : values[row];
+        long valueMask = (nulls[row] ? 1 : 0) - 1;
+        output[groups[row]] += Double.longBitsToDouble(Double.doubleToRawLongBits(values[row]) & valueMask);
       }
-    } else if (rows.groupCount() == 1) {
-      double sum = 0;
-      for (int row = 0; row < rowCount; row++) {
-        sum += values[row];
-      }
-      output[0] += sum;
+    } else if (rowCount >= MIN_STRIPED_ROW_COUNT && rows.groupCount() <= MAX_STRIPED_GROUP_COUNT) {
+      stripedGroupCount = rows.groupCount();
+      stripes = limits.growArray(stripes, (long) stripedGroupCount * STRIPE_COUNT);
+      addToStripes(values, groups, rowCount, stripes);
     } else {
       for (int row = 0; row < rowCount; row++) {
         output[groups[row]] += values[row];
@@ -66,6 +78,10 @@ final class FloatSumAccumulator implements Accumulator {
   @Override
   public Vector computeResults(int groupCount) {
     sums = limits.growArray(sums, groupCount);
+for (int index = 0; index < stripedGroupCount * STRIPE_COUNT; index++) {
+sums[index / STRIPE_COUNT] += stripes[index];
+}
+clearStripes();
     for (int group = 0; group < groupCount; group++) {
       sums[group] = outputType.kind() == TypeKind.REAL ? (float) sums[group] : sums[group];
       if (!Double.isFinite(sums[group]) && !nonFiniteGroups.get(group)) {
@@ -81,5 +97,17 @@ final class FloatSumAccumulator implements Accumulator {
     Arrays.fill(sums, 0, Math.min(groupCount, sums.length), 0);
     emptyGroups.clearGroups();
     nonFiniteGroups.clear();
+clearStripes();
   }
+
+private void clearStripes() {
+Arrays.fill(stripes, 0, stripedGroupCount * STRIPE_COUNT, 0);
+stripedGroupCount = 0;
+}
+
+private static void addToStripes(double[] values, int[] groups, int rowCount, double[] output) {
+for (int row = 0; row < rowCount; row++) {
+output[groups[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))] += values[row];
+}
+}
 }

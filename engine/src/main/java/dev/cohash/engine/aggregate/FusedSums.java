@@ -2,6 +2,7 @@ package dev.cohash.engine.aggregate;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
+import java.util.Optional;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
@@ -29,16 +30,16 @@ final class FusedSums {
   /** In place of a summand's index: the number of rows. */
   private static final int ROW_COUNT = -1;
 
-  /** The indexes of the summands that give a call's result, and the number of its inputs. */
-  private record FusedCall(int callIndex, int resultIndex, int inputCountIndex) {}
+  /** The summands whose sums are a call's result, and 0 exactly if that result is NULL. */
+  private record FusedCall(int callIndex, int resultIndex, int presenceIndex) {}
 
   /** The rows that a filter accepts and in which an argument is not NULL. */
   private record RowCondition(@Nullable Formula filter, @Nullable Term nullFlag) {
-    @Nullable Term createFlag() {
+    Optional<Term> createFlag() {
       Term isRejected =
           Formula.mergeFlags(
               filter == null ? null : Formula.invertFlag(filter.matchBoolean(true)), nullFlag);
-      return isRejected == null ? null : Formula.invertFlag(isRejected);
+      return Optional.ofNullable(isRejected).map(Formula::invertFlag);
     }
   }
 
@@ -72,10 +73,10 @@ final class FusedSums {
     fusedCalls.clear();
     fusedCallIndexes.clear();
     List<Formula> summands = new ArrayList<>();
-    Map<RowCondition, Integer> countIndexes = new HashMap<>();
+    Map<RowCondition, Optional<Term>> inputFlags = new HashMap<>();
     for (int callIndex = 0; callIndex < calls.size(); callIndex++) {
       if (isCandidate(calls.get(callIndex))) {
-        fuseCall(callIndex, summands, countIndexes);
+        fuseCall(callIndex, summands, inputFlags);
       }
     }
     if (fusedCalls.isEmpty()) {
@@ -95,9 +96,9 @@ final class FusedSums {
   void addEvictedSums(PackedSums sums, long[] counts, GroupedRows rows, GroupedCalls states) {
     for (FusedCall call : fusedCalls) {
       boolean mayBeNull =
-          call.inputCountIndex != ROW_COUNT && call.inputCountIndex != call.resultIndex;
+          call.presenceIndex != ROW_COUNT;
       if (mayBeNull) {
-        sums.unpackSums(call.inputCountIndex, results);
+        sums.unpackSums(call.presenceIndex, results);
         for (int index = 0; index < rows.rowCount(); index++) {
           nulls[index] = results[index] == 0;
         }
@@ -121,7 +122,7 @@ final class FusedSums {
   }
 
   private void fuseCall(
-      int callIndex, List<Formula> summands, Map<RowCondition, Integer> countIndexes) {
+      int callIndex, List<Formula> summands, Map<RowCondition, Optional<Term>> inputFlags) {
     AggregateCall call = calls.get(callIndex);
     Formula argument =
         call.arguments().isEmpty()
@@ -134,28 +135,19 @@ final class FusedSums {
         || (isSum && !SumLayout.canPack(argument))) {
       return;
     }
-    int inputCountIndex =
-        countIndexes.computeIfAbsent(
-            new RowCondition(filter, argument.nullFlag()),
-            condition -> {
-              Term flag = condition.createFlag();
-              return flag == null
-                  ? ROW_COUNT
-                  : appendSummand(summands, Formula.createBoolean(flag, false, null));
-            });
-    int resultIndex = inputCountIndex;
-    if (isSum) {
-      resultIndex =
-          appendSummand(
-              summands,
-              inputCountIndex == ROW_COUNT
-                  ? argument
-                  : Formula.selectFormula(
-                      summands.get(inputCountIndex).value(),
-                      new Formula(argument.value(), null, argument.min(), argument.max()),
-                      new Formula(Term.ZERO, null, 0, 0)));
+    Term isInput = inputFlags.computeIfAbsent(new RowCondition(filter, argument.nullFlag()), RowCondition::createFlag).orElse(null);
+    int resultIndex;
+    int presenceIndex = ROW_COUNT;
+    if (isInput == null) {
+      resultIndex = isSum ? appendSummand(summands, argument) : ROW_COUNT;
+    } else if (isSum) {
+      Formula value = new Formula(argument.value(), null, argument.min(), argument.max());
+      resultIndex = appendSummand(summands, Formula.selectFormula(isInput, value, new Formula(Term.ZERO, null, 0, 0)));
+      presenceIndex = argument.min() > 0 ? resultIndex : appendSummand(summands, Formula.createBoolean(isInput, false, null));
+    } else {
+      resultIndex = appendSummand(summands, Formula.createBoolean(isInput, false, null));
     }
-    fusedCalls.add(new FusedCall(callIndex, resultIndex, inputCountIndex));
+    fusedCalls.add(new FusedCall(callIndex, resultIndex, presenceIndex));
     fusedCallIndexes.set(callIndex);
   }
 

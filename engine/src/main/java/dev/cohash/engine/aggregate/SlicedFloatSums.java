@@ -2,6 +2,7 @@ package dev.cohash.engine.aggregate;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -97,20 +98,13 @@ final class SlicedFloatSums {
           Double.longBitsToDouble(
               Double.doubleToRawLongBits(output[row]) & ((nulls[row] ? 1 : 0) - 1));
     }
-    long violations = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long bits = Double.doubleToRawLongBits(output[row]) & Long.MAX_VALUE;
-      violations |= ((bits - MIN_BITS) | (MAX_BITS - bits)) & -bits;
-    }
-    return violations >= 0;
+    Kernels.Bounds bits = Kernels.getCurrent().computeMagnitudeBounds(output, rowCount);
+return bits.min() >= MIN_BITS && bits.max() <= MAX_BITS;
   }
 
   /** Returns an exponent whose power of two exceeds every magnitude. */
   private static int computeExponentBound(double[] values, int rowCount) {
-    long maxBits = 0;
-    for (int row = 0; row < rowCount; row++) {
-      maxBits = Math.max(maxBits, Double.doubleToRawLongBits(values[row]) & Long.MAX_VALUE);
-    }
+    long maxBits = Kernels.getCurrent().computeMagnitudeBounds(values, rowCount).max();
     return maxBits == 0 ? 0 : Math.getExponent(Double.longBitsToDouble(maxBits)) + 1;
   }
 

@@ -6,7 +6,7 @@ import dev.cohash.engine.kernel.Kernels;
 
 /** Kernels over long-encoded values. */
 public final class LongValues {
-  private static final long LOWEST_EXPONENT_BIT = 1L << 52;
+  
 
   private LongValues() {}
 
@@ -36,29 +36,18 @@ public final class LongValues {
 
   /** Encodes doubles as longs with PostgreSQL's order: -0 equals 0, and NaN is the greatest. */
   public static LongVector encodeDoubles(DoubleVector vector, int rowCount, long[] output) {
-    double[] values = vector.values();
-    for (int row = 0; row < rowCount; row++) {
-      output[row] = encodeDouble(values[row]);
-    }
+    Kernels.getCurrent().encodeDoubles(vector.values(), 0.0, rowCount, output);
     return new LongVector(output, vector.nulls());
   }
 
   /** As {@link #encodeDoubles}, but -0 is less than 0, so that decoding restores its sign. */
   public static LongVector encodeSignedDoubles(DoubleVector vector, int rowCount, long[] output) {
-    double[] values = vector.values();
-    for (int row = 0; row < rowCount; row++) {
-      output[row] = encodeSignedDouble(values[row]);
-    }
+    Kernels.getCurrent().encodeDoubles(vector.values(), -0.0, rowCount, output);
     return new LongVector(output, vector.nulls());
   }
 
   public static long encodeDouble(double value) {
-    return encodeSignedDouble(value + 0.0);
-  }
-
-  private static long encodeSignedDouble(double value) {
-    long bits = Double.doubleToLongBits(value);
-    return bits ^ (bits >> 63 >>> 1);
+    return Kernels.encodeDouble(value + 0.0);
   }
 
   /** Inverts {@link #encodeSignedDoubles}. */
@@ -70,13 +59,8 @@ public final class LongValues {
     return new DoubleVector(output, vector.nulls());
   }
 
-  /** Incrementing the exponent carries into the sign bit only if all of its bits are set. */
   public static boolean containsNonFinite(double[] values, int rowCount) {
-    long carries = 0;
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      carries |=
-          (Double.doubleToRawLongBits(values[rowIndex]) & Long.MAX_VALUE) + LOWEST_EXPONENT_BIT;
-    }
-    return carries < 0;
+long maxBits = Kernels.getCurrent().computeMagnitudeBounds(values, rowCount).max();
+return !Double.isFinite(Double.longBitsToDouble(maxBits));
   }
 }

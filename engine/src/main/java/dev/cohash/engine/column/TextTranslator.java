@@ -1,5 +1,6 @@
 package dev.cohash.engine.column;
 
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
 import java.util.Arrays;
@@ -12,7 +13,7 @@ public final class TextTranslator {
   /** Resetting a cache entry costs about this many times less than hashing a string. */
   private static final int CACHE_RESET_RATIO = 64;
 
-  /** A dictionary up to this size is translated whole, including entries that no row has. */
+  /** A dictionary up to this size is translated whole, including entries that no row has. So is a larger one that is reused, if that inserts nothing. */
   private static final int MAX_EAGER_ENTRY_COUNT = 4096;
 
   /** Lets the gather kernel load a small table into registers. */
@@ -43,9 +44,11 @@ public final class TextTranslator {
     if (isIdentity) {
       return codes;
     }
-    if (isCacheComplete && vector.nulls() == null) {
+    if (isCacheValid && vector.nulls() == null) {
       Chunks.gatherInts(idsByCode, codes, rowCount, buffer);
-      return buffer;
+      if (isCacheComplete || Kernels.getCurrent().combineBits(buffer, rowCount) >= 0) {
+        return buffer;
+      }
     }
     boolean[] nulls = vector.nulls();
     int[] cache = idsByCode;
@@ -91,7 +94,7 @@ public final class TextTranslator {
       Arrays.fill(idsByCode, 0, entryCount, UNKNOWN);
       isCacheValid = true;
     }
-    if (!isCacheComplete && seenRowCount >= entryCount && entryCount <= MAX_EAGER_ENTRY_COUNT) {
+    if (!isCacheComplete && seenRowCount >= entryCount && (entryCount <= MAX_EAGER_ENTRY_COUNT || (!insertsAbsent && seenRowCount > rowCount))) {
       completeCache(source);
     }
   }

@@ -2,6 +2,7 @@ package dev.cohash.engine.expression;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
@@ -79,7 +80,7 @@ final class BranchBlender {
     double[] values = buffers.getDoubles(rowCount);
     for (int branch = 0; branch < results.length; branch++) {
       if (results[branch] instanceof DoubleVector result) {
-        copyDoubles(result.values(), branch, branches, values, rowCount);
+        Kernels.getCurrent().blendDoubles(result.values(), branches, branch, rowCount, values);
       }
     }
     return new DoubleVector(values, blendNulls(results, branches, rowCount));
@@ -114,13 +115,5 @@ final class BranchBlender {
     }
   }
 
-  private static void copyDoubles(
-      double[] source, long branch, long[] branches, double[] values, int rowCount) {
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      long keepMask = (branches[rowIndex] - branch) >> 63;
-      long sourceBits = Double.doubleToRawLongBits(source[rowIndex]);
-      long keptBits = Double.doubleToRawLongBits(values[rowIndex]);
-      values[rowIndex] = Double.longBitsToDouble(sourceBits ^ ((sourceBits ^ keptBits) & keepMask));
-    }
-  }
+  
 }

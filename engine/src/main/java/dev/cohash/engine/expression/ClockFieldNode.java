@@ -1,5 +1,9 @@
 package dev.cohash.engine.expression;
 
+import dev.cohash.engine.fused.BoundedDivision;
+import dev.cohash.engine.fused.Formula;
+import org.jspecify.annotations.Nullable;
+import dev.cohash.engine.fused.Term;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.format.DateField;
 import dev.cohash.common.vector.LongVector;
@@ -10,11 +14,15 @@ final class ClockFieldNode extends UnaryLongNode {
   private static final long MICROS_PER_MINUTE = 60_000_000;
   private static final long MICROS_PER_HOUR = 60 * MICROS_PER_MINUTE;
 
-  private final boolean isHour;
+  private final long unitMicros;
+
+/** The number of units after which the field restarts at 0. */
+private final long period;
 
   ClockFieldNode(NodeFactory factory, Call call, DateField field) {
     super(factory, call);
-    isHour = field == DateField.HOUR;
+    unitMicros = field == DateField.HOUR ? MICROS_PER_HOUR : MICROS_PER_MINUTE;
+period = field == DateField.HOUR ? 24 : 60;
   }
 
   @Override
@@ -23,10 +31,24 @@ final class ClockFieldNode extends UnaryLongNode {
     long[] result = buffers.getLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       result[rowIndex] =
-          isHour
-              ? Math.floorMod(values[rowIndex], 24 * MICROS_PER_HOUR) / MICROS_PER_HOUR
+          unitMicros == MICROS_PER_HOUR ? Math.floorMod(values[rowIndex], 24 * MICROS_PER_HOUR) / MICROS_PER_HOUR
               : Math.floorMod(values[rowIndex], MICROS_PER_HOUR) / MICROS_PER_MINUTE;
     }
-    return new LongVector(result, input.nulls(), 0, isHour ? 23 : 59);
+    return new LongVector(result, input.nulls(), 0, period - 1);
+  }
+
+@Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    Formula input = findArgumentFormula(graph, argumentIndex);
+    if (input == null) {
+      return null;
+    }
+    BoundedDivision units = BoundedDivision.createDivision(unitMicros, 0, input.min(), input.max());
+    BoundedDivision periods = BoundedDivision.createDivision(unitMicros * period, 0, input.min(), input.max());
+    if (units == null || periods == null) {
+      return null;
+    }
+    Term field = Term.addMultiple(units.divideTerm(input.value()), periods.divideTerm(input.value()), -period);
+    return new Formula(field, input.nullFlag(), 0, period - 1);
   }
 }

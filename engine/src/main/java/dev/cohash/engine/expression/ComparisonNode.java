@@ -2,6 +2,7 @@ package dev.cohash.engine.expression;
 
 import static dev.cohash.engine.expression.scalar.ScalarFunctions.matchesOrder;
 
+import dev.cohash.engine.column.LongValues;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares two vectors of one encoding and scale. */
 final class ComparisonNode extends CallNode {
-  private static final long NAN_KEY = Double.doubleToLongBits(Double.POSITIVE_INFINITY) + 1;
+  
 
   private final Buffers leftKeys = new Buffers();
   private final Buffers rightKeys = new Buffers();
@@ -44,8 +45,8 @@ final class ComparisonNode extends CallNode {
           compareLongs(first.values(), second.values(), result, rowCount);
       case DoubleVector first when right instanceof DoubleVector second ->
           compareLongs(
-              toOrderKeys(first.values(), leftKeys.getLongs(rowCount), rowCount),
-              toOrderKeys(second.values(), rightKeys.getLongs(rowCount), rowCount),
+              LongValues.encodeDoubles(first, rowCount, leftKeys.getLongs(rowCount)).values(),
+              LongValues.encodeDoubles(second, rowCount, rightKeys.getLongs(rowCount)).values(),
               result,
               rowCount);
       case TextVector first when right instanceof TextVector second ->
@@ -110,14 +111,5 @@ final class ComparisonNode extends CallNode {
     }
   }
 
-  /** Maps doubles to longs in SQL's order, in which -0 equals 0 and every NaN is greatest. */
-  private static long[] toOrderKeys(double[] values, long[] keys, int rowCount) {
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      long bits = Double.doubleToRawLongBits(values[rowIndex]);
-      long magnitude = Math.min(bits & Long.MAX_VALUE, NAN_KEY);
-      long sign = (bits & (magnitude - NAN_KEY)) >> 63;
-      keys[rowIndex] = (magnitude ^ sign) - sign;
-    }
-    return keys;
-  }
+  
 }

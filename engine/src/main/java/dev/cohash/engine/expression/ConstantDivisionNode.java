@@ -1,5 +1,9 @@
 package dev.cohash.engine.expression;
 
+import dev.cohash.engine.fused.BoundedDivision;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.kernel.Kernels;
+import dev.cohash.engine.fused.Term;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.vector.LongVector;
@@ -36,30 +40,59 @@ final class ConstantDivisionNode extends UnaryLongNode {
 
   @Override
   @Nullable Vector mapValues(LongVector input, int rowCount) {
-    if (input.max() > Long.MAX_VALUE - divisor || input.min() < divisor - Long.MAX_VALUE) {
-      return null;
-    }
-    long min = divideValue(input.min());
-    long max = divideValue(input.max());
-    boolean isModulo = call.function() == ScalarFunction.MODULO;
-    if (!isModulo && !isInRange(min, max)) {
+    Kernels.Bounds bounds = findResultBounds(input.min(), input.max());
+    if (bounds == null) {
       return null;
     }
     long[] values = input.values();
     long[] result = buffers.getLongs(rowCount);
-    if (input.min() >= 0) {
-      divideMagnitudes(values, positiveBias, reciprocal, shift, result, rowCount);
+    BoundedDivision division = findBoundedDivision(input.min(), input.max());
+    if (division != null) {
+      division.divideValues(values, rowCount, result);
     } else {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         result[rowIndex] = divideValue(values[rowIndex]);
       }
     }
-    if (isModulo) {
+    if (call.function() == ScalarFunction.MODULO) {
       subtractMultiples(values, divisor, result, rowCount);
-      min = Math.clamp(input.min(), 1 - divisor, 0);
-      max = Math.clamp(input.max(), 0, divisor - 1);
     }
-    return new LongVector(result, input.nulls(), min, max);
+    return new LongVector(result, input.nulls(), bounds.min(), bounds.max());
+  }
+
+  @Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    Formula input = findArgumentFormula(graph, argumentIndex);
+    if (input == null) {
+      return null;
+    }
+    Kernels.Bounds bounds = findResultBounds(input.min(), input.max());
+    BoundedDivision division = findBoundedDivision(input.min(), input.max());
+    if (bounds == null || division == null) {
+      return null;
+    }
+    Term quotient = division.divideTerm(input.value());
+    return new Formula(
+        call.function() == ScalarFunction.MODULO ? Term.addMultiple(input.value(), quotient, -divisor) : quotient,
+        input.nullFlag(), bounds.min(), bounds.max());
+  }
+
+  /** Returns null if an input within these bounds may overflow. */
+  private Kernels.@Nullable Bounds findResultBounds(long min, long max) {
+    if (max > Long.MAX_VALUE - divisor || min < divisor - Long.MAX_VALUE) {
+      return null;
+    }
+    if (call.function() == ScalarFunction.MODULO) {
+      return new Kernels.Bounds(Math.clamp(min, 1 - divisor, 0), Math.clamp(max, 0, divisor - 1));
+    }
+    return isInRange(divideValue(min), divideValue(max)) ? new Kernels.Bounds(divideValue(min), divideValue(max)) : null;
+  }
+
+  /** Negative inputs are rounded by their magnitude, which is a floor division only for FLOOR. */
+  private @Nullable BoundedDivision findBoundedDivision(long min, long max) {
+    return min >= 0 || (positiveBias == 0 && negativeBias == divisor - 1)
+        ? BoundedDivision.createDivision(divisor, positiveBias, min, max)
+        : null;
   }
 
   private long divideValue(long value) {
@@ -68,14 +101,7 @@ final class ConstantDivisionNode extends UnaryLongNode {
     return ((Math.unsignedMultiplyHigh(magnitude, reciprocal) >>> shift) ^ sign) - sign;
   }
 
-  private static void divideMagnitudes(
-      long[] values, long bias, long reciprocal, int shift, long[] result, int rowCount) {
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      result[rowIndex] = Math.unsignedMultiplyHigh(values[rowIndex] + bias, reciprocal) >>> shift;
-    }
-  }
-
-  private static void subtractMultiples(
+  static void subtractMultiples(
       long[] values, long divisor, long[] quotients, int rowCount) {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       quotients[rowIndex] = values[rowIndex] - quotients[rowIndex] * divisor;

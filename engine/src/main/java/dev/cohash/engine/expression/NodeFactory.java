@@ -134,6 +134,6 @@ final class NodeFactory {
         Expressions.transformBottomUp(call, operand -> operand.equals(key) ? parameter : operand);
     return key.type().kind().isText()
         ? new DictionaryLookupNode(List.of(getNode(key)), function, List.of(parameter))
-        : new RangeLookupNode(getNode(key), function, parameter);
+        : new RangeLookupNode(getFusedNode(key), function, parameter);
   }
 }

@@ -21,7 +21,10 @@ final class RangeLookupNode extends LookupNode {
   /** Keys beyond the observed ones, so that a slightly wider batch needs no new table. */
   private static final int MIN_MARGIN = 8;
 
-  private final DataType keyType;
+  /** After this many rows per entry, a table covers loose bounds, which spares tightening them. */
+private static final int MIN_ROWS_PER_SPARE_ENTRY = 512;
+
+private final DataType keyType;
   private @Nullable LookupTable table;
   private long tableMin;
   private long tableMax;
@@ -56,6 +59,9 @@ final class RangeLookupNode extends LookupNode {
     }
     entryBudget += rowCount;
     LookupTable covering = findTable(longs);
+    if (covering == null && entryBudget / MIN_ROWS_PER_SPARE_ENTRY > longs.max() - longs.min() && Long.compareUnsigned(longs.max() - longs.min(), MAX_KEY_SPAN) <= 0) {
+      covering = extendTable(longs);
+    }
     if (covering == null) {
       LongVector tightened = LongKernels.tightenBounds(longs, rowCount);
       covering = findTable(tightened);

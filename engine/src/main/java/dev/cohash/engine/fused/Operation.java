@@ -25,7 +25,8 @@ public enum Operation {
   IS_DIFFERENT(4),
   IS_OUTSIDE(4),
   INVERT_FLAG(1),
-  SELECT_VALUE(4);
+  SELECT_VALUE(4),
+TRUNCATE_QUOTIENT(4);
 
   private final int nodeCount;
 
@@ -61,6 +62,7 @@ public enum Operation {
       case IS_OUTSIDE -> emitCall(code, "isOutside", 3);
       case INVERT_FLAG -> emitCall(code, "invertFlag", 1);
       case SELECT_VALUE -> emitCall(code, "selectValue", 3);
+case TRUNCATE_QUOTIENT -> emitCall(code, "truncateQuotient", 2);
     }
   }
 

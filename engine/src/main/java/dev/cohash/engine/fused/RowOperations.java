@@ -6,6 +6,8 @@ package dev.cohash.engine.fused;
  * conditionals.
  */
 public final class RowOperations {
+  
+
   private RowOperations() {}
 
   /** Returns the flag {@code left < right}, even if their difference overflows. */
@@ -31,5 +33,10 @@ public final class RowOperations {
 
   public static long selectValue(long flag, long ifSet, long ifClear) {
     return ifClear ^ ((ifSet ^ ifClear) & -flag);
+  }
+
+/** See {@link BoundedDivision}. {@code reciprocalBits} are those of a double. */
+  static long truncateQuotient(long dividend, long reciprocalBits) {
+    return (long) (((double) dividend + 0.5) * Double.longBitsToDouble(reciprocalBits));
   }
 }

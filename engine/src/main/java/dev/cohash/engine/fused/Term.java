@@ -59,4 +59,9 @@ public final class Term {
     return applyOperation(
         Operation.ADD, applyOperation(Operation.ADD, left, complement), loadParameter(1));
   }
+
+/** Returns {@code left + right * factor}. */
+  public static Term addMultiple(Term left, Term right, long factor) {
+    return applyOperation(Operation.ADD, left, applyOperation(Operation.MULTIPLY, right, loadParameter(factor)));
+  }
 }

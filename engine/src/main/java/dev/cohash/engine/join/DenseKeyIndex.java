@@ -58,33 +58,35 @@ final class DenseKeyIndex {
         : Optional.empty();
   }
 
-  /** Implements {@link RowLookup#selectMatches} for the key in column {@code keyIndex}. */
-  void selectMatches(
-      ColumnSource left,
-      int keyIndex,
-      int rowCount,
-      boolean expectsMisses,
-      RowSelection leftRows,
-      int[] rightRows) {
+  /** Returns whether {@link #findGroups} is slower than {@link #selectPresentKeys}. */
+  boolean exceedsCache() {
+    return max - min >= MIN_FILTERED_KEY_SPAN;
+  }
+
+  /** Writes the offset of the key in column {@code keyIndex} of each row. */
+  void computeOffsets(ColumnSource left, int keyIndex, int rowCount, int[] output) {
     Kernels kernels = Kernels.getCurrent();
     int span = (int) (max - min);
     Offsets offsets = left.findOffsets(keyIndex);
     if (offsets != null
         && Offsets.canSpan(Math.min(min, offsets.min()), Math.max(max, offsets.max()))) {
-      clampOffsets(offsets.values(), (int) (offsets.min() - min), span + 1, rowCount, rightRows);
+      clampOffsets(offsets.values(), (int) (offsets.min() - min), span + 1, rowCount, output);
     } else {
       LongVector keys = (LongVector) left.getColumn(keyIndex);
-      kernels.computeOffsets(keys.values(), keys.nulls(), min, max, span + 1, rowCount, rightRows);
+      kernels.computeOffsets(keys.values(), keys.nulls(), min, max, span + 1, rowCount, output);
     }
-    if (expectsMisses && span >= MIN_FILTERED_KEY_SPAN) {
-      boolean[] flags = leftRows.getFlagBuffer();
-      gatherFlags(isPresent, rightRows, rowCount, flags);
-      leftRows.setFlags(rowCount, kernels.compactInts(rightRows, flags, rowCount, rightRows));
-      kernels.gatherInts(groups, rightRows, leftRows.getRowCount(), rightRows);
-    } else {
-      kernels.gatherInts(groups, rightRows, rowCount, rightRows);
-      leftRows.selectMatches(rightRows, rowCount);
     }
+
+  /** Selects the rows whose key is present, and moves their offsets to the front. */
+  void selectPresentKeys(int[] offsets, int rowCount, RowSelection rows) {
+    boolean[] flags = rows.getFlagBuffer();
+    gatherFlags(isPresent, offsets, rowCount, flags);
+    rows.setFlags(rowCount, Kernels.getCurrent().compactInts(offsets, flags, rowCount, offsets));
+  }
+
+  /** Replaces each offset by its group, or by {@code NO_ROW}. */
+  void findGroups(int[] offsets, int rowCount) {
+    Kernels.getCurrent().gatherInts(groups, offsets, rowCount, offsets);
   }
 
   /** Clearing the sign bit moves an offset below the bounds above them. */

@@ -24,7 +24,8 @@ final class HashLookup implements RowLookup, GatherSource {
   private final List<JoinKey> keys;
   private final int[] keyColumnIndexes;
   private final GroupTable.KeyFinder finder;
-  private long gatheredRowCount;
+  private final boolean readsRightRows;
+private long gatheredRowCount;
   private long probeCount;
   private boolean expectsMisses;
 
@@ -35,6 +36,7 @@ final class HashLookup implements RowLookup, GatherSource {
         Layouts.getColumnIndexes(
             keys.stream().map(JoinKey::left).toList(), join.left().getOutputs());
     finder = table.createFinder();
+readsRightRows = LookupJoinOperator.readsRightRows(join);
   }
 
   JoinTable getTable() {
@@ -56,8 +58,16 @@ final class HashLookup implements RowLookup, GatherSource {
       leftRows.setPositions(
           rowCount, selectKeys(left, rowCount, leftRows.getPositionBuffer(), rightRows));
     } else {
-      index.selectMatches(left, keyColumnIndexes[0], rowCount, expectsMisses, leftRows, rightRows);
-      expectsMisses = !leftRows.hasShare(2);
+      index.computeOffsets(left, keyColumnIndexes[0], rowCount, rightRows);
+      boolean needsGroups = readsRightRows || !table.isUnique();
+      if (index.exceedsCache() && (expectsMisses || !needsGroups)) {
+        index.selectPresentKeys(rightRows, rowCount, leftRows);
+        index.findGroups(rightRows, needsGroups ? leftRows.getRowCount() : 0);
+      } else {
+        index.findGroups(rightRows, rowCount);
+        leftRows.selectMatches(rightRows, rowCount);
+      }
+      expectsMisses = 3 * leftRows.getRowCount() < 2 * rowCount;
     }
   }
 

@@ -2,6 +2,10 @@ package dev.cohash.engine.join;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
+import java.util.Arrays;
+import dev.cohash.common.plan.JoinKey;
+import java.util.List;
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Vector;
@@ -27,6 +31,9 @@ public final class LookupJoinOperator implements Operator {
   private final GatheredColumns rightColumns;
   private final boolean keepsUnmatchedRows;
 
+/** By output: the left column with the same values, or -1. */
+private final int[] leftColumnIndexes;
+
   /** The matching pairs. */
   private final RowSelection leftRows = new RowSelection();
 
@@ -42,10 +49,31 @@ public final class LookupJoinOperator implements Operator {
     this.lookup = lookup;
     type = join.type();
     leftColumnCount = join.left().getOutputs().size();
-    condition = JoinCondition.isPresent(join) ? new JoinCondition(join) : null;
+    leftColumnIndexes = findLeftColumns(join);
+condition = JoinCondition.isPresent(join) ? new JoinCondition(join) : null;
     rightColumns = new GatheredColumns(Layouts.getTypes(join.right().getOutputs()));
     keepsUnmatchedRows = type == JoinType.LEFT || type == JoinType.ANTI;
     buffer = new int[keepsUnmatchedRows ? CHUNK_SIZE : 0];
+  }
+
+  /** Returns whether this operator reads the matches that the lookup of {@code join} writes. */
+  static boolean readsRightRows(PlanNode.Join join) {
+    return Arrays.stream(findLeftColumns(join)).anyMatch(index -> index < 0);
+  }
+
+  /** Where every row has a match, an integer key on the right repeats the one on the left. */
+  private static int[] findLeftColumns(PlanNode.Join join) {
+    List<Variable> leftLayout = join.left().getOutputs();
+    List<Variable> rightLayout = join.right().getOutputs();
+    int[] indexes = new int[leftLayout.size() + rightLayout.size()];
+    Arrays.setAll(indexes, index -> index < leftLayout.size() ? index : -1);
+    for (JoinKey key : join.keys()) {
+      if ((join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
+          && key.left().type().kind().isInteger() && key.right().type().kind().isInteger()) {
+        indexes[leftLayout.size() + Layouts.getColumnIndex(key.right(), rightLayout)] = Layouts.getColumnIndex(key.left(), leftLayout);
+      }
+    }
+    return indexes;
   }
 
   @Override
@@ -68,15 +96,15 @@ public final class LookupJoinOperator implements Operator {
 
   @Override
   public Vector getColumn(int columnIndex) {
-    return columnIndex < leftColumnCount
-        ? left.getColumn(columnIndex)
+    return leftColumnIndexes[columnIndex] >= 0
+        ? left.getColumn(leftColumnIndexes[columnIndex])
         : rightColumns.getColumn(columnIndex - leftColumnCount);
   }
 
   @Override
   public @Nullable Offsets findOffsets(int columnIndex) {
-    return columnIndex < leftColumnCount
-        ? left.findOffsets(columnIndex)
+    return leftColumnIndexes[columnIndex] >= 0
+        ? left.findOffsets(leftColumnIndexes[columnIndex])
         : rightColumns.findOffsets(columnIndex - leftColumnCount);
   }
 
@@ -107,8 +135,8 @@ public final class LookupJoinOperator implements Operator {
 
   @Override
   public @Nullable Codes findCodes(int columnIndex) {
-    return columnIndex < leftColumnCount
-        ? left.findCodes(columnIndex)
+    return leftColumnIndexes[columnIndex] >= 0
+        ? left.findCodes(leftColumnIndexes[columnIndex])
         : rightColumns.findCodes(columnIndex - leftColumnCount);
   }
 

@@ -16,6 +16,12 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
     return KernelTiering.getKernels();
   }
 
+  /** Returns a long with the order of {@link Double#compare}. */
+  static long encodeDouble(double value) {
+    long bits = Double.doubleToLongBits(value);
+    return bits ^ (bits >> 63 >>> 1);
+  }
+
   /** Returns whether selections are faster as flags than as positions. */
   boolean prefersFlags();
 
@@ -77,6 +83,15 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
   long sumLongs(long[] values, int start, int end);
 
   Bounds computeBounds(long[] values, int rowCount);
+
+  /** Returns the bits of the least magnitude that is not 0, and of the greatest one. NaN is greatest. */
+  Bounds computeMagnitudeBounds(double[] values, int rowCount);
+
+  /** Outputs {@link #encodeDouble} of {@code value + addend}. */
+  void encodeDoubles(double[] values, double addend, int rowCount, long[] output);
+
+  /** Copies the rows whose level is at least {@code minLevel}. */
+  void blendDoubles(double[] values, long[] levels, long minLevel, int rowCount, double[] output);
 
   /** Outputs {@code base + value}. */
   void widenInts(int[] values, long base, int rowCount, long[] output);

@@ -28,6 +28,7 @@ final class SimdKernels implements Kernels {
           : LongVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Integer> INTS = LONGS.withLanes(int.class);
   private static final VectorSpecies<Double> DOUBLES = LONGS.withLanes(double.class);
+private static final VectorSpecies<Byte> BYTES = LONGS.withLanes(byte.class);
 
   /** Ints with as many lanes as {@link #LONGS}. */
   private static final VectorSpecies<Integer> HALF_INTS =
@@ -55,15 +56,14 @@ final class SimdKernels implements Kernels {
       boolean[] flags) {
     int flaggedCount = 0;
     int row = 0;
-    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
-      VectorMask<Long> mask =
-          LongVector.fromArray(LONGS, values, row).sub(min).compare(ULE, max - min);
+    for (; row < BYTES.loopBound(rowCount); row += LONGS.length()) {
+VectorMask<Long> mask = LongVector.fromArray(LONGS, values, row).sub(min).compare(ULE, max - min);
       mask.intoArray(flags, row);
       flaggedCount += mask.trueCount();
     }
-    for (int nullRow = 0; nulls != null && nullRow < row; nullRow += LONGS.length()) {
-      VectorMask<Long> mask = VectorMask.fromArray(LONGS, flags, nullRow);
-      VectorMask<Long> rejected = mask.and(VectorMask.fromArray(LONGS, nulls, nullRow));
+    for (int nullRow = 0; nulls != null && nullRow < row; nullRow += BYTES.length()) {
+  VectorMask<Byte> mask = VectorMask.fromArray(BYTES, flags, nullRow);
+  VectorMask<Byte> rejected = mask.and(VectorMask.fromArray(BYTES, nulls, nullRow));
       mask.xor(rejected).intoArray(flags, nullRow);
       flaggedCount -= rejected.trueCount();
     }
@@ -101,10 +101,10 @@ final class SimdKernels implements Kernels {
   public void expandFlags(boolean[] values, int rowCount, boolean[] flags) {
     int count = 0;
     int row = 0;
-    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
-      long mask = VectorMask.fromArray(INTS, flags, row).toLong();
-      long bits = VectorMask.fromArray(INTS, values, count).toLong();
-      VectorMask.fromLong(INTS, Long.expand(bits, mask)).intoArray(flags, row);
+    for (; row < BYTES.loopBound(rowCount); row += BYTES.length()) {
+      long mask = VectorMask.fromArray(BYTES, flags, row).toLong();
+      long bits = VectorMask.fromArray(BYTES, values, count).toLong();
+      VectorMask.fromLong(BYTES, Long.expand(bits, mask)).intoArray(flags, row);
       count += Long.bitCount(mask);
     }
     ScalarKernels.expandFlags(values, row, rowCount, flags, count);
@@ -114,10 +114,10 @@ final class SimdKernels implements Kernels {
   public void compactBooleans(boolean[] values, boolean[] flags, int rowCount, boolean[] output) {
     int count = 0;
     int row = 0;
-    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
-      long mask = VectorMask.fromArray(INTS, flags, row).toLong();
-      long bits = VectorMask.fromArray(INTS, values, row).toLong();
-      VectorMask.fromLong(INTS, Long.compress(bits, mask)).intoArray(output, count);
+    for (; row < BYTES.loopBound(rowCount); row += BYTES.length()) {
+      long mask = VectorMask.fromArray(BYTES, flags, row).toLong();
+      long bits = VectorMask.fromArray(BYTES, values, row).toLong();
+      VectorMask.fromLong(BYTES, Long.compress(bits, mask)).intoArray(output, count);
       count += Long.bitCount(mask);
     }
     ScalarKernels.compactBooleans(values, flags, row, rowCount, output, count);
@@ -331,6 +331,40 @@ final class SimdKernels implements Kernels {
   }
 
   @Override
+public Bounds computeMagnitudeBounds(double[] values, int rowCount) {
+LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+LongVector maxes = LongVector.zero(LONGS);
+int row = 0;
+for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+ LongVector bits = DoubleVector.fromArray(DOUBLES, values, row).reinterpretAsLongs().and(Long.MAX_VALUE);
+ mins = mins.min(bits.blend(Long.MAX_VALUE, bits.eq(0)));
+ maxes = maxes.max(bits);
+}
+return ScalarKernels.extendMagnitudeBounds(values, row, rowCount, mins.reduceLanes(MIN), maxes.reduceLanes(MAX));
+}
+
+@Override
+public void encodeDoubles(double[] values, double addend, int rowCount, long[] output) {
+int row = 0;
+for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+ DoubleVector sums = DoubleVector.fromArray(DOUBLES, values, row).add(addend);
+ LongVector bits = DoubleVector.broadcast(DOUBLES, Double.NaN).blend(sums, sums.eq(sums)).reinterpretAsLongs();
+ bits.lanewise(VectorOperators.XOR, Long.MAX_VALUE, bits.lt(0)).intoArray(output, row);
+}
+ScalarKernels.encodeDoubles(values, addend, row, rowCount, output);
+}
+
+@Override
+public void blendDoubles(double[] values, long[] levels, long minLevel, int rowCount, double[] output) {
+int row = 0;
+for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+ VectorMask<Double> keepsOutput = LongVector.fromArray(LONGS, levels, row).lt(minLevel).cast(DOUBLES);
+ DoubleVector.fromArray(DOUBLES, values, row).blend(DoubleVector.fromArray(DOUBLES, output, row), keepsOutput).intoArray(output, row);
+}
+ScalarKernels.blendDoubles(values, levels, minLevel, row, rowCount, output);
+}
+
+@Override
   public void widenInts(int[] values, long base, int rowCount, long[] output) {
     int row = 0;
     for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {

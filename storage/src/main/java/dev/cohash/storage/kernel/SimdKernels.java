@@ -188,8 +188,8 @@ final class SimdKernels {
   }
 
   static void expandBits(long bits, boolean[] flags, int target) {
-    for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-      VectorMask.fromLong(INTS, bits >>> lane).intoArray(flags, target + lane);
+    for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
+VectorMask.fromLong(BYTES, bits >>> lane).intoArray(flags, target + lane);
     }
   }
 
