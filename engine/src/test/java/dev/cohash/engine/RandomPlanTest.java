@@ -7,11 +7,11 @@ import static dev.cohash.engine.TestDatabase.ORDERS;
 import static dev.cohash.engine.TestDatabase.PRODUCTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.common.expression.Variable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -99,10 +99,15 @@ class RandomPlanTest {
         PLAN_COUNT / 2,
         SMALL_PARTITIONS,
         plans -> {
-          PlanNode.Join join = (PlanNode.Join) plans.createJoin(plans.createScan(ORDERS), plans.createScan(PRODUCTS));
+          PlanNode.Join join =
+              (PlanNode.Join)
+                  plans.createJoin(plans.createScan(ORDERS), plans.createScan(PRODUCTS));
           List<Variable> keys =
               join.getOutputs().stream()
-                  .filter(output -> output.name().equals("label") || join.keys().stream().anyMatch(key -> key.left().equals(output)))
+                  .filter(
+                      output ->
+                          output.name().equals("label")
+                              || join.keys().stream().anyMatch(key -> key.left().equals(output)))
                   .toList();
           return new PlanNode.Aggregate(join, keys, List.of());
         });

@@ -205,8 +205,8 @@ final class RandomPlans {
   private PlanNode createTopN(PlanNode input) {
     return new PlanNode.Limit(
         new PlanNode.Sort(input, createSortKeys(input.getOutputs())),
-        chooseElement(List.of(0, 0, 3, 4200)),
-        random.nextInt(5) == 0 ? null : chooseElement(List.of(0L, 1L, 20L, 20L, 4200L)));
+        chooseElement(List.of(0, 0, 3, 8300)),
+        random.nextInt(5) == 0 ? null : chooseElement(List.of(0L, 1L, 20L, 20L, 8300L)));
   }
 
   PlanNode createExpand(PlanNode input) {

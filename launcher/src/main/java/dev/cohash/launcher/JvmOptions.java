@@ -16,7 +16,9 @@ public final class JvmOptions {
    * vectors for good. Only the helpers that pass vectors must be inlined.
    */
   private static final List<String> VECTOR_OPTIONS =
-      List.of("--add-modules=jdk.incubator.vector", "-XX:CompileCommand=quiet",
+      List.of(
+          "--add-modules=jdk.incubator.vector",
+          "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=dontinline,*.SimdKernels::*",
           "-XX:CompileCommand=inline,*.SimdKernels::loadInts",
           "-XX:CompileCommand=inline,*.SimdKernels::storeInts");

@@ -31,10 +31,10 @@ final class FloatSumAccumulator implements Accumulator {
 
   private double[] sums = {};
 
-/** Further parts of the first {@link #stripedGroupCount} sums. */
-private double[] stripes = {};
+  /** Further parts of the first {@link #stripedGroupCount} sums. */
+  private double[] stripes = {};
 
-private int stripedGroupCount;
+  private int stripedGroupCount;
 
   FloatSumAccumulator(DataType outputType, ExecutionLimits limits) {
     this.limits = limits;
@@ -61,8 +61,9 @@ private int stripedGroupCount;
     }
     if (nulls != null) {
       for (int row = 0; row < rowCount; row++) {
-        long valueMask = (nulls[row] ? 1 : 0) - 1;
-        output[groups[row]] += Double.longBitsToDouble(Double.doubleToRawLongBits(values[row]) & valueMask);
+        long valueMask = (nulls[row] ? 1 : 0) - 1L;
+        output[groups[row]] +=
+            Double.longBitsToDouble(Double.doubleToRawLongBits(values[row]) & valueMask);
       }
     } else if (rowCount >= MIN_STRIPED_ROW_COUNT && rows.groupCount() <= MAX_STRIPED_GROUP_COUNT) {
       stripedGroupCount = rows.groupCount();
@@ -78,10 +79,10 @@ private int stripedGroupCount;
   @Override
   public Vector computeResults(int groupCount) {
     sums = limits.growArray(sums, groupCount);
-for (int index = 0; index < stripedGroupCount * STRIPE_COUNT; index++) {
-sums[index / STRIPE_COUNT] += stripes[index];
-}
-clearStripes();
+    for (int index = 0; index < stripedGroupCount * STRIPE_COUNT; index++) {
+      sums[index / STRIPE_COUNT] += stripes[index];
+    }
+    clearStripes();
     for (int group = 0; group < groupCount; group++) {
       sums[group] = outputType.kind() == TypeKind.REAL ? (float) sums[group] : sums[group];
       if (!Double.isFinite(sums[group]) && !nonFiniteGroups.get(group)) {
@@ -97,17 +98,17 @@ clearStripes();
     Arrays.fill(sums, 0, Math.min(groupCount, sums.length), 0);
     emptyGroups.clearGroups();
     nonFiniteGroups.clear();
-clearStripes();
+    clearStripes();
   }
 
-private void clearStripes() {
-Arrays.fill(stripes, 0, stripedGroupCount * STRIPE_COUNT, 0);
-stripedGroupCount = 0;
-}
+  private void clearStripes() {
+    Arrays.fill(stripes, 0, stripedGroupCount * STRIPE_COUNT, 0);
+    stripedGroupCount = 0;
+  }
 
-private static void addToStripes(double[] values, int[] groups, int rowCount, double[] output) {
-for (int row = 0; row < rowCount; row++) {
-output[groups[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))] += values[row];
-}
-}
+  private static void addToStripes(double[] values, int[] groups, int rowCount, double[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[groups[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))] += values[row];
+    }
+  }
 }

@@ -2,7 +2,6 @@ package dev.cohash.engine.aggregate;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
-import java.util.Optional;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
@@ -19,6 +18,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,8 +95,7 @@ final class FusedSums {
    */
   void addEvictedSums(PackedSums sums, long[] counts, GroupedRows rows, GroupedCalls states) {
     for (FusedCall call : fusedCalls) {
-      boolean mayBeNull =
-          call.presenceIndex != ROW_COUNT;
+      boolean mayBeNull = call.presenceIndex != ROW_COUNT;
       if (mayBeNull) {
         sums.unpackSums(call.presenceIndex, results);
         for (int index = 0; index < rows.rowCount(); index++) {
@@ -135,15 +134,24 @@ final class FusedSums {
         || (isSum && !SumLayout.canPack(argument))) {
       return;
     }
-    Term isInput = inputFlags.computeIfAbsent(new RowCondition(filter, argument.nullFlag()), RowCondition::createFlag).orElse(null);
+    Term isInput =
+        inputFlags
+            .computeIfAbsent(
+                new RowCondition(filter, argument.nullFlag()), RowCondition::createFlag)
+            .orElse(null);
     int resultIndex;
     int presenceIndex = ROW_COUNT;
     if (isInput == null) {
       resultIndex = isSum ? appendSummand(summands, argument) : ROW_COUNT;
     } else if (isSum) {
       Formula value = new Formula(argument.value(), null, argument.min(), argument.max());
-      resultIndex = appendSummand(summands, Formula.selectFormula(isInput, value, new Formula(Term.ZERO, null, 0, 0)));
-      presenceIndex = argument.min() > 0 ? resultIndex : appendSummand(summands, Formula.createBoolean(isInput, false, null));
+      resultIndex =
+          appendSummand(
+              summands, Formula.selectFormula(isInput, value, new Formula(Term.ZERO, null, 0, 0)));
+      presenceIndex =
+          argument.min() > 0
+              ? resultIndex
+              : appendSummand(summands, Formula.createBoolean(isInput, false, null));
     } else {
       resultIndex = appendSummand(summands, Formula.createBoolean(isInput, false, null));
     }

@@ -99,7 +99,7 @@ final class SlicedFloatSums {
               Double.doubleToRawLongBits(output[row]) & ((nulls[row] ? 1 : 0) - 1));
     }
     Kernels.Bounds bits = Kernels.getCurrent().computeMagnitudeBounds(output, rowCount);
-return bits.min() >= MIN_BITS && bits.max() <= MAX_BITS;
+    return bits.min() >= MIN_BITS && bits.max() <= MAX_BITS;
   }
 
   /** Returns an exponent whose power of two exceeds every magnitude. */

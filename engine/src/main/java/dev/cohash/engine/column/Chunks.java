@@ -7,8 +7,8 @@ import java.util.stream.IntStream;
 
 /** The unit of vectorized work, and kernels over row indexes. */
 public final class Chunks {
-  /** The maximum row count of a chunk; see journal/engine.md for other sizes. */
-  public static final int CHUNK_SIZE = 4096;
+  /** The maximum row count of a chunk; see journal/generated-loops.md for other sizes. */
+  public static final int CHUNK_SIZE = 8192;
 
   /** In an array of row indexes: no row. */
   public static final int NO_ROW = -1;

@@ -6,7 +6,6 @@ import dev.cohash.engine.kernel.Kernels;
 
 /** Kernels over long-encoded values. */
 public final class LongValues {
-  
 
   private LongValues() {}
 
@@ -60,7 +59,7 @@ public final class LongValues {
   }
 
   public static boolean containsNonFinite(double[] values, int rowCount) {
-long maxBits = Kernels.getCurrent().computeMagnitudeBounds(values, rowCount).max();
-return !Double.isFinite(Double.longBitsToDouble(maxBits));
+    long maxBits = Kernels.getCurrent().computeMagnitudeBounds(values, rowCount).max();
+    return !Double.isFinite(Double.longBitsToDouble(maxBits));
   }
 }

@@ -1,8 +1,8 @@
 package dev.cohash.engine.column;
 
-import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,10 @@ public final class TextTranslator {
   /** Resetting a cache entry costs about this many times less than hashing a string. */
   private static final int CACHE_RESET_RATIO = 64;
 
-  /** A dictionary up to this size is translated whole, including entries that no row has. So is a larger one that is reused, if that inserts nothing. */
+  /**
+   * A dictionary up to this size is translated whole, including entries that no row has. So is a
+   * larger one that is reused, if that inserts nothing.
+   */
   private static final int MAX_EAGER_ENTRY_COUNT = 4096;
 
   /** Lets the gather kernel load a small table into registers. */
@@ -94,7 +97,9 @@ public final class TextTranslator {
       Arrays.fill(idsByCode, 0, entryCount, UNKNOWN);
       isCacheValid = true;
     }
-    if (!isCacheComplete && seenRowCount >= entryCount && (entryCount <= MAX_EAGER_ENTRY_COUNT || (!insertsAbsent && seenRowCount > rowCount))) {
+    if (!isCacheComplete
+        && seenRowCount >= entryCount
+        && (entryCount <= MAX_EAGER_ENTRY_COUNT || (!insertsAbsent && seenRowCount > rowCount))) {
       completeCache(source);
     }
   }

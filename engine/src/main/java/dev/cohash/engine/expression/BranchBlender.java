@@ -2,7 +2,6 @@ package dev.cohash.engine.expression;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
@@ -10,6 +9,7 @@ import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.decimal.SplitDecimals;
+import dev.cohash.engine.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the result of a CASE from the vectors of its branches and each row's branch index. */
@@ -114,6 +114,4 @@ final class BranchBlender {
       values[rowIndex] = source[rowIndex] ^ ((source[rowIndex] ^ values[rowIndex]) & keepMask);
     }
   }
-
-  
 }

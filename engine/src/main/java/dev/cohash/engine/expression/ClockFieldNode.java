@@ -1,13 +1,13 @@
 package dev.cohash.engine.expression;
 
-import dev.cohash.engine.fused.BoundedDivision;
-import dev.cohash.engine.fused.Formula;
-import org.jspecify.annotations.Nullable;
-import dev.cohash.engine.fused.Term;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.format.DateField;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.BoundedDivision;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.fused.Term;
+import org.jspecify.annotations.Nullable;
 
 /** The hour or the minute of a timestamp. */
 final class ClockFieldNode extends UnaryLongNode {
@@ -16,13 +16,13 @@ final class ClockFieldNode extends UnaryLongNode {
 
   private final long unitMicros;
 
-/** The number of units after which the field restarts at 0. */
-private final long period;
+  /** The number of units after which the field restarts at 0. */
+  private final long period;
 
   ClockFieldNode(NodeFactory factory, Call call, DateField field) {
     super(factory, call);
     unitMicros = field == DateField.HOUR ? MICROS_PER_HOUR : MICROS_PER_MINUTE;
-period = field == DateField.HOUR ? 24 : 60;
+    period = field == DateField.HOUR ? 24 : 60;
   }
 
   @Override
@@ -31,24 +31,28 @@ period = field == DateField.HOUR ? 24 : 60;
     long[] result = buffers.getLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       result[rowIndex] =
-          unitMicros == MICROS_PER_HOUR ? Math.floorMod(values[rowIndex], 24 * MICROS_PER_HOUR) / MICROS_PER_HOUR
+          unitMicros == MICROS_PER_HOUR
+              ? Math.floorMod(values[rowIndex], 24 * MICROS_PER_HOUR) / MICROS_PER_HOUR
               : Math.floorMod(values[rowIndex], MICROS_PER_HOUR) / MICROS_PER_MINUTE;
     }
     return new LongVector(result, input.nulls(), 0, period - 1);
   }
 
-@Override
+  @Override
   @Nullable Formula deriveFormula(FormulaGraph graph) {
     Formula input = findArgumentFormula(graph, argumentIndex);
     if (input == null) {
       return null;
     }
     BoundedDivision units = BoundedDivision.createDivision(unitMicros, 0, input.min(), input.max());
-    BoundedDivision periods = BoundedDivision.createDivision(unitMicros * period, 0, input.min(), input.max());
+    BoundedDivision periods =
+        BoundedDivision.createDivision(unitMicros * period, 0, input.min(), input.max());
     if (units == null || periods == null) {
       return null;
     }
-    Term field = Term.addMultiple(units.divideTerm(input.value()), periods.divideTerm(input.value()), -period);
+    Term field =
+        Term.addMultiple(
+            units.divideTerm(input.value()), periods.divideTerm(input.value()), -period);
     return new Formula(field, input.nullFlag(), 0, period - 1);
   }
 }

@@ -2,12 +2,12 @@ package dev.cohash.engine.expression;
 
 import static dev.cohash.engine.expression.scalar.ScalarFunctions.matchesOrder;
 
-import dev.cohash.engine.column.LongValues;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.fused.Formula;
 import dev.cohash.engine.fused.Operation;
 import dev.cohash.engine.fused.RowOperations;
@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares two vectors of one encoding and scale. */
 final class ComparisonNode extends CallNode {
-  
 
   private final Buffers leftKeys = new Buffers();
   private final Buffers rightKeys = new Buffers();
@@ -110,6 +109,4 @@ final class ComparisonNode extends CallNode {
       result[rowIndex] = RowOperations.isLess(left[rowIndex], right[rowIndex]) ^ inversion;
     }
   }
-
-  
 }

@@ -1,13 +1,13 @@
 package dev.cohash.engine.expression;
 
-import dev.cohash.engine.fused.BoundedDivision;
-import dev.cohash.engine.fused.Formula;
-import dev.cohash.engine.kernel.Kernels;
-import dev.cohash.engine.fused.Term;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.BoundedDivision;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.fused.Term;
+import dev.cohash.engine.kernel.Kernels;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
@@ -73,8 +73,12 @@ final class ConstantDivisionNode extends UnaryLongNode {
     }
     Term quotient = division.divideTerm(input.value());
     return new Formula(
-        call.function() == ScalarFunction.MODULO ? Term.addMultiple(input.value(), quotient, -divisor) : quotient,
-        input.nullFlag(), bounds.min(), bounds.max());
+        call.function() == ScalarFunction.MODULO
+            ? Term.addMultiple(input.value(), quotient, -divisor)
+            : quotient,
+        input.nullFlag(),
+        bounds.min(),
+        bounds.max());
   }
 
   /** Returns null if an input within these bounds may overflow. */
@@ -85,7 +89,9 @@ final class ConstantDivisionNode extends UnaryLongNode {
     if (call.function() == ScalarFunction.MODULO) {
       return new Kernels.Bounds(Math.clamp(min, 1 - divisor, 0), Math.clamp(max, 0, divisor - 1));
     }
-    return isInRange(divideValue(min), divideValue(max)) ? new Kernels.Bounds(divideValue(min), divideValue(max)) : null;
+    return isInRange(divideValue(min), divideValue(max))
+        ? new Kernels.Bounds(divideValue(min), divideValue(max))
+        : null;
   }
 
   /** Negative inputs are rounded by their magnitude, which is a floor division only for FLOOR. */
@@ -101,8 +107,7 @@ final class ConstantDivisionNode extends UnaryLongNode {
     return ((Math.unsignedMultiplyHigh(magnitude, reciprocal) >>> shift) ^ sign) - sign;
   }
 
-  static void subtractMultiples(
-      long[] values, long divisor, long[] quotients, int rowCount) {
+  static void subtractMultiples(long[] values, long divisor, long[] quotients, int rowCount) {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       quotients[rowIndex] = values[rowIndex] - quotients[rowIndex] * divisor;
     }

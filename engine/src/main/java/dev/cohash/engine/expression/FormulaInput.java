@@ -108,7 +108,8 @@ final class FormulaInput {
     if (!isInBounds) {
       min = Math.min(min, newMin);
       max = Math.max(max, newMax);
-      // Rounding to a power of two near the span makes the bounds grow geometrically. Positive bounds stay positive.
+      // Rounding to a power of two near the span makes the bounds grow geometrically. Positive
+      // bounds stay positive.
       long lowBits = min == max ? 0 : Long.highestOneBit(max - min) - 1;
       min = min > 0 ? Math.max(min & ~lowBits, 1) : min & ~lowBits;
       max |= lowBits;

@@ -22,9 +22,9 @@ final class RangeLookupNode extends LookupNode {
   private static final int MIN_MARGIN = 8;
 
   /** After this many rows per entry, a table covers loose bounds, which spares tightening them. */
-private static final int MIN_ROWS_PER_SPARE_ENTRY = 512;
+  private static final int MIN_ROWS_PER_SPARE_ENTRY = 512;
 
-private final DataType keyType;
+  private final DataType keyType;
   private @Nullable LookupTable table;
   private long tableMin;
   private long tableMax;
@@ -59,7 +59,9 @@ private final DataType keyType;
     }
     entryBudget += rowCount;
     LookupTable covering = findTable(longs);
-    if (covering == null && entryBudget / MIN_ROWS_PER_SPARE_ENTRY > longs.max() - longs.min() && Long.compareUnsigned(longs.max() - longs.min(), MAX_KEY_SPAN) <= 0) {
+    if (covering == null
+        && entryBudget / MIN_ROWS_PER_SPARE_ENTRY > longs.max() - longs.min()
+        && Long.compareUnsigned(longs.max() - longs.min(), MAX_KEY_SPAN) <= 0) {
       covering = extendTable(longs);
     }
     if (covering == null) {

@@ -17,7 +17,8 @@ public record Formula(Term value, @Nullable Term nullFlag, long min, long max) {
 
   public static Formula selectFormula(Term flag, Formula ifSet, Formula ifClear) {
     if (Term.ONE.equals(ifClear.nullFlag)) {
-      return new Formula(ifSet.value, mergeFlags(invertFlag(flag), ifSet.nullFlag), ifSet.min, ifSet.max);
+      return new Formula(
+          ifSet.value, mergeFlags(invertFlag(flag), ifSet.nullFlag), ifSet.min, ifSet.max);
     }
     return new Formula(
         applyOperation(Operation.SELECT_VALUE, flag, ifSet.value, ifClear.value),

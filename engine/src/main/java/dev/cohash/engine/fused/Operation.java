@@ -26,7 +26,7 @@ public enum Operation {
   IS_OUTSIDE(4),
   INVERT_FLAG(1),
   SELECT_VALUE(4),
-TRUNCATE_QUOTIENT(4);
+  TRUNCATE_QUOTIENT(4);
 
   private final int nodeCount;
 
@@ -62,7 +62,7 @@ TRUNCATE_QUOTIENT(4);
       case IS_OUTSIDE -> emitCall(code, "isOutside", 3);
       case INVERT_FLAG -> emitCall(code, "invertFlag", 1);
       case SELECT_VALUE -> emitCall(code, "selectValue", 3);
-case TRUNCATE_QUOTIENT -> emitCall(code, "truncateQuotient", 2);
+      case TRUNCATE_QUOTIENT -> emitCall(code, "truncateQuotient", 2);
     }
   }
 

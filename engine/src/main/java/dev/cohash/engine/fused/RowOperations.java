@@ -6,7 +6,6 @@ package dev.cohash.engine.fused;
  * conditionals.
  */
 public final class RowOperations {
-  
 
   private RowOperations() {}
 
@@ -35,7 +34,7 @@ public final class RowOperations {
     return ifClear ^ ((ifSet ^ ifClear) & -flag);
   }
 
-/** See {@link BoundedDivision}. {@code reciprocalBits} are those of a double. */
+  /** See {@link BoundedDivision}. {@code reciprocalBits} are those of a double. */
   static long truncateQuotient(long dividend, long reciprocalBits) {
     return (long) (((double) dividend + 0.5) * Double.longBitsToDouble(reciprocalBits));
   }

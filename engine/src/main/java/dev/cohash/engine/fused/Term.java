@@ -60,8 +60,9 @@ public final class Term {
         Operation.ADD, applyOperation(Operation.ADD, left, complement), loadParameter(1));
   }
 
-/** Returns {@code left + right * factor}. */
+  /** Returns {@code left + right * factor}. */
   public static Term addMultiple(Term left, Term right, long factor) {
-    return applyOperation(Operation.ADD, left, applyOperation(Operation.MULTIPLY, right, loadParameter(factor)));
+    return applyOperation(
+        Operation.ADD, left, applyOperation(Operation.MULTIPLY, right, loadParameter(factor)));
   }
 }

@@ -75,7 +75,7 @@ final class DenseKeyIndex {
       LongVector keys = (LongVector) left.getColumn(keyIndex);
       kernels.computeOffsets(keys.values(), keys.nulls(), min, max, span + 1, rowCount, output);
     }
-    }
+  }
 
   /** Selects the rows whose key is present, and moves their offsets to the front. */
   void selectPresentKeys(int[] offsets, int rowCount, RowSelection rows) {

@@ -25,7 +25,7 @@ final class HashLookup implements RowLookup, GatherSource {
   private final int[] keyColumnIndexes;
   private final GroupTable.KeyFinder finder;
   private final boolean readsRightRows;
-private long gatheredRowCount;
+  private long gatheredRowCount;
   private long probeCount;
   private boolean expectsMisses;
 
@@ -36,7 +36,7 @@ private long gatheredRowCount;
         Layouts.getColumnIndexes(
             keys.stream().map(JoinKey::left).toList(), join.left().getOutputs());
     finder = table.createFinder();
-readsRightRows = LookupJoinOperator.readsRightRows(join);
+    readsRightRows = LookupJoinOperator.readsRightRows(join);
   }
 
   JoinTable getTable() {

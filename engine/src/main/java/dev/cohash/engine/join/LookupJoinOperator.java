@@ -2,10 +2,8 @@ package dev.cohash.engine.join;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
-import java.util.Arrays;
-import dev.cohash.common.plan.JoinKey;
-import java.util.List;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Vector;
@@ -16,6 +14,8 @@ import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,8 @@ public final class LookupJoinOperator implements Operator {
   private final GatheredColumns rightColumns;
   private final boolean keepsUnmatchedRows;
 
-/** By output: the left column with the same values, or -1. */
-private final int[] leftColumnIndexes;
+  /** By output: the left column with the same values, or -1. */
+  private final int[] leftColumnIndexes;
 
   /** The matching pairs. */
   private final RowSelection leftRows = new RowSelection();
@@ -50,7 +50,7 @@ private final int[] leftColumnIndexes;
     type = join.type();
     leftColumnCount = join.left().getOutputs().size();
     leftColumnIndexes = findLeftColumns(join);
-condition = JoinCondition.isPresent(join) ? new JoinCondition(join) : null;
+    condition = JoinCondition.isPresent(join) ? new JoinCondition(join) : null;
     rightColumns = new GatheredColumns(Layouts.getTypes(join.right().getOutputs()));
     keepsUnmatchedRows = type == JoinType.LEFT || type == JoinType.ANTI;
     buffer = new int[keepsUnmatchedRows ? CHUNK_SIZE : 0];
@@ -69,8 +69,10 @@ condition = JoinCondition.isPresent(join) ? new JoinCondition(join) : null;
     Arrays.setAll(indexes, index -> index < leftLayout.size() ? index : -1);
     for (JoinKey key : join.keys()) {
       if ((join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
-          && key.left().type().kind().isInteger() && key.right().type().kind().isInteger()) {
-        indexes[leftLayout.size() + Layouts.getColumnIndex(key.right(), rightLayout)] = Layouts.getColumnIndex(key.left(), leftLayout);
+          && key.left().type().kind().isInteger()
+          && key.right().type().kind().isInteger()) {
+        indexes[leftLayout.size() + Layouts.getColumnIndex(key.right(), rightLayout)] =
+            Layouts.getColumnIndex(key.left(), leftLayout);
       }
     }
     return indexes;

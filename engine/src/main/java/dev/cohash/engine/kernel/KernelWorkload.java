@@ -6,7 +6,9 @@ import java.util.SplittableRandom;
 /** Calls every kernel on seeded inputs that, over many seeds, take each of its branches. */
 final class KernelWorkload {
   private static final int MAX_ROW_COUNT = 256;
-private static final double[] DOUBLE_VALUES = {-2.5, -0.0, 0.0, 7, Double.NEGATIVE_INFINITY, Double.NaN, Double.longBitsToDouble(-1)};
+  private static final double[] DOUBLE_VALUES = {
+    -2.5, -0.0, 0.0, 7, Double.NEGATIVE_INFINITY, Double.NaN, Double.longBitsToDouble(-1)
+  };
 
   private final int rowCount;
   private final long min;
@@ -31,7 +33,11 @@ private static final double[] DOUBLE_VALUES = {-2.5, -0.0, 0.0, 7, Double.NEGATI
     Arrays.setAll(longs, _ -> min + random.nextInt(-2, 3));
     ints = random.ints(random.nextInt(8) == 0 ? 8 : longs.length).toArray();
     longTable = Arrays.stream(ints).asLongStream().toArray();
-    doubles = random.ints(MAX_ROW_COUNT, 0, DOUBLE_VALUES.length).mapToDouble(index -> DOUBLE_VALUES[index]).toArray();
+    doubles =
+        random
+            .ints(MAX_ROW_COUNT, 0, DOUBLE_VALUES.length)
+            .mapToDouble(index -> DOUBLE_VALUES[index])
+            .toArray();
     int maxStep = random.nextInt(5);
     int indexBound = 1 << random.nextInt(3, 7);
     for (int row = 0; row < MAX_ROW_COUNT; row++) {
@@ -75,15 +81,15 @@ private static final double[] DOUBLE_VALUES = {-2.5, -0.0, 0.0, 7, Double.NEGATI
     count = kernels.selectRunStarts(indexes, rowCount, intOutput);
     observer.observeResult(count, intOutput, count, longOutput, 0);
     runFlagKernels(kernels, intOutput, longOutput, observer);
-kernels.widenFlags(flags, rowCount, longOutput);
-Arrays.setAll(doubleOutput, row -> indexes[row] - 3);
-bounds = kernels.computeMagnitudeBounds(hasNulls ? doubles : doubleOutput, rowCount);
-observer.observeResult(bounds.min(), intOutput, 0, longOutput, 0);
-observer.observeResult(bounds.max(), intOutput, 0, longOutput, 0);
-Arrays.fill(doubleOutput, 0, rowCount, 1);
-kernels.blendDoubles(doubles, longOutput, 1, rowCount, doubleOutput);
-kernels.encodeDoubles(doubleOutput, hasNulls ? 0.0 : -0.0, rowCount, longOutput);
-observer.observeResult(0, intOutput, 0, longOutput, rowCount);
+    kernels.widenFlags(flags, rowCount, longOutput);
+    Arrays.setAll(doubleOutput, row -> indexes[row] - 3);
+    bounds = kernels.computeMagnitudeBounds(hasNulls ? doubles : doubleOutput, rowCount);
+    observer.observeResult(bounds.min(), intOutput, 0, longOutput, 0);
+    observer.observeResult(bounds.max(), intOutput, 0, longOutput, 0);
+    Arrays.fill(doubleOutput, 0, rowCount, 1);
+    kernels.blendDoubles(doubles, longOutput, 1, rowCount, doubleOutput);
+    kernels.encodeDoubles(doubleOutput, hasNulls ? 0.0 : -0.0, rowCount, longOutput);
+    observer.observeResult(0, intOutput, 0, longOutput, rowCount);
   }
 
   private void runFlagKernels(

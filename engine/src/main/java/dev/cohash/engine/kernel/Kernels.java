@@ -84,7 +84,10 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
 
   Bounds computeBounds(long[] values, int rowCount);
 
-  /** Returns the bits of the least magnitude that is not 0, and of the greatest one. NaN is greatest. */
+  /**
+   * Returns the bits of the least magnitude that is not 0, and of the greatest one. NaN is
+   * greatest.
+   */
   Bounds computeMagnitudeBounds(double[] values, int rowCount);
 
   /** Outputs {@link #encodeDouble} of {@code value + addend}. */

@@ -267,37 +267,53 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
-public Bounds computeMagnitudeBounds(double[] values, int rowCount) { return extendMagnitudeBounds(values, 0, rowCount, Long.MAX_VALUE, 0); }
+  public Bounds computeMagnitudeBounds(double[] values, int rowCount) {
+    return extendMagnitudeBounds(values, 0, rowCount, Long.MAX_VALUE, 0);
+  }
 
-static Bounds extendMagnitudeBounds(double[] values, int start, int end, long initialMin, long initialMax) {
-long min = initialMin;
-long max = initialMax;
-for (int row = start; row < end; row++) {
- long bits = Double.doubleToRawLongBits(values[row]) & Long.MAX_VALUE;
- min = Math.min(min, bits | ((bits - 1) >> 63 >>> 1));
- max = Math.max(max, bits);
-}
-return new Bounds(min, max);
-}
+  static Bounds extendMagnitudeBounds(
+      double[] values, int start, int end, long initialMin, long initialMax) {
+    long min = initialMin;
+    long max = initialMax;
+    for (int row = start; row < end; row++) {
+      long bits = Double.doubleToRawLongBits(values[row]) & Long.MAX_VALUE;
+      min = Math.min(min, bits | ((bits - 1) >> 63 >>> 1));
+      max = Math.max(max, bits);
+    }
+    return new Bounds(min, max);
+  }
 
-@Override
-public void encodeDoubles(double[] values, double addend, int rowCount, long[] output) { encodeDoubles(values, addend, 0, rowCount, output); }
+  @Override
+  public void encodeDoubles(double[] values, double addend, int rowCount, long[] output) {
+    encodeDoubles(values, addend, 0, rowCount, output);
+  }
 
-static void encodeDoubles(double[] values, double addend, int start, int end, long[] output) {
-for (int row = start; row < end; row++) { output[row] = Kernels.encodeDouble(values[row] + addend); }
-}
+  static void encodeDoubles(double[] values, double addend, int start, int end, long[] output) {
+    for (int row = start; row < end; row++) {
+      output[row] = Kernels.encodeDouble(values[row] + addend);
+    }
+  }
 
-@Override
-public void blendDoubles(double[] values, long[] levels, long minLevel, int rowCount, double[] output) { blendDoubles(values, levels, minLevel, 0, rowCount, output); }
+  @Override
+  public void blendDoubles(
+      double[] values, long[] levels, long minLevel, int rowCount, double[] output) {
+    blendDoubles(values, levels, minLevel, 0, rowCount, output);
+  }
 
-static void blendDoubles(double[] values, long[] levels, long minLevel, int start, int end, double[] output) {
-for (int row = start; row < end; row++) {
- long keepsOutput = (levels[row] - minLevel) >>> 63;
- output[row] = Double.longBitsToDouble(RowOperations.selectValue(keepsOutput, Double.doubleToRawLongBits(output[row]), Double.doubleToRawLongBits(values[row])));
-}
-}
+  static void blendDoubles(
+      double[] values, long[] levels, long minLevel, int start, int end, double[] output) {
+    for (int row = start; row < end; row++) {
+      long keepsOutput = (levels[row] - minLevel) >>> 63;
+      output[row] =
+          Double.longBitsToDouble(
+              RowOperations.selectValue(
+                  keepsOutput,
+                  Double.doubleToRawLongBits(output[row]),
+                  Double.doubleToRawLongBits(values[row])));
+    }
+  }
 
-@Override
+  @Override
   public void widenInts(int[] values, long base, int rowCount, long[] output) {
     widenInts(values, base, 0, rowCount, output);
   }

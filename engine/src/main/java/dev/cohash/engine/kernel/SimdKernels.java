@@ -28,7 +28,7 @@ final class SimdKernels implements Kernels {
           : LongVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Integer> INTS = LONGS.withLanes(int.class);
   private static final VectorSpecies<Double> DOUBLES = LONGS.withLanes(double.class);
-private static final VectorSpecies<Byte> BYTES = LONGS.withLanes(byte.class);
+  private static final VectorSpecies<Byte> BYTES = LONGS.withLanes(byte.class);
 
   /** Ints with as many lanes as {@link #LONGS}. */
   private static final VectorSpecies<Integer> HALF_INTS =
@@ -57,13 +57,14 @@ private static final VectorSpecies<Byte> BYTES = LONGS.withLanes(byte.class);
     int flaggedCount = 0;
     int row = 0;
     for (; row < BYTES.loopBound(rowCount); row += LONGS.length()) {
-VectorMask<Long> mask = LongVector.fromArray(LONGS, values, row).sub(min).compare(ULE, max - min);
+      VectorMask<Long> mask =
+          LongVector.fromArray(LONGS, values, row).sub(min).compare(ULE, max - min);
       mask.intoArray(flags, row);
       flaggedCount += mask.trueCount();
     }
     for (int nullRow = 0; nulls != null && nullRow < row; nullRow += BYTES.length()) {
-  VectorMask<Byte> mask = VectorMask.fromArray(BYTES, flags, nullRow);
-  VectorMask<Byte> rejected = mask.and(VectorMask.fromArray(BYTES, nulls, nullRow));
+      VectorMask<Byte> mask = VectorMask.fromArray(BYTES, flags, nullRow);
+      VectorMask<Byte> rejected = mask.and(VectorMask.fromArray(BYTES, nulls, nullRow));
       mask.xor(rejected).intoArray(flags, nullRow);
       flaggedCount -= rejected.trueCount();
     }
@@ -331,40 +332,49 @@ VectorMask<Long> mask = LongVector.fromArray(LONGS, values, row).sub(min).compar
   }
 
   @Override
-public Bounds computeMagnitudeBounds(double[] values, int rowCount) {
-LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
-LongVector maxes = LongVector.zero(LONGS);
-int row = 0;
-for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
- LongVector bits = DoubleVector.fromArray(DOUBLES, values, row).reinterpretAsLongs().and(Long.MAX_VALUE);
- mins = mins.min(bits.blend(Long.MAX_VALUE, bits.eq(0)));
- maxes = maxes.max(bits);
-}
-return ScalarKernels.extendMagnitudeBounds(values, row, rowCount, mins.reduceLanes(MIN), maxes.reduceLanes(MAX));
-}
+  public Bounds computeMagnitudeBounds(double[] values, int rowCount) {
+    LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+    LongVector maxes = LongVector.zero(LONGS);
+    int row = 0;
+    for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+      LongVector bits =
+          DoubleVector.fromArray(DOUBLES, values, row).reinterpretAsLongs().and(Long.MAX_VALUE);
+      mins = mins.min(bits.blend(Long.MAX_VALUE, bits.eq(0)));
+      maxes = maxes.max(bits);
+    }
+    return ScalarKernels.extendMagnitudeBounds(
+        values, row, rowCount, mins.reduceLanes(MIN), maxes.reduceLanes(MAX));
+  }
 
-@Override
-public void encodeDoubles(double[] values, double addend, int rowCount, long[] output) {
-int row = 0;
-for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
- DoubleVector sums = DoubleVector.fromArray(DOUBLES, values, row).add(addend);
- LongVector bits = DoubleVector.broadcast(DOUBLES, Double.NaN).blend(sums, sums.eq(sums)).reinterpretAsLongs();
- bits.lanewise(VectorOperators.XOR, Long.MAX_VALUE, bits.lt(0)).intoArray(output, row);
-}
-ScalarKernels.encodeDoubles(values, addend, row, rowCount, output);
-}
+  @Override
+  public void encodeDoubles(double[] values, double addend, int rowCount, long[] output) {
+    int row = 0;
+    for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+      DoubleVector sums = DoubleVector.fromArray(DOUBLES, values, row).add(addend);
+      LongVector bits =
+          DoubleVector.broadcast(DOUBLES, Double.NaN)
+              .blend(sums, sums.eq(sums))
+              .reinterpretAsLongs();
+      bits.lanewise(VectorOperators.XOR, Long.MAX_VALUE, bits.lt(0)).intoArray(output, row);
+    }
+    ScalarKernels.encodeDoubles(values, addend, row, rowCount, output);
+  }
 
-@Override
-public void blendDoubles(double[] values, long[] levels, long minLevel, int rowCount, double[] output) {
-int row = 0;
-for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
- VectorMask<Double> keepsOutput = LongVector.fromArray(LONGS, levels, row).lt(minLevel).cast(DOUBLES);
- DoubleVector.fromArray(DOUBLES, values, row).blend(DoubleVector.fromArray(DOUBLES, output, row), keepsOutput).intoArray(output, row);
-}
-ScalarKernels.blendDoubles(values, levels, minLevel, row, rowCount, output);
-}
+  @Override
+  public void blendDoubles(
+      double[] values, long[] levels, long minLevel, int rowCount, double[] output) {
+    int row = 0;
+    for (; row < DOUBLES.loopBound(rowCount); row += DOUBLES.length()) {
+      VectorMask<Double> keepsOutput =
+          LongVector.fromArray(LONGS, levels, row).lt(minLevel).cast(DOUBLES);
+      DoubleVector.fromArray(DOUBLES, values, row)
+          .blend(DoubleVector.fromArray(DOUBLES, output, row), keepsOutput)
+          .intoArray(output, row);
+    }
+    ScalarKernels.blendDoubles(values, levels, minLevel, row, rowCount, output);
+  }
 
-@Override
+  @Override
   public void widenInts(int[] values, long base, int rowCount, long[] output) {
     int row = 0;
     for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {

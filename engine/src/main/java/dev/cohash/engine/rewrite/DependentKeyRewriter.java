@@ -1,13 +1,13 @@
 package dev.cohash.engine.rewrite;
 
 import com.google.common.collect.Iterables;
-import dev.cohash.common.plan.JoinKey;
-import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.expression.Literal;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
@@ -36,10 +36,12 @@ final class DependentKeyRewriter {
     List<Variable> keys = new ArrayList<>(aggregate.keys());
     List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
     List<PlanNode> nodes = listNodes(aggregate.input()).toList();
-for (PlanNode.Scan scan : Iterables.filter(nodes, PlanNode.Scan.class)) {
+    for (PlanNode.Scan scan : Iterables.filter(nodes, PlanNode.Scan.class)) {
       List<Integer> keyColumns = tables.apply(scan.tableId()).primaryKey();
       List<Variable> primaryKey =
-          PropertyDeriver.findScanVariables(scan, keyColumns).orElse(List.of()).stream().map(column -> findDeterminingKey(column, keys, nodes)).toList();
+          PropertyDeriver.findScanVariables(scan, keyColumns).orElse(List.of()).stream()
+              .map(column -> findDeterminingKey(column, keys, nodes))
+              .toList();
       if (!primaryKey.isEmpty() && keys.containsAll(primaryKey)) {
         for (Variable column : scan.outputs()) {
           if (!primaryKey.contains(column) && keys.remove(column)) {
@@ -52,15 +54,23 @@ for (PlanNode.Scan scan : Iterables.filter(nodes, PlanNode.Scan.class)) {
         new PlanNode.Aggregate(aggregate.input(), keys, calls), aggregate.getOutputs());
   }
 
-  /** Returns a key that is joined with {@code column} and so determines it, or else {@code column}. */
-  private static Variable findDeterminingKey(Variable column, List<Variable> keys, List<PlanNode> nodes) {
+  /**
+   * Returns a key that is joined with {@code column} and so determines it, or else {@code column}.
+   */
+  private static Variable findDeterminingKey(
+      Variable column, List<Variable> keys, List<PlanNode> nodes) {
     for (PlanNode.Join join : Iterables.filter(nodes, PlanNode.Join.class)) {
       // Whether a row of a LEFT join has a match must depend on its key alone.
       boolean isDeterministic =
           join.type() == JoinType.INNER
-              || (join.type() == JoinType.LEFT && join.keys().size() == 1 && join.condition().equals(Literal.TRUE));
+              || (join.type() == JoinType.LEFT
+                  && join.keys().size() == 1
+                  && join.condition().equals(Literal.TRUE));
       for (JoinKey key : join.keys()) {
-        if (isDeterministic && !keys.contains(column) && key.right().equals(column) && keys.contains(key.left())) {
+        if (isDeterministic
+            && !keys.contains(column)
+            && key.right().equals(column)
+            && keys.contains(key.left())) {
           return key.left();
         }
       }
@@ -68,11 +78,19 @@ for (PlanNode.Scan scan : Iterables.filter(nodes, PlanNode.Scan.class)) {
     return column;
   }
 
-  /** Returns the scans whose variables, where {@code node} outputs them, come from one row, and the nodes above them. */
+  /**
+   * Returns the scans whose variables, where {@code node} outputs them, come from one row, and the
+   * nodes above them.
+   */
   private static Stream<PlanNode> listNodes(PlanNode node) {
     return switch (node) {
-      case PlanNode.Scan _, PlanNode.Filter _, PlanNode.Project _, PlanNode.Join _, PlanNode.ForEachBucket _ ->
-          Stream.concat(Stream.of(node), node.getInputs().stream().flatMap(DependentKeyRewriter::listNodes));
+      case PlanNode.Scan _,
+          PlanNode.Filter _,
+          PlanNode.Project _,
+          PlanNode.Join _,
+          PlanNode.ForEachBucket _ ->
+          Stream.concat(
+              Stream.of(node), node.getInputs().stream().flatMap(DependentKeyRewriter::listNodes));
       default -> Stream.empty();
     };
   }

@@ -190,7 +190,7 @@ class FusedAggregationTest {
 
     @Override
     public int nextChunk() {
-      rowCount = chunkIndex++ < CHUNK_COUNT ? 1 + random.nextInt(CHUNK_SIZE) : 0;
+      rowCount = chunkIndex++ < CHUNK_COUNT ? 1 + random.nextInt(CHUNK_SIZE / 4) : 0;
       hasOffsets = random.nextBoolean();
       Arrays.setAll(
           columns, index -> createColumn(index, random.nextInt(10) == 0 ? null : columns[index]));

@@ -1,9 +1,10 @@
 package dev.cohash.engine.fused;
 
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 
 class BoundedDivisionTest {
   private static final long MAX_SPAN = (1L << 49) - 1;
@@ -17,8 +18,10 @@ class BoundedDivisionTest {
       long bias = random.nextLong(divisor);
       long min = random.nextLong() >> random.nextInt(2, 64);
       long max = min + MAX_SPAN;
-      BoundedDivision division = requireNonNull(BoundedDivision.createDivision(divisor, bias, min, max));
-      long multiple = Math.floorDiv(max - random.nextLong(1L << random.nextInt(49)), divisor) * divisor;
+      BoundedDivision division =
+          requireNonNull(BoundedDivision.createDivision(divisor, bias, min, max));
+      long multiple =
+          Math.floorDiv(max - random.nextLong(1L << random.nextInt(49)), divisor) * divisor;
       for (long value : new long[] {min, multiple - bias - 1, multiple - bias, max}) {
         assertThat(division.divideValue(value)).isEqualTo(Math.floorDiv(value + bias, divisor));
       }

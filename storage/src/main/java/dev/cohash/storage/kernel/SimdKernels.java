@@ -189,7 +189,7 @@ final class SimdKernels {
 
   static void expandBits(long bits, boolean[] flags, int target) {
     for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
-VectorMask.fromLong(BYTES, bits >>> lane).intoArray(flags, target + lane);
+      VectorMask.fromLong(BYTES, bits >>> lane).intoArray(flags, target + lane);
     }
   }
 
