@@ -127,17 +127,27 @@ final class PackedVectors {
     TextDictionary dictionary = text.dictionary();
     Map<ByteBuffer, Integer> codes = new LinkedHashMap<>();
     long[] values = new long[rowCount];
+    // By dictionary code, 1 + its packed code. A dictionary may be far larger than the vector.
+    int[] knownCodes = new int[Math.min(dictionary.getEntryCount(), rowCount)];
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      if (!text.isNull(rowIndex)) {
-        int start = dictionary.getStart(text.codes()[rowIndex]);
-        int length = dictionary.getEnd(text.codes()[rowIndex]) - start;
-        values[rowIndex] =
+      if (text.isNull(rowIndex)) {
+        continue;
+      }
+      int code = text.codes()[rowIndex];
+      int packedCode = code < knownCodes.length ? knownCodes[code] - 1 : -1;
+      if (packedCode < 0) {
+        int start = dictionary.getStart(code);
+        packedCode =
             codes.computeIfAbsent(
-                ByteBuffer.wrap(dictionary.getBytes(), start, length), _ -> codes.size());
+                ByteBuffer.wrap(dictionary.getBytes(), start, dictionary.getEnd(code) - start), _ -> codes.size());
         if (codes.size() > MAX_ENTRY_COUNT) {
           return null;
         }
+        if (code < knownCodes.length) {
+          knownCodes[code] = packedCode + 1;
+        }
       }
+      values[rowIndex] = packedCode;
     }
     if (codes.isEmpty()
         || codes.keySet().stream().mapToLong(ByteBuffer::remaining).sum() > MAX_DICTIONARY_BYTES) {

@@ -154,8 +154,8 @@ final class RangeIndex {
     void narrowRanges(RangeIndex index, ColumnSource left, int rowCount, int[] starts, int[] ends) {
       LongVector values =
           aboveLow == null ? null : RangeCondition.evaluateCodes(aboveLow, left, rowCount, codes);
-      for (int row = 0; values != null && row < rowCount; row++) {
-        ends[row] = findFirstAbove(index.lows, starts[row], ends[row], values.values()[row]);
+      if (values != null) {
+        findFirstAbove(index.lows, values.values(), rowCount, starts, ends);
       }
       if (values != null && index.isDisjoint) {
         for (int row = 0; row < rowCount; row++) {
@@ -175,14 +175,23 @@ final class RangeIndex {
       }
     }
 
-    /** A binary search without branches on the data, which no predictor could follow. */
-    private static int findFirstAbove(long[] sorted, int start, int end, long value) {
-      int first = start;
-      for (int count = end - start; count > 0; count >>= 1) {
-        int half = count >> 1;
-        first += (count - half) & ((int) RowOperations.isLess(value, sorted[first + half]) - 1);
+    /**
+     * Moves each end to the first position above the row's value. All rows take one step of the
+     * binary search at a time, without branches, so that their cache misses overlap.
+     */
+    private static void findFirstAbove(long[] sorted, long[] values, int rowCount, int[] starts, int[] ends) {
+      int sizeBits = 0;
+      for (int row = 0; row < rowCount; row++) {
+        sizeBits |= ends[row] - starts[row];
       }
-      return first;
+      for (int step = Integer.highestOneBit(sizeBits); step > 0; step >>= 1) {
+        for (int row = 0; row < rowCount; row++) {
+          int position = ends[row] - step;
+          int isInside = ~(position - starts[row]) >> 31;
+          int isAbove = (int) RowOperations.isLess(values[row], sorted[position & isInside]);
+          ends[row] -= step & isInside & -isAbove;
+        }
+      }
     }
   }
 }

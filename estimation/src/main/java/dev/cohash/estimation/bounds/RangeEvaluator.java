@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import dev.cohash.common.plan.Assignment;
 import static dev.cohash.common.expression.Expressions.createIsNull;
 import static dev.cohash.common.expression.Expressions.createNull;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
@@ -74,18 +75,21 @@ public final class RangeEvaluator {
       return ranges;
     }
     List<AggregateCall> calls = new ArrayList<>();
+    List<Assignment> encodedEnds = new ArrayList<>();
     for (Variable variable : measured) {
+      // Encoding preserves the order, so only the extremes of a certain column need it.
+      boolean encodesRows = plan.isUncertain(variable) || !variable.type().hasLongEncoding();
       BoundedValue value = plan.getValue(variable);
-      calls.add(
-          AggregateCall.createCall(
-              context.createVariable("low", DataType.DOUBLE), AggregateFunction.MIN, value.low()));
-      calls.add(
-          AggregateCall.createCall(
-              context.createVariable("high", DataType.DOUBLE),
-              AggregateFunction.MAX,
-              value.high()));
+      for (AggregateFunction function : List.of(AggregateFunction.MIN, AggregateFunction.MAX)) {
+        Expression bound = function == AggregateFunction.MIN ? value.low() : value.high();
+        Expression argument = encodesRows ? bound : variable;
+        Variable end = context.createVariable("end", argument.type());
+        calls.add(AggregateCall.createCall(end, function, argument));
+        encodedEnds.add(
+            new Assignment(context.createVariable("end", DataType.DOUBLE), ValueEncoding.encodeExpression(end)));
+      }
     }
-    Batch ends = context.executePlan(new PlanNode.Aggregate(plan.node(), List.of(), calls));
+    Batch ends = context.executePlan(new PlanNode.Project(new PlanNode.Aggregate(plan.node(), List.of(), calls), encodedEnds));
     for (int index = 0; index < measured.size(); index++) {
       Range range =
           ends.getValue(0, 2 * index) instanceof Double low
