@@ -22,6 +22,8 @@ SELECT count(*) AS lines, sum(price) AS prices FROM sales LEFT JOIN prices USING
 SELECT count(*) AS lines FROM sales s WHERE NOT EXISTS (SELECT 1 FROM prices p WHERE p.sku = s.sku AND p.day = s.day);
 SELECT count(DISTINCT customer_id) AS buyers, percentile_cont(0.5) WITHIN GROUP (ORDER BY price) AS median FROM sales JOIN prices USING (sku, day);
 SELECT count(*) AS price_points FROM (SELECT DISTINCT price FROM sales JOIN prices USING (sku, day)) AS p;
+SELECT sum(quantity * total) AS value, sum(n) AS pairs
+FROM sales JOIN (SELECT sku, day, sum(price) AS total, count(*) AS n FROM prices GROUP BY sku, day) AS p USING (sku, day);
 -- It is not: the sales are the smaller input, or neither is.
 SELECT count(*) AS pairs, sum(units * amount) AS value, sum(units - 20) AS excess FROM sales JOIN stock USING (store, sku);
 SELECT day, avg(units) AS units, max(units * amount) AS largest FROM sales JOIN stock USING (store, sku) WHERE quantity = 1 GROUP BY day;

@@ -17,9 +17,10 @@ public sealed interface UnseenMatches {
    * @param countedWeight the inverse of the share of keys for which {@code mayBeMissing} is false,
    *     which is infinite if there is none
    * @param maxMatchCount the most matches that one left row can have
+   * @param rightRows the missing right rows
    */
   record WholeKeys(
-      double matchWeight, Expression mayBeMissing, double countedWeight, int maxMatchCount)
+      double matchWeight, Expression mayBeMissing, double countedWeight, int maxMatchCount, UnseenRows rightRows)
       implements UnseenMatches {}
 
   /** Any left row may have further matches, which are {@code pairs} over all left partitions. */

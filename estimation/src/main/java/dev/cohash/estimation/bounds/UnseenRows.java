@@ -141,7 +141,7 @@ public record UnseenRows(
   }
 
   /** Returns these rows with further variables. */
-  UnseenRows addRanges(Map<? extends Expression, Range> addedRanges) {
+  public UnseenRows addRanges(Map<? extends Expression, Range> addedRanges) {
     Map<Expression, Range> allRanges = new HashMap<>(ranges);
     allRanges.putAll(addedRanges);
     return new UnseenRows(allRanges, frequency, names);

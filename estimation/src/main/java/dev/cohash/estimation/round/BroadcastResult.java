@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.RangeEvaluator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -49,6 +51,11 @@ final class BroadcastResult {
   /** Groups the seen rows by {@code keys}, which must be certain. */
   GroupSizes measureGroups(List<Variable> keys) {
     return sizesByKeys.computeIfAbsent(keys.stream().distinct().toList(), this::computeSizes);
+  }
+
+  /** Returns the range of each of {@code variables} in the seen rows. */
+  Map<Expression, Range> measureRanges(List<Variable> variables) {
+    return RangeEvaluator.measureRanges(rows.replaceUnseenRows(List.of()), variables, context);
   }
 
   private GroupSizes computeSizes(List<Variable> keys) {

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.common.plan.Plans;
 import static dev.cohash.common.expression.Expressions.createBigint;
 
 import dev.cohash.common.catalog.PartitionHash;
@@ -76,7 +77,7 @@ final class UnseenMatchAnalysis {
             weight,
             countedShare > 0 ? createIsMissing(hashKeys.orElseThrow()) : Literal.TRUE,
             1 / countedShare,
-            (int) maxMatchCount);
+            (int) maxMatchCount, narrowAggregates(hashKeys));
       }
     }
     return new UnseenMatches.Scattered(weight, describePairs());
@@ -117,19 +118,40 @@ final class UnseenMatchAnalysis {
   }
 
   /**
-   * The manifest knows only the rows of a whole root key, such as a product's prices on all days. A
-   * missing root key has more rows per join key than each of n seen ones with probability 1 / (n +
-   * 1), so the seen maximum serves if n is large, in proportion to the largest missing root key.
+   * The manifest describes only a whole root key, such as a product's prices on all days. A missing
+   * root key exceeds each of n seen ones with probability 1 / (n + 1), so if n is large, the seen
+   * extremes of a join key serve instead, in proportion to the largest missing root key.
    */
+  private boolean hasManyRootKeys(Optional<List<JoinKey>> hashKeys) {
+    return hashKeys.isPresent()
+        && right.measureGroups(getRightKeys(hashKeys.get())).groupCount() >= 2 / BoundingContext.ERROR_RATE;
+  }
+
+  /** Returns the unseen rows, whose sums and counts are like the seen ones if those are many. */
+  private UnseenRows narrowAggregates(Optional<List<JoinKey>> hashKeys) {
+    if (!Plans.containsMatch(gathered, PlanNode.Aggregate.class::isInstance) || !hasManyRootKeys(hashKeys)) {
+      return unseenRows;
+    }
+    RowSource source = new RowSource(gathered, scope.catalog(), scope.manifest(), Map.of());
+    PartitionSummary counted = source.getProfile().summarizePartitions(complete.isEmpty() ? missing : complete);
+    Map<Expression, Range> narrowed = new HashMap<>();
+    right.measureRanges(gathered.getOutputs()).forEach(
+        (variable, seen) -> {
+          Range limit = unseenRows.getRange(variable);
+          double sizeRatio = limit.getMagnitude() / source.getRange(variable, counted).getMagnitude();
+          if (Double.isFinite(sizeRatio) && !seen.isEmpty() && properties.findSourceColumn((Variable) variable).isEmpty()) {
+            Range range = seen.spanRange(Range.ZERO).scaleRange(Math.max(1, sizeRatio)).intersectRange(limit);
+            narrowed.put(variable, range.isEmpty() ? limit : range);
+          }
+        });
+    return unseenRows.addRanges(narrowed);
+  }
+
   private double computeMaxMatchCount(Optional<List<JoinKey>> hashKeys) {
     List<Variable> keys = getRightKeys(join.keys());
     RowSource source = new RowSource(gathered, scope.catalog(), scope.manifest(), Map.of());
     double limit = source.getMaxRowsPerKey(keys, source.getProfile().summarizePartitions(missing));
-    if (limit == 1 || hashKeys.isEmpty()) {
-      return limit;
-    }
-    if (right.measureGroups(getRightKeys(hashKeys.get())).groupCount()
-        < 2 / BoundingContext.ERROR_RATE) {
+    if (limit == 1 || !hasManyRootKeys(hashKeys)) {
       return limit;
     }
     double sizeRatio =

@@ -1,5 +1,6 @@
 package dev.cohash.planner.rewrite;
 
+import dev.cohash.planner.support.BroadcastChooser;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
@@ -25,15 +26,22 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Groups one input of an aggregated inner join by the join keys, if both are too large to
- * broadcast. Smaller inputs stay as they are, because the manifest bounds a missing row far more
- * tightly than a missing partial sum. See journal/fact-joins.md.
+ * Groups one input of an aggregated inner join by the join keys, to broadcast fewer rows. Groups that
+ * span partitions are estimates when one is missing, so they are used only if both inputs are too
+ * large otherwise. See journal/fact-joins.md.
  */
 public final class BroadcastAggregation {
   /** About as many rows of a few columns as one fragment can hold. */
   private static final double MAX_BROADCAST_ROW_COUNT = 8_000_000;
 
-  private record Candidate(PlanNode plan, double groupCount) {}
+  /** {@code maxLocalGroupCount} is infinite if the groups span partitions or have no known bound. */
+  private record Candidate(PlanNode plan, double groupCount, double maxLocalGroupCount) {
+    boolean isBetterThanRows(double rowCount) {
+      return rowCount > MAX_BROADCAST_ROW_COUNT
+          ? groupCount < rowCount
+          : rowCount > BroadcastChooser.SMALL_ROW_COUNT && 2 * maxLocalGroupCount < rowCount;
+    }
+  }
 
   private final PlannerContext context;
   private final PlanNode input;
@@ -69,7 +77,7 @@ public final class BroadcastAggregation {
             index ->
                 new BroadcastAggregation(join.getInputs().get(index), context)
                     .rewriteAggregate(aggregate, project, join, index).stream())
-        .filter(candidate -> candidate.groupCount() < rowCount)
+        .filter(candidate -> candidate.isBetterThanRows(rowCount))
         .min(Comparator.comparingDouble(Candidate::groupCount))
         .map(Candidate::plan)
         .orElse(node);
@@ -121,10 +129,12 @@ public final class BroadcastAggregation {
             Plans.appendAssignments(join.replaceInputs(inputs), computedKeys),
             aggregate.keys(),
             calls);
+    RelationEstimator estimator = new RelationEstimator(context);
     return Optional.of(
         new Candidate(
             Plans.appendAssignments(groups, counts),
-            new RelationEstimator(context).estimateGroupCount(input, keys)));
+            estimator.estimateGroupCount(input, keys),
+            estimator.isLocal(inputs.get(inputIndex)) ? estimator.countCombinations(input, keys) : Double.POSITIVE_INFINITY));
   }
 
   /** Returns {@code call} over the grouped input; a count becomes a sum, which may be NULL. */

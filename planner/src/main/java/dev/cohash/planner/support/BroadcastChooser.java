@@ -11,7 +11,7 @@ import java.util.List;
 /** Chooses which input of a join that is not co-located is gathered and broadcast. */
 public record BroadcastChooser(PlannerContext context) {
   /** Up to this row count, a broadcast costs little more than the round that gathers it. */
-  private static final double SMALL_ROW_COUNT = 100_000;
+  public static final double SMALL_ROW_COUNT = 100_000;
 
   /**
    * Chooses the smaller input, unless the preferred one is small too. That is the right input,

@@ -72,14 +72,17 @@ public record RelationEstimator(PlannerContext context) {
     if (context.getProperties(node).isUnique(keys)) {
       return rowCount;
     }
-    ValueEstimator values = new ValueEstimator(context.getProperties(node), context);
-    double combinationCount = 1;
-    for (Variable key : keys) {
-      combinationCount *= values.estimateDistinctCount(key);
-    }
+    double combinationCount = countCombinations(node, keys);
     return Double.isFinite(combinationCount)
         ? Math.min(rowCount, combinationCount)
         : GROUPS_PER_ROW * rowCount;
+  }
+
+  /** Returns how many values {@code keys} can have in any number of rows, which may be infinity. */
+  public double countCombinations(PlanNode node, Collection<Variable> keys) {
+    return keys.stream()
+        .mapToDouble(new ValueEstimator(context.getProperties(node), context)::estimateDistinctCount)
+        .reduce(1, (first, second) -> first * second);
   }
 
   /** Returns the fraction of rows that pass the filters of {@code node}. */
