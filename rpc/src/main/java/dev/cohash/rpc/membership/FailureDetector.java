@@ -141,6 +141,11 @@ public final class FailureDetector {
    * deadline.
    */
   public PeerStatus getStatus(Address address, Duration timeout) {
+    return getStatus(address, timeout, Duration.ZERO);
+  }
+
+  /** The same, for a caller whose own message may silence the peer for {@code deliveryTime}. */
+  public PeerStatus getStatus(Address address, Duration timeout, Duration deliveryTime) {
     Peer peer = getPeer(address);
     if (!peer.isSilent) {
       return PeerStatus.RESPONSIVE;
@@ -150,10 +155,10 @@ public final class FailureDetector {
     long delayNanos = delays.getDelayNanos(nowNanos);
     long maxNanos = timeout.toNanos();
     if (peer.isDisconnected
-        || silenceNanos >= MIN_SUSPICION_NANOS + Math.min(8 * delayNanos, maxNanos * 2 / 3)) {
+        || silenceNanos >= MIN_SUSPICION_NANOS + Math.min(8 * delayNanos + deliveryTime.toNanos(), maxNanos * 2 / 3)) {
       return PeerStatus.SUSPECTED;
     }
-    return silenceNanos >= MIN_LATE_NANOS + Math.min(3 * delayNanos, maxNanos / 4)
+    return silenceNanos >= MIN_LATE_NANOS + Math.min(3 * delayNanos + deliveryTime.toNanos(), maxNanos / 4)
         ? PeerStatus.LATE
         : PeerStatus.RESPONSIVE;
   }

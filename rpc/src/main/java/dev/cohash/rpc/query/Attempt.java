@@ -16,7 +16,8 @@ public final class Attempt {
   private final Address peer;
   private final LongSupplier remainingNanos;
   private final Function<PartitionSet, Assignment> assignmentFactory;
-  private PartitionSet partitions;
+  private final Duration deliveryTime;
+ private PartitionSet partitions;
   private Progress progress;
   private boolean isKnownToPeer;
   private int sequenceNumber;
@@ -28,7 +29,8 @@ public final class Attempt {
       Address peer,
       PartitionSet partitions,
       LongSupplier remainingNanos,
-      Function<PartitionSet, Assignment> assignmentFactory) {
+      Duration deliveryTime, Function<PartitionSet, Assignment> assignmentFactory) {
+ this.deliveryTime = deliveryTime;
     this.requester = requester;
     this.peer = peer;
     this.partitions = partitions;
@@ -79,7 +81,8 @@ public final class Attempt {
     long waitMillis = Math.clamp(Math.abs(remainingMillis) / 4, MIN_WAIT_MILLIS, MAX_WAIT_MILLIS);
     sequenceNumber++;
     dueNanos = nowNanos + Duration.ofMillis(waitMillis).toNanos();
-    retransmitDelayNanos = MIN_RETRANSMIT_NANOS;
+    // Repeating a large assignment that is still in transit would only delay it.
+ retransmitDelayNanos = MIN_RETRANSMIT_NANOS + (isKnownToPeer ? 0 : 2 * deliveryTime.toNanos());
     sendPoll((int) waitMillis);
   }
 

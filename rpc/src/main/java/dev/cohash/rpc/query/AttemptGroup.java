@@ -66,7 +66,7 @@ public final class AttemptGroup {
 
   /** Returns the status of {@code peer}, by timeouts that fit this task's deadline. */
   public PeerStatus getPeerStatus(Address peer) {
-    return requester.getDetector().getStatus(peer, downTimeout);
+    return requester.getDetector().getStatus(peer, downTimeout, task.estimateDeliveryTime());
   }
 
   /** Moves the deadline to {@code timeNanos} if that is earlier. */
@@ -167,8 +167,7 @@ public final class AttemptGroup {
             requester,
             peer,
             partitions,
-            this::getRemainingNanos,
-            requested ->
+            this::getRemainingNanos, task.estimateDeliveryTime(), requested ->
                 new Assignment(
                     task,
                     getRemainingNanos(),

@@ -1,5 +1,7 @@
 package dev.cohash.rpc.query;
 
+import java.time.Duration;
+
 /**
  * One fragment of one query, as every node receives it.
  *
@@ -14,4 +16,11 @@ public record Task(
     long loadVersion,
     long replicatedContentId,
     boolean isReplicatedOnly,
-    SchedulingPolicy policy) {}
+    SchedulingPolicy policy) {
+  private static final int BYTES_PER_MILLISECOND = 50_000;
+
+  /** Returns how long a healthy peer may be silent while it receives and decodes the fragment. */
+  Duration estimateDeliveryTime() {
+    return Duration.ofMillis(fragment.length / BYTES_PER_MILLISECOND);
+  }
+}
