@@ -162,7 +162,8 @@ final class SharedState {
 
   private JoinTable buildTable(PlanNode.Join join) {
     JoinTable table = new JoinTable(join, limits);
-    table.buildTable(compileInvariantPlan(new BuildFilters(this).filterRightInput(join)));
+    PlanNode right = new BuildFilters(this).filterRightInput(join);
+    table.buildTable(compileInvariantPlan(right), right instanceof PlanNode.Input input ? getInput(input.inputIndex()) : null);
     table.enableNarrowColumns();
     return table;
   }

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /**
  * Builds its table when the first left chunk arrives, so a pruned left input costs no build, and
- * then chooses between the join for unique keys and the general one.
+ * then chooses among the joins for unique keys, for disjoint periods, and for any pairs.
  */
 public final class HashJoinOperator extends ForwardingOperator {
   private final JoinType type;
@@ -19,7 +19,8 @@ public final class HashJoinOperator extends ForwardingOperator {
   private final PeekedInput left;
   private final Operator lookupJoin;
   private final Supplier<Operator> pairJoin;
-  private Operator delegate;
+  private final Supplier<Operator> periodJoin;
+ private Operator delegate;
   private boolean isStarted;
 
   /** {@code tableBuilder} brings {@code table} up to date for the current partition or morsel. */
@@ -37,7 +38,8 @@ public final class HashJoinOperator extends ForwardingOperator {
     HashLookup lookup = new HashLookup(join, table);
     lookupJoin = new LookupJoinOperator(join, peeked, lookup);
     pairJoin = Suppliers.memoize(() -> new PairJoinOperator(join, peeked, lookup, limits));
-    delegate = lookupJoin;
+    periodJoin = Suppliers.memoize(() -> PeriodLookup.createJoin(join, peeked, lookup).orElseGet(pairJoin));
+ delegate = lookupJoin;
   }
 
   @Override
@@ -53,7 +55,7 @@ public final class HashJoinOperator extends ForwardingOperator {
         return 0;
       }
       tableBuilder.run();
-      delegate = table.isUnique() && type != JoinType.FULL ? lookupJoin : pairJoin.get();
+      delegate = chooseJoin();
       delegate.openCursor();
       isStarted = true;
     }
@@ -64,6 +66,14 @@ public final class HashJoinOperator extends ForwardingOperator {
   @Override
   protected Operator getDelegate() {
     return delegate;
+  }
+
+  private Operator chooseJoin() {
+    if (type == JoinType.FULL) {
+      return pairJoin.get();
+    }
+    RangeIndex ranges = table.findRangeIndex();
+    return table.isUnique() ? lookupJoin : (ranges != null && ranges.isDisjoint() ? periodJoin : pairJoin).get();
   }
 
   /** An input that is already open, and whose first chunk has been read ahead. */

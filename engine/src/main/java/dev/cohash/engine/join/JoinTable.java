@@ -1,5 +1,6 @@
 package dev.cohash.engine.join;
 
+import dev.cohash.engine.column.RowSelection;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
 import com.google.common.base.Suppliers;
@@ -74,6 +75,12 @@ public final class JoinTable {
 
   /** Replaces the content with the rows of {@code input}. */
   public void buildTable(Operator input) {
+    buildTable(input, null);
+  }
+
+  /** The same; {@code inputRows}, if not null, holds those rows already, so they are not copied. */
+  public void buildTable(Operator input, @Nullable Batch inputRows) {
+    int builtRowCount = 0;
     keys.clearGroups();
     appender.clearRows();
     isUnique = true;
@@ -87,12 +94,15 @@ public final class JoinTable {
         insertConsecutiveKeys();
         GroupRuns groups = keys.insertKeys(keyColumns, rowCount);
         if (needsRows) {
-          recordGroups(groups, appender.getRowCount(), rowCount);
+          recordGroups(groups, builtRowCount, rowCount);
         }
       }
-      appender.appendRows(input, rowCount);
+      if (inputRows == null) {
+        appender.appendRows(input, rowCount);
+      }
+      builtRowCount += rowCount;
     }
-    rows = appender.getBatch();
+    rows = inputRows == null ? appender.getBatch() : inputRows;
     keys.prepareLookups();
     if (!isUnique) {
       sortRowsByGroup();
@@ -166,6 +176,17 @@ public final class JoinTable {
   /** Returns the position of a group's first row; that of the next group is its end. */
   int getGroupStart(int group) {
     return isUnique ? group : groupStarts[group];
+  }
+
+  /** Writes the range of positions of each left row, given the {@code groups} of {@code leftRows}. */
+  void findPositions(RowSelection leftRows, int[] groups, int[] starts, int[] ends) {
+    int rowCount = leftRows.getWholeRowCount();
+    Chunks.scatterMatches(leftRows.getPositions(), groups, leftRows.getRowCount(), rowCount, starts);
+    for (int row = 0; row < rowCount; row++) {
+      int group = starts[row];
+      starts[row] = getGroupStart(Math.max(group, 0));
+      ends[row] = getGroupStart(group + 1);
+    }
   }
 
   /** Replaces positions by the rows at them. */

@@ -140,17 +140,7 @@ final class PairJoinOperator implements Operator {
       return;
     }
     lookup.selectMatches(left, leftRowCount, matchedRows, rightRows);
-    Chunks.scatterMatches(
-        matchedRows.getPositions(),
-        rightRows,
-        matchedRows.getRowCount(),
-        leftRowCount,
-        pendingStarts);
-    for (int row = 0; row < leftRowCount; row++) {
-      int group = pendingStarts[row];
-      pendingStarts[row] = table.getGroupStart(Math.max(group, 0));
-      pendingEnds[row] = table.getGroupStart(group + 1);
-    }
+    table.findPositions(matchedRows, rightRows, pendingStarts, pendingEnds);
     RangeIndex rangeIndex = table.findRangeIndex();
     if (rangeIndex != null) {
       rangeProbe.narrowRanges(rangeIndex, left, leftRowCount, pendingStarts, pendingEnds);

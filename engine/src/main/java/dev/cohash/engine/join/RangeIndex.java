@@ -95,6 +95,24 @@ final class RangeIndex {
     return true;
   }
 
+  boolean isDisjoint() {
+    return isDisjoint;
+  }
+
+  /**
+   * Writes the position in {@code [starts[row], ends[row])} whose range holds each row's value, or
+   * -1. The index must be disjoint. Overwrites {@code ends}.
+   */
+  void findPeriods(LongVector column, int rowCount, int[] starts, int[] ends, int[] positions) {
+    long[] values = column.values();
+    Probe.findFirstAbove(lows, values, rowCount, starts, ends);
+    for (int row = 0; row < rowCount; row++) {
+      int position = ends[row] - 1;
+      boolean isMatch = position >= starts[row] && values[row] <= maxHighs[position] && !column.isNull(row);
+      positions[row] = isMatch ? position : -1;
+    }
+  }
+
   /**
    * Replaces each code by the last that its condition accepts, on the side of {@code unbounded}.
    */
