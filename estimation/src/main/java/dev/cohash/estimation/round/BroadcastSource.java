@@ -1,5 +1,8 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.manifest.RowSource;
+import java.util.List;
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.PlanNode;
@@ -19,6 +22,8 @@ import java.util.Optional;
 record BroadcastSource(
     BroadcastResult result, int inputIndex, Map<Expression, Range> ranges, QueryScope scope)
     implements Source {
+  /** Grouping more rows after the last round could take the time of the final plan. */
+  private static final int MAX_MEASURED_ROW_COUNT = 1_000_000;
 
   @Override
   public BoundedPlan boundRows(BoundingContext context) {
@@ -42,19 +47,27 @@ record BroadcastSource(
     if (!rows.unseenRows().isEmpty() && unseen.isEmpty()) {
       return Double.POSITIVE_INFINITY;
     }
-    long seenCount =
-        result
-            .measureGroups(
-                join.keys().stream()
-                    .map(JoinKey::right)
-                    .filter(key -> !rows.isUncertain(key))
-                    .toList())
-            .maxRowCount();
-    double count = Math.max(1, (double) seenCount);
     return switch (unseen.orElse(null)) {
-      case UnseenMatches.WholeKeys keys -> Math.max(count, keys.maxMatchCount());
-      case UnseenMatches.Scattered pairs -> count * pairs.matchWeight();
-      case null -> count;
+      case UnseenMatches.WholeKeys keys -> Math.max(getMaxSeenMatches(join), keys.maxMatchCount());
+      case UnseenMatches.Scattered pairs -> getMaxSeenMatches(join) * pairs.matchWeight();
+      case null -> getMaxSeenMatches(join);
     };
+  }
+
+  private double getMaxSeenMatches(PlanNode.Join join) {
+    BoundedPlan rows = result.getRows();
+    List<Variable> keys =
+        join.keys().stream().map(JoinKey::right).filter(key -> !rows.isUncertain(key)).toList();
+    int rowCount = ((PlanNode.Values) rows.node()).rows().rowCount();
+    if (rowCount <= MAX_MEASURED_ROW_COUNT) {
+      return Math.max(1, (double) result.measureGroups(keys).maxRowCount());
+    }
+    if (!(join.right() instanceof PlanNode.Broadcast(PlanNode.Gather gather))
+        || !scope.createPropertyDeriver().getProperties(gather.input()).isPartitioned()
+        || join.keys().stream().anyMatch(JoinKey::nullsEqual)) {
+      return rowCount;
+    }
+    RowSource source = new RowSource(gather, scope.catalog(), scope.manifest(), Map.of());
+    return Math.min(rowCount, source.getMaxRowsPerKey(keys, source.getProfile().getOverallSummary()));
   }
 }
