@@ -163,7 +163,9 @@ final class SharedState {
   private JoinTable buildTable(PlanNode.Join join) {
     JoinTable table = new JoinTable(join, limits);
     PlanNode right = new BuildFilters(this).filterRightInput(join);
-    table.buildTable(compileInvariantPlan(right), right instanceof PlanNode.Input input ? getInput(input.inputIndex()) : null);
+    table.buildTable(
+        compileInvariantPlan(right),
+        right instanceof PlanNode.Input input ? getInput(input.inputIndex()) : null);
     table.enableNarrowColumns();
     return table;
   }

@@ -139,7 +139,8 @@ final class PackedVectors {
         int start = dictionary.getStart(code);
         packedCode =
             codes.computeIfAbsent(
-                ByteBuffer.wrap(dictionary.getBytes(), start, dictionary.getEnd(code) - start), _ -> codes.size());
+                ByteBuffer.wrap(dictionary.getBytes(), start, dictionary.getEnd(code) - start),
+                _ -> codes.size());
         if (codes.size() > MAX_ENTRY_COUNT) {
           return null;
         }

@@ -9,10 +9,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +68,28 @@ class DispatchScenarioTest {
       assertExact(cluster.runQuery(), baseline.multipliedBy(2).plusMillis(5));
       assertThat(cluster.health.isUp(nodeId)).isFalse();
     }
+  }
+
+  @Test
+  void waitsForTheDeliveryOfALargeFragmentAndThenFailsOver() {
+    long[] values = new SplittableRandom(1).longs(2_500_000).toArray();
+    Batch broadcast =
+        new Batch(List.of(DataType.BIGINT), List.of(new LongVector(values, null)), values.length);
+    Fragment fragment =
+        new Fragment(
+            SimulatedCluster.PARTITIONED_FRAGMENT.plan(), null, List.of(), List.of(broadcast));
+    SimulatedCluster cluster = createCluster(4);
+
+    cluster.nodes[3].pauseProcess();
+    SimulatedQuery query = cluster.submitQuery("analyst", 100, fragment);
+    cluster.simulation.runFor(ofMillis(320));
+    cluster.nodes[3].resumeProcess();
+    assertExact(cluster.awaitQuery(query), ofSeconds(1));
+    assertThat(cluster.backends[3].executedStepCount).isPositive();
+    assertThat(cluster.getExecutionCount()).isEqualTo(cluster.partitionCount);
+
+    cluster.nodes[3].pauseProcess();
+    assertExact(cluster.awaitQuery(cluster.submitQuery("analyst", 100, fragment)), ofMillis(1_500));
   }
 
   @Test

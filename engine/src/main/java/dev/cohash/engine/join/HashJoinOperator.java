@@ -20,7 +20,7 @@ public final class HashJoinOperator extends ForwardingOperator {
   private final Operator lookupJoin;
   private final Supplier<Operator> pairJoin;
   private final Supplier<Operator> periodJoin;
- private Operator delegate;
+  private Operator delegate;
   private boolean isStarted;
 
   /** {@code tableBuilder} brings {@code table} up to date for the current partition or morsel. */
@@ -38,8 +38,9 @@ public final class HashJoinOperator extends ForwardingOperator {
     HashLookup lookup = new HashLookup(join, table);
     lookupJoin = new LookupJoinOperator(join, peeked, lookup);
     pairJoin = Suppliers.memoize(() -> new PairJoinOperator(join, peeked, lookup, limits));
-    periodJoin = Suppliers.memoize(() -> PeriodLookup.createJoin(join, peeked, lookup).orElseGet(pairJoin));
- delegate = lookupJoin;
+    periodJoin =
+        Suppliers.memoize(() -> PeriodLookup.createJoin(join, peeked, lookup).orElseGet(pairJoin));
+    delegate = lookupJoin;
   }
 
   @Override
@@ -73,7 +74,9 @@ public final class HashJoinOperator extends ForwardingOperator {
       return pairJoin.get();
     }
     RangeIndex ranges = table.findRangeIndex();
-    return table.isUnique() ? lookupJoin : (ranges != null && ranges.isDisjoint() ? periodJoin : pairJoin).get();
+    return table.isUnique()
+        ? lookupJoin
+        : (ranges != null && ranges.isDisjoint() ? periodJoin : pairJoin).get();
   }
 
   /** An input that is already open, and whose first chunk has been read ahead. */

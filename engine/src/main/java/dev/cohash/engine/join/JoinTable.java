@@ -1,6 +1,5 @@
 package dev.cohash.engine.join;
 
-import dev.cohash.engine.column.RowSelection;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
 import com.google.common.base.Suppliers;
@@ -14,6 +13,7 @@ import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.NarrowColumn;
 import dev.cohash.engine.column.RowAppender;
+import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.group.GroupRuns;
 import dev.cohash.engine.group.GroupTable;
@@ -178,10 +178,13 @@ public final class JoinTable {
     return isUnique ? group : groupStarts[group];
   }
 
-  /** Writes the range of positions of each left row, given the {@code groups} of {@code leftRows}. */
+  /**
+   * Writes the range of positions of each left row, given the {@code groups} of {@code leftRows}.
+   */
   void findPositions(RowSelection leftRows, int[] groups, int[] starts, int[] ends) {
     int rowCount = leftRows.getWholeRowCount();
-    Chunks.scatterMatches(leftRows.getPositions(), groups, leftRows.getRowCount(), rowCount, starts);
+    Chunks.scatterMatches(
+        leftRows.getPositions(), groups, leftRows.getRowCount(), rowCount, starts);
     for (int row = 0; row < rowCount; row++) {
       int group = starts[row];
       starts[row] = getGroupStart(Math.max(group, 0));

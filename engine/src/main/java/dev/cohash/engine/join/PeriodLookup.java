@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the right row whose period contains a left time, in a {@link RangeIndex} that is disjoint. */
+/**
+ * Finds the right row whose period contains a left time, in a {@link RangeIndex} that is disjoint.
+ */
 final class PeriodLookup implements RowLookup, GatherSource {
   private final HashLookup keys;
   private final int timeColumnIndex;
@@ -35,25 +37,35 @@ final class PeriodLookup implements RowLookup, GatherSource {
   static Optional<Operator> createJoin(PlanNode.Join join, Operator left, HashLookup keys) {
     RangeCondition lower = RangeCondition.findCondition(join, /* isLowerBound= */ true);
     RangeCondition upper = RangeCondition.findCondition(join, /* isLowerBound= */ false);
-    if (lower == null || upper == null || !(lower.left() instanceof Variable time) || !time.type().kind().isTemporal()) {
+    if (lower == null
+        || upper == null
+        || !(lower.left() instanceof Variable time)
+        || !time.type().kind().isTemporal()) {
       return Optional.empty();
     }
     List<Expression> residuals = Expressions.splitConjuncts(join.condition());
     residuals.removeAll(List.of(lower.conjunct(), upper.conjunct()));
     return Optional.of(
         new LookupJoinOperator(
-            new PlanNode.Join(join.type(), join.left(), join.right(), join.keys(), Expressions.createAnd(residuals)),
+            new PlanNode.Join(
+                join.type(),
+                join.left(),
+                join.right(),
+                join.keys(),
+                Expressions.createAnd(residuals)),
             left,
             new PeriodLookup(keys, Layouts.getColumnIndex(time, join.left().getOutputs()))));
   }
 
   @Override
-  public void selectMatches(ColumnSource left, int rowCount, RowSelection leftRows, int[] rightRows) {
+  public void selectMatches(
+      ColumnSource left, int rowCount, RowSelection leftRows, int[] rightRows) {
     JoinTable table = keys.getTable();
     keys.selectMatches(left, rowCount, leftRows, rightRows);
     table.findPositions(leftRows, rightRows, starts, ends);
     requireNonNull(table.findRangeIndex())
-        .findPeriods((LongVector) left.getColumn(timeColumnIndex), rowCount, starts, ends, rightRows);
+        .findPeriods(
+            (LongVector) left.getColumn(timeColumnIndex), rowCount, starts, ends, rightRows);
     leftRows.selectMatches(rightRows, rowCount);
     table.findRows(rightRows, leftRows.getRowCount());
   }

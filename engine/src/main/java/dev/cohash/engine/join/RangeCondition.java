@@ -24,8 +24,12 @@ import org.jspecify.annotations.Nullable;
  * @param excludesEqual whether equal codes are known not to satisfy the conjunct
  * @param acceptsNull whether the conjunct is also true where {@code right} is NULL
  */
-record RangeCondition(Expression conjunct,
-    Expression left, Expression right, boolean excludesEqual, boolean acceptsNull) {
+record RangeCondition(
+    Expression conjunct,
+    Expression left,
+    Expression right,
+    boolean excludesEqual,
+    boolean acceptsNull) {
   /** Returns the first conjunct in which the right input gives a lower bound, or else an upper. */
   static @Nullable RangeCondition findCondition(PlanNode.Join join, boolean isLowerBound) {
     for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
@@ -41,8 +45,10 @@ record RangeCondition(Expression conjunct,
       Expression right = comparison.getOperand(isLowerBound);
       if (isOrderedOperand(left, join.left()) && isOrderedOperand(right, join.right())) {
         return left.type().kind().isTemporal()
-            ? new RangeCondition(conjunct, left, right, comparison.isStrict(), openBound.isPresent())
-            : new RangeCondition(conjunct, 
+            ? new RangeCondition(
+                conjunct, left, right, comparison.isStrict(), openBound.isPresent())
+            : new RangeCondition(
+                conjunct,
                 Expressions.createCast(left, DataType.DOUBLE),
                 Expressions.createCast(right, DataType.DOUBLE),
                 false,

@@ -108,7 +108,8 @@ final class RangeIndex {
     Probe.findFirstAbove(lows, values, rowCount, starts, ends);
     for (int row = 0; row < rowCount; row++) {
       int position = ends[row] - 1;
-      boolean isMatch = position >= starts[row] && values[row] <= maxHighs[position] && !column.isNull(row);
+      boolean isMatch =
+          position >= starts[row] && values[row] <= maxHighs[position] && !column.isNull(row);
       positions[row] = isMatch ? position : -1;
     }
   }
@@ -197,7 +198,8 @@ final class RangeIndex {
      * Moves each end to the first position above the row's value. All rows take one step of the
      * binary search at a time, without branches, so that their cache misses overlap.
      */
-    private static void findFirstAbove(long[] sorted, long[] values, int rowCount, int[] starts, int[] ends) {
+    private static void findFirstAbove(
+        long[] sorted, long[] values, int rowCount, int[] starts, int[] ends) {
       int sizeBits = 0;
       for (int row = 0; row < rowCount; row++) {
         sizeBits |= ends[row] - starts[row];

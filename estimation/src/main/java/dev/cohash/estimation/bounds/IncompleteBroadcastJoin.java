@@ -54,7 +54,12 @@ record IncompleteBroadcastJoin(
             yield join.type() == JoinType.INNER
                 ? weighPairs(weight)
                 : addPlaceholders(
-                    new UnseenMatches.WholeKeys(weight, Literal.TRUE, Double.POSITIVE_INFINITY, 1, right.unseenRows().getFirst()));
+                    new UnseenMatches.WholeKeys(
+                        weight,
+                        Literal.TRUE,
+                        Double.POSITIVE_INFINITY,
+                        1,
+                        right.unseenRows().getFirst()));
           }
         };
     return rows.replaceUnseenRows(unseenRows);
@@ -133,17 +138,19 @@ record IncompleteBroadcastJoin(
         columns.assignVariable(estimate, variable);
         values.put(
             variable,
-            columns.bindValue(boundRightValue(variable, isPlaceholder, matches.rightRows()).replaceEstimate(estimate)));
+            columns.bindValue(
+                boundRightValue(variable, isPlaceholder, matches.rightRows())
+                    .replaceEstimate(estimate)));
       }
     }
     RowState weighted = columns.bindState(state.multiplyWeight(weight));
     return new BoundedPlan(columns.buildPlan(node), values, weighted, List.of(), List.of());
   }
 
-  private static BoundedValue boundRightValue(Variable variable, Expression isPlaceholder, UnseenRows rows) {
+  private static BoundedValue boundRightValue(
+      Variable variable, Expression isPlaceholder, UnseenRows rows) {
     BoundedValue seen = BoundedValue.createCertain(variable);
-    BoundedValue unseen =
-        BoundedValue.createInRange(variable, rows.getRange(variable));
+    BoundedValue unseen = BoundedValue.createInRange(variable, rows.getRange(variable));
     return new BoundedValue(
         variable,
         selectCase(isPlaceholder, unseen.low(), seen.low()),

@@ -1,6 +1,5 @@
 package dev.cohash.estimation.bounds;
 
-import dev.cohash.common.plan.Assignment;
 import static dev.cohash.common.expression.Expressions.createIsNull;
 import static dev.cohash.common.expression.Expressions.createNull;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
@@ -13,6 +12,7 @@ import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
@@ -86,10 +86,15 @@ public final class RangeEvaluator {
         Variable end = context.createVariable("end", argument.type());
         calls.add(AggregateCall.createCall(end, function, argument));
         encodedEnds.add(
-            new Assignment(context.createVariable("end", DataType.DOUBLE), ValueEncoding.encodeExpression(end)));
+            new Assignment(
+                context.createVariable("end", DataType.DOUBLE),
+                ValueEncoding.encodeExpression(end)));
       }
     }
-    Batch ends = context.executePlan(new PlanNode.Project(new PlanNode.Aggregate(plan.node(), List.of(), calls), encodedEnds));
+    Batch ends =
+        context.executePlan(
+            new PlanNode.Project(
+                new PlanNode.Aggregate(plan.node(), List.of(), calls), encodedEnds));
     for (int index = 0; index < measured.size(); index++) {
       Range range =
           ends.getValue(0, 2 * index) instanceof Double low

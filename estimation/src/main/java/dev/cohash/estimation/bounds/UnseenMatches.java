@@ -20,7 +20,11 @@ public sealed interface UnseenMatches {
    * @param rightRows the missing right rows
    */
   record WholeKeys(
-      double matchWeight, Expression mayBeMissing, double countedWeight, int maxMatchCount, UnseenRows rightRows)
+      double matchWeight,
+      Expression mayBeMissing,
+      double countedWeight,
+      int maxMatchCount,
+      UnseenRows rightRows)
       implements UnseenMatches {}
 
   /** Any left row may have further matches, which are {@code pairs} over all left partitions. */

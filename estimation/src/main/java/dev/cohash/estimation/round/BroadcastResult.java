@@ -1,7 +1,5 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.RangeEvaluator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +12,8 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.RangeEvaluator;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

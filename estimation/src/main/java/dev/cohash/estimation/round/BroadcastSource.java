@@ -1,9 +1,7 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.manifest.RowSource;
-import java.util.List;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.estimation.bounds.BoundedPlan;
@@ -11,6 +9,8 @@ import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.Source;
 import dev.cohash.estimation.bounds.UnseenMatches;
+import dev.cohash.estimation.manifest.RowSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -68,6 +68,7 @@ record BroadcastSource(
       return rowCount;
     }
     RowSource source = new RowSource(gather, scope.catalog(), scope.manifest(), Map.of());
-    return Math.min(rowCount, source.getMaxRowsPerKey(keys, source.getProfile().getOverallSummary()));
+    return Math.min(
+        rowCount, source.getMaxRowsPerKey(keys, source.getProfile().getOverallSummary()));
   }
 }

@@ -1,6 +1,5 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.common.plan.Plans;
 import static dev.cohash.common.expression.Expressions.createBigint;
 
 import dev.cohash.common.catalog.PartitionHash;
@@ -14,6 +13,7 @@ import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PartitionKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
@@ -77,7 +77,8 @@ final class UnseenMatchAnalysis {
             weight,
             countedShare > 0 ? createIsMissing(hashKeys.orElseThrow()) : Literal.TRUE,
             1 / countedShare,
-            (int) maxMatchCount, narrowAggregates(hashKeys));
+            (int) maxMatchCount,
+            narrowAggregates(hashKeys));
       }
     }
     return new UnseenMatches.Scattered(weight, describePairs());
@@ -124,26 +125,37 @@ final class UnseenMatchAnalysis {
    */
   private boolean hasManyRootKeys(Optional<List<JoinKey>> hashKeys) {
     return hashKeys.isPresent()
-        && right.measureGroups(getRightKeys(hashKeys.get())).groupCount() >= 2 / BoundingContext.ERROR_RATE;
+        && right.measureGroups(getRightKeys(hashKeys.get())).groupCount()
+            >= 2 / BoundingContext.ERROR_RATE;
   }
 
   /** Returns the unseen rows, whose sums and counts are like the seen ones if those are many. */
   private UnseenRows narrowAggregates(Optional<List<JoinKey>> hashKeys) {
-    if (!Plans.containsMatch(gathered, PlanNode.Aggregate.class::isInstance) || !hasManyRootKeys(hashKeys)) {
+    if (!Plans.containsMatch(gathered, PlanNode.Aggregate.class::isInstance)
+        || !hasManyRootKeys(hashKeys)) {
       return unseenRows;
     }
     RowSource source = new RowSource(gathered, scope.catalog(), scope.manifest(), Map.of());
-    PartitionSummary counted = source.getProfile().summarizePartitions(complete.isEmpty() ? missing : complete);
+    PartitionSummary counted =
+        source.getProfile().summarizePartitions(complete.isEmpty() ? missing : complete);
     Map<Expression, Range> narrowed = new HashMap<>();
-    right.measureRanges(gathered.getOutputs()).forEach(
-        (variable, seen) -> {
-          Range limit = unseenRows.getRange(variable);
-          double sizeRatio = limit.getMagnitude() / source.getRange(variable, counted).getMagnitude();
-          if (Double.isFinite(sizeRatio) && !seen.isEmpty() && properties.findSourceColumn((Variable) variable).isEmpty()) {
-            Range range = seen.spanRange(Range.ZERO).scaleRange(Math.max(1, sizeRatio)).intersectRange(limit);
-            narrowed.put(variable, range.isEmpty() ? limit : range);
-          }
-        });
+    right
+        .measureRanges(gathered.getOutputs())
+        .forEach(
+            (variable, seen) -> {
+              Range limit = unseenRows.getRange(variable);
+              double sizeRatio =
+                  limit.getMagnitude() / source.getRange(variable, counted).getMagnitude();
+              if (Double.isFinite(sizeRatio)
+                  && !seen.isEmpty()
+                  && properties.findSourceColumn((Variable) variable).isEmpty()) {
+                Range range =
+                    seen.spanRange(Range.ZERO)
+                        .scaleRange(Math.max(1, sizeRatio))
+                        .intersectRange(limit);
+                narrowed.put(variable, range.isEmpty() ? limit : range);
+              }
+            });
     return unseenRows.addRanges(narrowed);
   }
 

@@ -1,6 +1,5 @@
 package dev.cohash.planner.rewrite;
 
-import dev.cohash.planner.support.BroadcastChooser;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
@@ -13,6 +12,7 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
+import dev.cohash.planner.support.BroadcastChooser;
 import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.RelationEstimator;
@@ -26,15 +26,17 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Groups one input of an aggregated inner join by the join keys, to broadcast fewer rows. Groups that
- * span partitions are estimates when one is missing, so they are used only if both inputs are too
- * large otherwise. See journal/fact-joins.md.
+ * Groups one input of an aggregated inner join by the join keys, to broadcast fewer rows. Groups
+ * that span partitions are estimates when one is missing, so they are used only if both inputs are
+ * too large otherwise. See journal/fact-joins.md.
  */
 public final class BroadcastAggregation {
   /** About as many rows of a few columns as one fragment can hold. */
   private static final double MAX_BROADCAST_ROW_COUNT = 8_000_000;
 
-  /** {@code maxLocalGroupCount} is infinite if the groups span partitions or have no known bound. */
+  /**
+   * {@code maxLocalGroupCount} is infinite if the groups span partitions or have no known bound.
+   */
   private record Candidate(PlanNode plan, double groupCount, double maxLocalGroupCount) {
     boolean isBetterThanRows(double rowCount) {
       return rowCount > MAX_BROADCAST_ROW_COUNT
@@ -134,7 +136,9 @@ public final class BroadcastAggregation {
         new Candidate(
             Plans.appendAssignments(groups, counts),
             estimator.estimateGroupCount(input, keys),
-            estimator.isLocal(inputs.get(inputIndex)) ? estimator.countCombinations(input, keys) : Double.POSITIVE_INFINITY));
+            estimator.isLocal(inputs.get(inputIndex))
+                ? estimator.countCombinations(input, keys)
+                : Double.POSITIVE_INFINITY));
   }
 
   /** Returns {@code call} over the grouped input; a count becomes a sum, which may be NULL. */

@@ -81,7 +81,8 @@ public record RelationEstimator(PlannerContext context) {
   /** Returns how many values {@code keys} can have in any number of rows, which may be infinity. */
   public double countCombinations(PlanNode node, Collection<Variable> keys) {
     return keys.stream()
-        .mapToDouble(new ValueEstimator(context.getProperties(node), context)::estimateDistinctCount)
+        .mapToDouble(
+            new ValueEstimator(context.getProperties(node), context)::estimateDistinctCount)
         .reduce(1, (first, second) -> first * second);
   }
 

@@ -155,10 +155,13 @@ public final class FailureDetector {
     long delayNanos = delays.getDelayNanos(nowNanos);
     long maxNanos = timeout.toNanos();
     if (peer.isDisconnected
-        || silenceNanos >= MIN_SUSPICION_NANOS + Math.min(8 * delayNanos + deliveryTime.toNanos(), maxNanos * 2 / 3)) {
+        || silenceNanos
+            >= MIN_SUSPICION_NANOS
+                + Math.min(8 * delayNanos + deliveryTime.toNanos(), maxNanos * 2 / 3)) {
       return PeerStatus.SUSPECTED;
     }
-    return silenceNanos >= MIN_LATE_NANOS + Math.min(3 * delayNanos + deliveryTime.toNanos(), maxNanos / 4)
+    return silenceNanos
+            >= MIN_LATE_NANOS + Math.min(3 * delayNanos + deliveryTime.toNanos(), maxNanos / 4)
         ? PeerStatus.LATE
         : PeerStatus.RESPONSIVE;
   }

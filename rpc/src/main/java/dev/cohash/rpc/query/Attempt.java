@@ -17,7 +17,7 @@ public final class Attempt {
   private final LongSupplier remainingNanos;
   private final Function<PartitionSet, Assignment> assignmentFactory;
   private final Duration deliveryTime;
- private PartitionSet partitions;
+  private PartitionSet partitions;
   private Progress progress;
   private boolean isKnownToPeer;
   private int sequenceNumber;
@@ -29,8 +29,9 @@ public final class Attempt {
       Address peer,
       PartitionSet partitions,
       LongSupplier remainingNanos,
-      Duration deliveryTime, Function<PartitionSet, Assignment> assignmentFactory) {
- this.deliveryTime = deliveryTime;
+      Duration deliveryTime,
+      Function<PartitionSet, Assignment> assignmentFactory) {
+    this.deliveryTime = deliveryTime;
     this.requester = requester;
     this.peer = peer;
     this.partitions = partitions;
@@ -82,7 +83,7 @@ public final class Attempt {
     sequenceNumber++;
     dueNanos = nowNanos + Duration.ofMillis(waitMillis).toNanos();
     // Repeating a large assignment that is still in transit would only delay it.
- retransmitDelayNanos = MIN_RETRANSMIT_NANOS + (isKnownToPeer ? 0 : 2 * deliveryTime.toNanos());
+    retransmitDelayNanos = MIN_RETRANSMIT_NANOS + (isKnownToPeer ? 0 : 2 * deliveryTime.toNanos());
     sendPoll((int) waitMillis);
   }
 

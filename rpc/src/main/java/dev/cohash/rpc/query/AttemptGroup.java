@@ -167,7 +167,9 @@ public final class AttemptGroup {
             requester,
             peer,
             partitions,
-            this::getRemainingNanos, task.estimateDeliveryTime(), requested ->
+            this::getRemainingNanos,
+            task.estimateDeliveryTime(),
+            requested ->
                 new Assignment(
                     task,
                     getRemainingNanos(),
