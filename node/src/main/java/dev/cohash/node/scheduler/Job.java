@@ -27,7 +27,10 @@ public final class Job {
   /** Less work than this does not pay for another execution and the merge of its result. */
   private static final long MIN_WORKER_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** Beside one for each core, so that few cores still read several partitions evenly. */
+  /** Each worker also builds, encodes and merges its own copy of the groups. */
+private static final long WORKER_NANOS_PER_BYTE = 20;
+
+/** Beside one for each core, so that few cores still read several partitions evenly. */
   private static final int EXTRA_WORKER_COUNT = 4;
 
   /** Partitions whose progress differs by fewer buckets count as even. */
@@ -239,7 +242,7 @@ public final class Job {
     }
     boolean mayStartQueue = !hasClosed || nowNanos - budget.endNanos() > 0;
     StepQueue best = null;
-    long bestNanos = MIN_WORKER_NANOS;
+    long bestNanos = MIN_WORKER_NANOS + getWorkerBytes() * WORKER_NANOS_PER_BYTE;
     for (StepQueue queue : queues) {
       if (!queue.hasNextStep() || !(queue.hasStarted || mayStartQueue)) {
         continue;
@@ -262,11 +265,13 @@ public final class Job {
     MemoryPool pool = memory.getPool();
     return workers.isEmpty()
         || (workers.size() < maxWorkerCount
-            && pool.getAvailableBytes() - memory.getReservedBytes() / workers.size()
+            && pool.getAvailableBytes() - getWorkerBytes()
                 > pool.getCapacityBytes() / 2);
   }
 
-  boolean isRunnable(long nowNanos) {
+  private long getWorkerBytes() { return memory.getReservedBytes() / Math.max(1, workers.size()); }
+
+ boolean isRunnable(long nowNanos) {
     for (Worker worker : workers) {
       if (worker.isParked()) {
         return true;
