@@ -63,6 +63,7 @@ public final class JvmOptions {
           // After a full collection the young generation is 7 times the live data.
           "-XX:NewSize=8m",
           "-XX:NewRatio=3",
+          "-XX:MinHeapFreeRatio=95",
 
           // Smaller survivor spaces promote each query's state.
           "-XX:SurvivorRatio=4");
@@ -115,7 +116,7 @@ public final class JvmOptions {
                 "-Xms16m",
                 formatMaxHeap(2 * nodeCount, MIN_NODE_HEAP_MIB),
                 // A heap that shrinks between queries must be zeroed again for the next.
-                "-XX:MinHeapFreeRatio=95",
+
                 "-XX:MaxHeapFreeRatio=99",
                 // The default causes a full collection during start-up.
                 "-XX:MetaspaceSize=96m",

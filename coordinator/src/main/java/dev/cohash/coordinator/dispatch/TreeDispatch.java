@@ -225,8 +225,8 @@ final class TreeDispatch implements Dispatch {
 
   /**
    * Keeps the slow nodes of a small sample from causing a refusal, by adding partitions of other
-   * nodes. A sample at its requested size replaces its late partitions instead; a running one only if the included
-   * ones show that the remaining time suffices.
+   * nodes. A sample at its requested size replaces its late partitions instead; a running one only
+   * if the included ones show that the remaining time suffices.
    */
   private void coverShortfall() {
     int shortfallCount = minIncludedCount - countContributing();
@@ -244,8 +244,10 @@ final class TreeDispatch implements Dispatch {
     int spareCount = maxSampleSize - sample.getSize();
     if (spareCount >= shortfallCount) {
       sample.addPartitions(Math.min(spareCount, 2 * shortfallCount), isEligible);
-    } else { PartitionSet late = group.getPending().minus(group.getContributing());
-sample.replacePartitions(getIncludedCount() > 0 ? late : late.minus(group.getRunning()), isEligible);
+    } else {
+      PartitionSet late = group.getPending().minus(group.getContributing());
+      sample.replacePartitions(
+          getIncludedCount() > 0 ? late : late.minus(group.getRunning()), isEligible);
       interrupted = group.getRunning().minus(sample.getPartitions());
     }
   }

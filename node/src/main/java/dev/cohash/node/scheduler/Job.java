@@ -28,9 +28,9 @@ public final class Job {
   private static final long MIN_WORKER_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Each worker also builds, encodes and merges its own copy of the groups. */
-private static final long WORKER_NANOS_PER_BYTE = 20;
+  private static final long WORKER_NANOS_PER_BYTE = 20;
 
-/** Beside one for each core, so that few cores still read several partitions evenly. */
+  /** Beside one for each core, so that few cores still read several partitions evenly. */
   private static final int EXTRA_WORKER_COUNT = 4;
 
   /** Partitions whose progress differs by fewer buckets count as even. */
@@ -265,13 +265,14 @@ private static final long WORKER_NANOS_PER_BYTE = 20;
     MemoryPool pool = memory.getPool();
     return workers.isEmpty()
         || (workers.size() < maxWorkerCount
-            && pool.getAvailableBytes() - getWorkerBytes()
-                > pool.getCapacityBytes() / 2);
+            && pool.getAvailableBytes() - getWorkerBytes() > pool.getCapacityBytes() / 2);
   }
 
-  private long getWorkerBytes() { return memory.getReservedBytes() / Math.max(1, workers.size()); }
+  private long getWorkerBytes() {
+    return memory.getReservedBytes() / Math.max(1, workers.size());
+  }
 
- boolean isRunnable(long nowNanos) {
+  boolean isRunnable(long nowNanos) {
     for (Worker worker : workers) {
       if (worker.isParked()) {
         return true;
