@@ -1,5 +1,6 @@
 package dev.cohash.estimation.manifest;
 
+import dev.cohash.common.plan.WindowCall;
 import static dev.cohash.common.expression.Expressions.createNull;
 import static java.util.Objects.requireNonNull;
 
@@ -39,6 +40,20 @@ public final class PlanFacts {
   /** Returns {@code expression} with the variables of Project nodes replaced by their values. */
   public Expression inlineProjections(Expression expression) {
     return Expressions.substituteVariables(expression, definitions);
+  }
+
+  /** Returns the inlined argument if {@code variable} is its LAG or LEAD by 1, without a default. */
+  Optional<Expression> findAdjacentValue(Variable variable) {
+    if (!(getDefiningNode(variable) instanceof PlanNode.Window window)) {
+      return Optional.empty();
+    }
+    return window.calls().stream()
+        .filter(call -> call.output().equals(variable))
+        .filter(call -> call.function() == WindowCall.Function.LAG || call.function() == WindowCall.Function.LEAD)
+        .filter(call -> call.arguments().get(1).equals(Expressions.createBigint(1)))
+        .filter(call -> call.arguments().getLast() instanceof Literal literal && literal.value() == null)
+        .map(call -> inlineProjections(call.arguments().getFirst()))
+        .findFirst();
   }
 
   /** Returns conjuncts, with projections inlined, that every row of the plan has satisfied. */

@@ -1,5 +1,7 @@
 package dev.cohash.estimation.manifest;
 
+import dev.cohash.common.expression.Literal;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
@@ -46,6 +48,45 @@ record ProportionalColumns(RowSource source, RowCountBounds rowCounts) {
     return estimate;
   }
 
+  /**
+   * The proven bound of a quotient gives every row the smallest divisor of any. Two proportional
+   * columns, such as a price and a list price, are instead assumed to stay within {@link
+   * #MAX_MEAN_RATIO} of each other on average, in all rows but one. Returns infinity for any other
+   * operands.
+   */
+  double estimateQuotientSum(PlanNode node, Call quotient, double dividendSum, PartitionSummary summary) {
+    List<Expression> operands = quotient.arguments().stream().map(this::traceValue).toList();
+    List<ColumnReference> columns = findColumns(operands);
+    if (columns.size() < operands.size() || !isProportional(columns.getFirst(), getMean(columns.getLast()))) {
+      return Double.POSITIVE_INFINITY;
+    }
+    
+    return MAX_MEAN_RATIO * Math.max(rowCounts.getMaxRowCount(node, summary, Extent.ROOT_KEY), dividendSum / getMean(columns.getLast()))
+        + source.getRange(quotient, summary).getMagnitude();
+  }
+
+  /** Removes the casts, guards against zero and offsets in a window that keep a column's values. */
+  private Expression traceValue(Expression value) {
+    if (value instanceof Variable variable) {
+      return source.getFacts().findAdjacentValue(variable).map(this::traceValue).orElse(value);
+    }
+    if (value instanceof Call call) {
+      List<Expression> operands = call.arguments();
+      boolean keepsValues =
+          switch (call.function()) {
+            case CAST -> ValueEncoding.isSmoothCast(call);
+            case CASE -> operands.size() == 3 && isAbsent(operands.get(1)).equals(Literal.TRUE);
+            default -> false;
+          };
+      return keepsValues ? traceValue(operands.getLast()) : value;
+    }
+    return value;
+  }
+
+  private boolean isProportional(ColumnReference column, double mean) {
+    return Math.abs(Math.log(getMean(column) / mean)) < Math.log(MAX_MEAN_RATIO);
+  }
+
   /** Takes the largest share that a root key has of a factor or of a proportional column. */
   private double estimatePairSum(
       PlanNode node, List<Expression> pair, List<Expression> factors, PartitionSummary summary) {
@@ -66,7 +107,7 @@ record ProportionalColumns(RowSource source, RowCountBounds rowCounts) {
         .filter(index -> isMeasurement(table, index))
         .mapToObj(index -> new ColumnReference(table.id(), index))
         .filter(column -> !factorColumns.contains(column))
-        .filter(column -> Math.abs(Math.log(getMean(column) / mean)) < Math.log(MAX_MEAN_RATIO))
+        .filter(column -> isProportional(column, mean))
         .forEach(columns::add);
     if (columns.isEmpty()) {
       return Double.POSITIVE_INFINITY;

@@ -1,5 +1,12 @@
 package dev.cohash.estimation.manifest;
 
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.manifest.ManifestTotals;
+import com.google.common.graph.Traverser;
+import java.util.function.Predicate;
+import java.util.Comparator;
+import java.util.Optional;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Variable;
@@ -41,21 +48,27 @@ record RowCountBounds(
       case PlanNode.Join join -> getMaxJoinRowCount(join, summary, extent);
       case PlanNode.Expand expand ->
           expand.projections().size() * getMaxRowCount(expand.input(), summary, extent);
-      case PlanNode.Aggregate aggregate -> {
-        double inputCount =
-            aggregate.keys().isEmpty()
-                ? Double.POSITIVE_INFINITY
-                : getMaxRowCount(aggregate.input(), summary, extent);
-        OptionalInt tableId = findKeyTable(aggregate.input(), aggregate.keys());
-        yield tableId.isPresent()
-            ? Math.min(inputCount, getTableRowCount(tableId.getAsInt(), summary, extent))
-            : inputCount;
-      }
+      case PlanNode.Aggregate aggregate ->
+          aggregate.keys().isEmpty()
+              ? Double.POSITIVE_INFINITY
+              : getMaxGroupCount(aggregate.input(), aggregate.keys(), summary, extent);
+      case PlanNode.Filter filter ->
+          Math.min(getMaxRowCount(filter.input(), summary, extent), countKeys(findRowKeys(filter), summary, extent));
       default ->
           node.getInputs().stream()
               .mapToDouble(input -> getMaxRowCount(input, summary, extent))
               .sum();
     };
+  }
+
+  /** Returns an upper bound of the distinct values of {@code variables} in {@code node}. */
+  double getMaxGroupCount(PlanNode node, Collection<Variable> variables, PartitionSummary summary, Extent extent) {
+    return Math.min(getMaxRowCount(node, summary, extent), countKeys(findDeterminingKeys(node, variables), summary, extent));
+  }
+
+  /** Returns an upper bound of the distinct non-NULL values of {@code value} in {@code node}. */
+  double getMaxValueCount(PlanNode node, Expression value, PartitionSummary summary, Extent extent) {
+    return Math.min(getMaxRowCount(node, summary, extent), countKeys(findValueKeys(node, value), summary, extent));
   }
 
   /** Returns how often one row of {@code source}, a node below {@code node}, can appear in it. */
@@ -87,11 +100,9 @@ record RowCountBounds(
     if (node instanceof PlanNode.Scan scan) {
       return List.of(scan.tableId());
     }
-    if (node instanceof PlanNode.Aggregate aggregate) {
-      OptionalInt tableId = findKeyTable(aggregate.input(), aggregate.keys());
-      if (tableId.isPresent()) {
-        return List.of(tableId.getAsInt());
-      }
+    Optional<Integer> keyTable = findSmallestTable(findRowKeys(node));
+    if (keyTable.isPresent()) {
+      return List.of(keyTable.get());
     }
     List<PlanNode> inputs =
         node instanceof PlanNode.Join join ? findGrainInputs(join) : node.getInputs();
@@ -137,22 +148,67 @@ record RowCountBounds(
     return (double) summary.getRowCount(tableId, extent);
   }
 
-  /** Returns the table that has a row for each distinct value of {@code variables}, if any. */
-  OptionalInt findKeyTable(PlanNode node, Collection<Variable> variables) {
-    PlanProperties nodeProperties = properties.getProperties(node);
-    for (PartitionKey key : nodeProperties.getPartitionKeys()) {
-      List<Variable> columns =
-          key.columns().stream().map(column -> column.iterator().next()).toList();
-      if (key.kind() == PartitionKey.Kind.PRIMARY_KEY
-          && key.columns().stream()
-              .allMatch(
-                  column ->
-                      column.stream().anyMatch(variable -> !nodeProperties.isNullable(variable)))
-          && nodeProperties.getDependentVariables(columns).containsAll(variables)) {
-        return OptionalInt.of(key.tableId());
+  /** Returns the smallest table that has a row for each non-NULL value of {@code value}. */
+  Optional<Integer> findValueTable(PlanNode node, Expression value) {
+    return findSmallestTable(findValueKeys(node, value));
+  }
+
+  private Optional<Integer> findSmallestTable(List<PartitionKey> keys) {
+    return keys.stream()
+        .filter(key -> key.kind() != PartitionKey.Kind.HASH_KEY)
+        .map(PartitionKey::tableId)
+        .min(Comparator.comparingLong(ManifestTotals.getTotals(manifest)::getRowCount));
+  }
+
+  /** Returns an upper bound of the number of values that holds for each of {@code keys}. */
+  private double countKeys(List<PartitionKey> keys, PartitionSummary summary, Extent extent) {
+    double count = Double.POSITIVE_INFINITY;
+    for (PartitionKey key : keys) {
+      if (key.kind() != PartitionKey.Kind.HASH_KEY) {
+        count = Math.min(count, getTableRowCount(key.tableId(), summary, extent));
+      } else if (extent != Extent.TOTAL) {
+        count = Math.min(count, 1);
       }
     }
-    return OptionalInt.empty();
+    return count;
+  }
+
+  /** Returns the keys on which an Aggregate, or a Filter such as that of a row number, is unique. */
+  private List<PartitionKey> findRowKeys(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Aggregate aggregate -> findDeterminingKeys(aggregate.input(), aggregate.keys());
+      case PlanNode.Filter _ -> findNonNullKeys(node, properties.getProperties(node)::isUnique);
+      default -> List.of();
+    };
+  }
+
+  private List<PartitionKey> findValueKeys(PlanNode node, Expression value) {
+    List<PartitionKey> keys = new ArrayList<>(findDeterminingKeys(node, Expressions.getVariables(value)));
+    if (Expressions.stripLosslessCasts(value) instanceof Variable variable) {
+      properties.getProperties(node).getPartitionKeys().stream()
+          .filter(key -> key.columns().stream().allMatch(column -> column.contains(variable)))
+          .forEach(keys::add);
+    }
+    return keys;
+  }
+
+  private List<PartitionKey> findDeterminingKeys(PlanNode node, Collection<Variable> variables) {
+    PlanProperties rows = properties.getProperties(node);
+    return findNonNullKeys(node, key -> rows.getDependentVariables(key).containsAll(variables));
+  }
+
+  private List<PartitionKey> findNonNullKeys(PlanNode node, Predicate<List<Variable>> isMatch) {
+    PlanProperties rows = properties.getProperties(node);
+    return rows.getPartitionKeys().stream()
+        .filter(
+            key -> {
+              List<Variable> variables =
+                  key.columns().stream()
+                      .flatMap(column -> column.stream().filter(variable -> !rows.isNullable(variable)).limit(1))
+                      .toList();
+              return variables.size() == key.columns().size() && isMatch.test(variables);
+            })
+        .toList();
   }
 
   private double getMaxJoinRowCount(PlanNode.Join join, PartitionSummary summary, Extent extent) {
@@ -199,26 +255,28 @@ record RowCountBounds(
   private double getMaxRowsPerKey(
       PlanNode input, List<Variable> keys, PartitionSummary summary, Extent extent) {
     double matchCount = getMaxRowCount(input, summary, extent);
-    PlanNode node = input;
-    while (node instanceof PlanNode.Filter
-        || node instanceof PlanNode.Project
-        || node instanceof PlanNode.Gather) {
-      node = node.getInputs().getFirst();
-    }
-    if (node instanceof PlanNode.Scan scan && isPartitioned(scan)) {
-      Table table = catalog.getTable(scan.tableId());
-      List<Integer> freeColumns = new ArrayList<>(table.primaryKey());
-      keys.stream()
-          .filter(scan.outputs()::contains)
-          .map(key -> PlanFacts.getColumnIndex(scan, key))
-          .forEach(freeColumns::remove);
-      if (freeColumns.size() == 1
-          && table.columns().get(freeColumns.getFirst()).type().kind().isInteger()) {
-        ColumnStatistics column = summary.getColumn(table.id(), freeColumns.getFirst());
-        matchCount = Math.min(matchCount, column.max() - column.min() + 1);
+    Set<Variable> fixed = properties.getProperties(input).getDependentVariables(keys);
+    for (PlanNode node : Traverser.<PlanNode>forTree(parent -> parent instanceof PlanNode.Broadcast ? List.of() : parent.getInputs()).breadthFirst(input)) {
+      if (node instanceof PlanNode.Scan scan && isPartitioned(scan) && properties.getProperties(input).isUnique(scan.outputs())) {
+        matchCount = Math.min(matchCount, countFreeKeyValues(scan, fixed, summary));
       }
     }
     return Math.max(1, matchCount);
+  }
+
+  /** Bounds the rows of {@code scan} that agree on {@code fixed} by the rest of its primary key. */
+  private double countFreeKeyValues(PlanNode.Scan scan, Set<Variable> fixed, PartitionSummary summary) {
+    Table table = catalog.getTable(scan.tableId());
+    List<Integer> freeColumns = new ArrayList<>(table.primaryKey());
+    scan.outputs().stream()
+        .filter(fixed::contains)
+        .map(output -> PlanFacts.getColumnIndex(scan, output))
+        .forEach(freeColumns::remove);
+    if (freeColumns.size() != 1 || !table.columns().get(freeColumns.getFirst()).type().kind().isInteger()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    ColumnStatistics column = summary.getColumn(table.id(), freeColumns.getFirst());
+    return column.max() - column.min() + 1;
   }
 
   /** The rows with one value of a split key are many families. */

@@ -42,7 +42,7 @@ import java.util.stream.IntStream;
  */
 public final class RowSource {
   /** The manifest adds doubles, so its sums have up to this relative error. */
-  private static final double SUM_ROUNDING_ERROR = 1e-9;
+  static final double SUM_ROUNDING_ERROR = 1e-9;
 
   private final PlanNode plan;
   private final Catalog catalog;
@@ -50,6 +50,7 @@ public final class RowSource {
   private final ManifestProfile profile;
   private final PlanFacts facts;
   private final RowCountBounds rowCounts;
+  private final SumBounds sums;
   private final Map<Expression, Range> broadcastRanges;
 
   /**
@@ -76,6 +77,7 @@ public final class RowSource {
         new RowCountBounds(
             catalog, manifest, new PropertyDeriver(catalog, manifest), broadcastMatches);
     this.broadcastRanges = broadcastRanges;
+    this.sums = new SumBounds(this, facts, rowCounts);
   }
 
   public Catalog getCatalog() {
@@ -114,11 +116,7 @@ public final class RowSource {
 
   /** Returns an upper bound of the distinct values of {@code argument} in the given rows. */
   public double getMaxDistinctCount(Expression argument, PartitionSummary summary, Extent extent) {
-    OptionalInt tableId = rowCounts.findKeyTable(plan, Expressions.getVariables(argument));
-    double rowCount = getMaxRowCount(summary, extent);
-    return tableId.isPresent()
-        ? Math.min(rowCount, rowCounts.getTableRowCount(tableId.getAsInt(), summary, extent))
-        : rowCount;
+    return rowCounts.getMaxValueCount(plan, argument, summary, extent);
   }
 
   /** Returns an upper bound of the distinct values of {@code argument} in the whole database. */
@@ -186,6 +184,14 @@ public final class RowSource {
     return getRowCovariate();
   }
 
+  /** Returns the row count that the distinct values of {@code argument} follow most closely. */
+  public Covariate getDistinctCovariate(Expression argument) {
+    return rowCounts
+        .findValueTable(plan, argument)
+        .<Covariate>map(tableId -> new Covariate.RowCount(List.of(tableId)))
+        .orElseGet(this::getRowCovariate);
+  }
+
   /** Returns the partitions that are outliers by their row counts or by {@code arguments}. */
   public BitSet findOutliers(Collection<? extends Expression> arguments) {
     return new OutlierAnalysis(facts, rowCounts, profile).findOutliers(plan, arguments);
@@ -236,27 +242,7 @@ public final class RowSource {
 
   /** Returns the range of the sum of {@code argument} over any subset of the given rows. */
   public Range getSumRange(Expression argument, PartitionSummary summary, Extent extent) {
-    return getSumRange(plan, argument, summary, extent);
-  }
-
-  private Range getSumRange(
-      PlanNode node, Expression argument, PartitionSummary summary, Extent extent) {
-    Expression inlined = facts.inlineProjections(argument);
-    Range range =
-        getRange(argument, summary)
-            .spanRange(Range.ZERO)
-            .scaleRange(rowCounts.getMaxRowCount(node, summary, extent));
-    if (inlined instanceof Call call
-        && call.type().kind().isNumber()
-        && (call.function() == ScalarFunction.ADD || call.function() == ScalarFunction.SUBTRACT)
-        && call.arguments().getFirst().type().kind().isNumber()) {
-      Range second = getSumRange(node, call.arguments().getLast(), summary, extent);
-      return getSumRange(node, call.arguments().getFirst(), summary, extent)
-          .addRange(second.scaleRange(call.function() == ScalarFunction.ADD ? 1 : -1))
-          .intersectRange(range);
-    }
-    double magnitude = getAbsoluteSum(node, inlined, summary, extent);
-    return range.intersectRange(new Range(-magnitude, magnitude));
+    return sums.getSumRange(plan, argument, summary, extent);
   }
 
   private Range getVariableRange(Variable variable, PartitionSummary summary) {
@@ -322,7 +308,7 @@ public final class RowSource {
       case "COUNT", "ROW_NUMBER", "RANK", "DENSE_RANK", "NTILE" ->
           new Range(0, rowCounts.getMaxRowCount(input, summary, extent));
       case "PERCENT_RANK", "CUME_DIST" -> new Range(0, 1);
-      case "SUM", "REPRODUCIBLE_SUM" -> getSumRange(input, arguments.getFirst(), summary, extent);
+      case "SUM", "REPRODUCIBLE_SUM" -> sums.getSumRange(input, arguments.getFirst(), summary, extent);
       case "ARRAY_AGG" -> Range.UNBOUNDED;
       case "LAG", "LEAD" ->
           getRange(arguments.getFirst(), summary).spanRange(getRange(arguments.getLast(), summary));
@@ -330,99 +316,7 @@ public final class RowSource {
     };
   }
 
-  /** Returns an upper bound of the sum of the absolute values of an inlined expression. */
-  private double getAbsoluteSum(
-      PlanNode node, Expression expression, PartitionSummary summary, Extent extent) {
-    double byRowCount =
-        multiplyBounds(
-            getRange(expression, summary).getMagnitude(),
-            rowCounts.getMaxRowCount(node, summary, extent));
-    ToDoubleFunction<Expression> sumOf = operand -> getAbsoluteSum(node, operand, summary, extent);
-    ToDoubleFunction<Expression> maxOf = operand -> getRange(operand, summary).getMagnitude();
-    if (expression instanceof Variable variable) {
-      PlanNode source = facts.getDefiningNode(variable);
-      return Math.min(
-          byRowCount,
-          multiplyBounds(
-              rowCounts.getMaxRepetitions(node, source, summary),
-              getAbsoluteSum(source, variable, summary, extent, byRowCount)));
-    }
-    if (!(expression instanceof Call call) || !call.type().kind().isNumber()) {
-      return byRowCount;
-    }
-    List<Expression> operands = call.arguments();
-    Expression first = operands.getFirst();
-    Expression last = operands.getLast();
-    double byOperands =
-        switch (call.function()) {
-          case NEGATE, ABS, EXACT_NUMERIC -> sumOf.applyAsDouble(first);
-          case CAST -> ValueEncoding.isSmoothCast(call) ? sumOf.applyAsDouble(first) : byRowCount;
-          case ADD, SUBTRACT, COALESCE, GREATEST, LEAST ->
-              operands.stream().mapToDouble(sumOf).sum();
-          case MULTIPLY ->
-              Doubles.min(
-                  multiplyBounds(sumOf.applyAsDouble(first), maxOf.applyAsDouble(last)),
-                  multiplyBounds(maxOf.applyAsDouble(first), sumOf.applyAsDouble(last)),
-                  extent == Extent.ESTIMATED_ROOT_KEY
-                      ? new ProportionalColumns(this, rowCounts)
-                          .estimateAbsoluteSum(node, call, summary)
-                      : byRowCount);
-          case DIVIDE -> sumOf.applyAsDouble(first) / Math.max(0, getRange(last, summary).low());
-          case CASE ->
-              IntStream.range(0, operands.size())
-                  .filter(index -> index % 2 == 1 || index == operands.size() - 1)
-                  .mapToObj(operands::get)
-                  .mapToDouble(sumOf)
-                  .sum();
-          default -> byRowCount;
-        };
-    return byOperands < byRowCount ? byOperands : byRowCount;
-  }
-
-  /** Like the other overload, over the rows of the node that defines {@code variable}. */
-  private double getAbsoluteSum(
-      PlanNode source,
-      Variable variable,
-      PartitionSummary summary,
-      Extent extent,
-      double otherwise) {
-    int index = source.getOutputs().indexOf(variable);
-    return switch (source) {
-      case PlanNode.Scan scan when variable.type().kind().isNumber() -> {
-        ColumnStatistics column = getColumnStatistics(scan, variable, summary);
-        double rowCount = rowCounts.getTableRowCount(scan.tableId(), summary, Extent.TOTAL);
-        double total =
-            Math.min(
-                column.sum() + 2 * multiplyBounds(Math.max(0, -column.min()), rowCount),
-                2 * multiplyBounds(Math.max(0, column.max()), rowCount) - column.sum());
-        double padded =
-            (extent == Extent.TOTAL ? total : column.maxFamilyAbsoluteSum())
-                * (1 + SUM_ROUNDING_ERROR);
-        yield Double.isNaN(padded) ? otherwise : padded;
-      }
-      case PlanNode.Aggregate aggregate -> {
-        AggregateCall call = aggregate.calls().get(index - aggregate.keys().size());
-        Expression argument =
-            call.function() == AggregateFunction.COUNT
-                ? ONE
-                : facts.inlineProjections(call.arguments().getFirst());
-        yield getAbsoluteSum(aggregate.input(), argument, summary, extent);
-      }
-      case PlanNode.UnionAll _, PlanNode.Expand _ -> {
-        List<Expression> values = PlanFacts.getBranchValues(source, index);
-        double sum = 0;
-        for (int branch = 0; branch < values.size(); branch++) {
-          PlanNode input = source.getInputs().get(source instanceof PlanNode.Expand ? 0 : branch);
-          sum +=
-              getAbsoluteSum(input, facts.inlineProjections(values.get(branch)), summary, extent);
-        }
-        yield sum;
-      }
-      default -> otherwise;
-    };
-  }
-
-  private ColumnStatistics getColumnStatistics(
+  ColumnStatistics getColumnStatistics(
       PlanNode.Scan scan, Variable variable, PartitionSummary summary) {
     int columnIndex = PlanFacts.getColumnIndex(scan, variable);
     return catalog.getTable(scan.tableId()).isReplicated()
@@ -450,7 +344,4 @@ public final class RowSource {
         : Double.POSITIVE_INFINITY;
   }
 
-  private static double multiplyBounds(double left, double right) {
-    return left == 0 || right == 0 ? 0 : left * right;
-  }
 }

@@ -49,6 +49,8 @@ public record MomentDesign(
       if (call.function() == AggregateFunction.SUM) {
         summands.add(call.arguments().getFirst());
         covariates.put(call.output(), source.getSumCovariate(summands.getLast()));
+      } else if (call.distinct()) {
+        covariates.put(call.output(), source.getDistinctCovariate(call.arguments().getFirst()));
       }
     }
     return new MomentDesign(
