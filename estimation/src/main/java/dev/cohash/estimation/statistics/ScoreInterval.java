@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import java.util.List;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
 import java.util.function.IntFunction;
@@ -10,8 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The margins of an estimated total at one error rate; docs/accuracy.md derives each term. */
 final class ScoreInterval {
-  /** The part of the error rate that unseen contributions may cause on each side. */
-  private static final double UNSEEN_SHARE = BoundingContext.RARE_EVENT_SHARE / 2;
+  /**
+   * The part of the error rate that unseen contributions may add on one side. At 5% that is 1.6%,
+   * which keeps the least favorable data above the promised coverage of 93%.
+   */
+  private static final double UNSEEN_SHARE = 0.32;
 
   /** Student's distribution hardly changes beyond this many degrees of freedom. */
   private static final int MAX_DEGREES = 200;
@@ -23,8 +27,8 @@ final class ScoreInterval {
   private final double normalQuantile;
   private final double[] quantiles = new double[MAX_DEGREES + 1];
 
-  /** By level, the share of the sampling margin that must be added to an unseen amount. */
-  private final double[] marginShares;
+  /** By level, for weights up to that of the next level. */
+ private final List<MixtureMargin> mixtures;
 
   ScoreInterval(double errorRate) {
     this(errorRate, errorRate);
@@ -34,12 +38,15 @@ final class ScoreInterval {
     this.errorRate = errorRate;
     this.samplingErrorRate = samplingErrorRate;
     normalQuantile = NORMAL.inverseSurvivalProbability(samplingErrorRate / 2);
-    // Up to the weight of the next level, the sampling error may exceed its share this often.
-    marginShares =
+    mixtures =
         IntStream.iterate(0, level -> getLevelWeight(level) < 1, level -> level + 1)
-            .mapToDouble(level -> getLevelWeight(0) / Math.min(1, getLevelWeight(level + 1)))
-            .map(tail -> NORMAL.inverseSurvivalProbability(tail) / normalQuantile)
-            .toArray();
+            .mapToObj(
+                level ->
+                    new MixtureMargin(
+                        Math.min(1, getLevelWeight(level + 1)),
+                        samplingErrorRate / 2,
+                        samplingErrorRate / 2 + getLevelWeight(0)))
+            .toList();
   }
 
   /** Returns intervals at the error rate of {@code context}, or null if it requires hard bounds. */
@@ -63,7 +70,7 @@ final class ScoreInterval {
   }
 
   int getLevelCount() {
-    return marginShares.length;
+    return mixtures.size();
   }
 
   /** Returns a weight for {@link UnseenAllowance}. One below that of level 0 is ignored. */
@@ -96,12 +103,13 @@ final class ScoreInterval {
   /** Widens sampling {@code margins} for the unseen amount of each level. */
   Range allowForUnseen(Range margins, IntFunction<Range> amounts) {
     Range widened = margins;
-    for (int level = 0; level < marginShares.length; level++) {
+    for (int level = 0; level < mixtures.size(); level++) {
       Range amount = amounts.apply(level);
       if (amount.getMagnitude() == 0) {
         break;
       }
-      widened = widened.spanRange(amount.addRange(margins.scaleRange(marginShares[level])));
+      MixtureMargin mixture = mixtures.get(level);
+      widened = widened.spanRange(new Range(-mixture.computeMargin(-margins.low(), -amount.low()), mixture.computeMargin(margins.high(), amount.high())));
     }
     return widened;
   }
