@@ -121,7 +121,11 @@ record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
   /** A divisor of zero raises an error, so a discrete one is at least one step from zero. */
   private double getMinDivisor(Expression divisor, PartitionSummary summary) {
     Range range = rows.getRange(divisor, summary);
-    DataType type = Expressions.stripLosslessCasts(divisor).type();
+    Expression operand = divisor;
+    while (operand instanceof Call call && call.function() == ScalarFunction.CAST && ValueEncoding.isSmoothCast(call)) {
+      operand = call.arguments().getFirst();
+    }
+    DataType type = operand.type();
     return Doubles.max(range.low(), -range.high(), type.hasLongEncoding() ? Math.pow(10, -type.scale()) : 0);
   }
 

@@ -194,6 +194,13 @@ final class GroupEstimatorTest {
     assertCovers(queryUnitPrice(storeSales(), false).drawSamples(50));
   }
 
+  /** The unit prices are 10 and 30, but the sold and the returned quantities nearly cancel. */
+  @Test
+  void hasNoBoundsIfADivisorMayHaveEitherSign() {
+    addCustomers(2002, index -> index < 1002 ? createSale(0, 1, 30) : createSale(0, -1, 10));
+    assertThat(queryUnitPrice(storeSales(), false).drawSamples(50).getCoverage()).isGreaterThan(MIN_COVERAGE);
+  }
+
   @Test
   void boundsAProductOfColumnsByAProportionalColumn() {
     addOrdinaryCustomers(2000, 2);
