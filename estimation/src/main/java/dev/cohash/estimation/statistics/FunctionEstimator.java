@@ -83,11 +83,9 @@ final class FunctionEstimator {
         new UnseenAllowance(
             covariate, sample.getRowWeights(), supports.length, new double[0], interval));
     Range covariateStep = covariate.sumLargestContributions(1);
-    // Missing root keys that are large but add nothing to a divisor inflate it by this share.
+    // Missing root keys that are large but add nothing to a divisor make up this share of it.
     double inflatedShare =
-        Math.min(
-            1,
-            allowances.getLast().getLargestAmount().getMagnitude()
+        Math.min(weights.getMissingShare(), allowances.getLast().getLargestAmount().getMagnitude()
                 / (weights.sum() * (1 + weights.ratio())));
     return group -> {
       double seenValue = computeSeenValue(group);
@@ -146,7 +144,7 @@ final class FunctionEstimator {
       if (relativeMargin >= 1 && (function.containsDifference(divisor) || hasSignedInput())) {
         return Double.POSITIVE_INFINITY;
       }
-      leverage = Math.max(leverage, 1 + relativeMargin + inflatedShare);
+      leverage = Math.max(leverage, 1 / (1 - inflatedShare) + relativeMargin);
     }
     return leverage;
   }

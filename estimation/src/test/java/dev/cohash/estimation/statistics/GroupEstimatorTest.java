@@ -194,6 +194,26 @@ final class GroupEstimatorTest {
     assertCovers(queryUnitPrice(storeSales(), false).drawSamples(50));
   }
 
+  /** The outlier's sales of another product inflate the estimate of the divisor. */
+  @Test
+  void allowsForADivisorThatAMissingCustomerInflates() {
+    addOrdinaryCustomers(2000, 1);
+    addLargeCustomer(1500, index -> index == 0 ? createSale(0, 1, 100_000) : createSale(1, 0, 0));
+    assertCovers(queryUnitPrice(storeSales(), false).drawSamples(50));
+  }
+
+  @Test
+  void allowsForSeveralOutliersInOnePartition() {
+    addOrdinaryCustomers(2000, 2);
+    for (int outlier = 0; outlier < 3; outlier++) {
+      while (SimulatedSales.getPosition(customerCount, PARTITION_COUNT) >= Buckets.COUNT) {
+        customerCount++;
+      }
+      addCustomers(1, _ -> createSale(0, 1000, 20));
+    }
+    assertCovers(sumFirstProduct(storeSales(), AMOUNT).drawSamples(50));
+  }
+
   /** The unit prices are 10 and 30, but the sold and the returned quantities nearly cancel. */
   @Test
   void hasNoBoundsIfADivisorMayHaveEitherSign() {

@@ -77,16 +77,20 @@ final class SimulatedSales {
   SimulatedSales(int partitionCount, List<Sale> sales) {
     partitions = Stream.<List<StoredSale>>generate(ArrayList::new).limit(partitionCount).toList();
     for (Sale sale : sales) {
-      SplittableRandom hash = new SplittableRandom(sale.customer());
-      partitions
-          .get(hash.nextInt(partitionCount))
-          .add(new StoredSale(sale, hash.nextInt(Buckets.COUNT)));
+      int position = getPosition(sale.customer(), partitionCount);
+      partitions.get(position / Buckets.COUNT).add(new StoredSale(sale, position % Buckets.COUNT));
     }
     manifest =
         new Manifest(
             1,
             IntStream.range(0, partitionCount).mapToObj(this::describePartition).toList(),
             PartitionEntry.EMPTY);
+  }
+
+  /** Returns the index of the bucket of {@code customer} among those of all partitions. */
+  static int getPosition(int customer, int partitionCount) {
+    SplittableRandom hash = new SplittableRandom(customer);
+    return hash.nextInt(partitionCount) * Buckets.COUNT + hash.nextInt(Buckets.COUNT);
   }
 
   Catalog getCatalog() {
