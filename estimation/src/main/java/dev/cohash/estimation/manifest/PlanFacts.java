@@ -1,6 +1,5 @@
 package dev.cohash.estimation.manifest;
 
-import dev.cohash.common.plan.WindowCall;
 import static dev.cohash.common.expression.Expressions.createNull;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.ValueEncoding;
@@ -42,16 +42,23 @@ public final class PlanFacts {
     return Expressions.substituteVariables(expression, definitions);
   }
 
-  /** Returns the inlined argument if {@code variable} is its LAG or LEAD by 1, without a default. */
+  /**
+   * Returns the inlined argument if {@code variable} is its LAG or LEAD by 1, without a default.
+   */
   Optional<Expression> findAdjacentValue(Variable variable) {
     if (!(getDefiningNode(variable) instanceof PlanNode.Window window)) {
       return Optional.empty();
     }
     return window.calls().stream()
         .filter(call -> call.output().equals(variable))
-        .filter(call -> call.function() == WindowCall.Function.LAG || call.function() == WindowCall.Function.LEAD)
+        .filter(
+            call ->
+                call.function() == WindowCall.Function.LAG
+                    || call.function() == WindowCall.Function.LEAD)
         .filter(call -> call.arguments().get(1).equals(Expressions.createBigint(1)))
-        .filter(call -> call.arguments().getLast() instanceof Literal literal && literal.value() == null)
+        .filter(
+            call ->
+                call.arguments().getLast() instanceof Literal literal && literal.value() == null)
         .map(call -> inlineProjections(call.arguments().getFirst()))
         .findFirst();
   }

@@ -1,10 +1,11 @@
 package dev.cohash.estimation.manifest;
 
-import dev.cohash.common.expression.Literal;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.ColumnStatistics;
@@ -54,14 +55,19 @@ record ProportionalColumns(RowSource source, RowCountBounds rowCounts) {
    * #MAX_MEAN_RATIO} of each other on average, in all rows but one. Returns infinity for any other
    * operands.
    */
-  double estimateQuotientSum(PlanNode node, Call quotient, double dividendSum, PartitionSummary summary) {
+  double estimateQuotientSum(
+      PlanNode node, Call quotient, double dividendSum, PartitionSummary summary) {
     List<Expression> operands = quotient.arguments().stream().map(this::traceValue).toList();
     List<ColumnReference> columns = findColumns(operands);
-    if (columns.size() < operands.size() || !isProportional(columns.getFirst(), getMean(columns.getLast()))) {
+    if (columns.size() < operands.size()
+        || !isProportional(columns.getFirst(), getMean(columns.getLast()))) {
       return Double.POSITIVE_INFINITY;
     }
-    
-    return MAX_MEAN_RATIO * Math.max(rowCounts.getMaxRowCount(node, summary, Extent.ROOT_KEY), dividendSum / getMean(columns.getLast()))
+
+    return MAX_MEAN_RATIO
+            * Math.max(
+                rowCounts.getMaxRowCount(node, summary, Extent.ROOT_KEY),
+                dividendSum / getMean(columns.getLast()))
         + source.getRange(quotient, summary).getMagnitude();
   }
 

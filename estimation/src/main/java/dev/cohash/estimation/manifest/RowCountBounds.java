@@ -1,17 +1,14 @@
 package dev.cohash.estimation.manifest;
 
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.manifest.ManifestTotals;
 import com.google.common.graph.Traverser;
-import java.util.function.Predicate;
-import java.util.Comparator;
-import java.util.Optional;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.ManifestTotals;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Locality;
@@ -22,10 +19,12 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.PropertyDeriver;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -53,7 +52,9 @@ record RowCountBounds(
               ? Double.POSITIVE_INFINITY
               : getMaxGroupCount(aggregate.input(), aggregate.keys(), summary, extent);
       case PlanNode.Filter filter ->
-          Math.min(getMaxRowCount(filter.input(), summary, extent), countKeys(findRowKeys(filter), summary, extent));
+          Math.min(
+              getMaxRowCount(filter.input(), summary, extent),
+              countKeys(findRowKeys(filter), summary, extent));
       default ->
           node.getInputs().stream()
               .mapToDouble(input -> getMaxRowCount(input, summary, extent))
@@ -62,13 +63,19 @@ record RowCountBounds(
   }
 
   /** Returns an upper bound of the distinct values of {@code variables} in {@code node}. */
-  double getMaxGroupCount(PlanNode node, Collection<Variable> variables, PartitionSummary summary, Extent extent) {
-    return Math.min(getMaxRowCount(node, summary, extent), countKeys(findDeterminingKeys(node, variables), summary, extent));
+  double getMaxGroupCount(
+      PlanNode node, Collection<Variable> variables, PartitionSummary summary, Extent extent) {
+    return Math.min(
+        getMaxRowCount(node, summary, extent),
+        countKeys(findDeterminingKeys(node, variables), summary, extent));
   }
 
   /** Returns an upper bound of the distinct non-NULL values of {@code value} in {@code node}. */
-  double getMaxValueCount(PlanNode node, Expression value, PartitionSummary summary, Extent extent) {
-    return Math.min(getMaxRowCount(node, summary, extent), countKeys(findValueKeys(node, value), summary, extent));
+  double getMaxValueCount(
+      PlanNode node, Expression value, PartitionSummary summary, Extent extent) {
+    return Math.min(
+        getMaxRowCount(node, summary, extent),
+        countKeys(findValueKeys(node, value), summary, extent));
   }
 
   /** Returns how often one row of {@code source}, a node below {@code node}, can appear in it. */
@@ -173,7 +180,9 @@ record RowCountBounds(
     return count;
   }
 
-  /** Returns the keys on which an Aggregate, or a Filter such as that of a row number, is unique. */
+  /**
+   * Returns the keys on which an Aggregate, or a Filter such as that of a row number, is unique.
+   */
   private List<PartitionKey> findRowKeys(PlanNode node) {
     return switch (node) {
       case PlanNode.Aggregate aggregate -> findDeterminingKeys(aggregate.input(), aggregate.keys());
@@ -183,7 +192,8 @@ record RowCountBounds(
   }
 
   private List<PartitionKey> findValueKeys(PlanNode node, Expression value) {
-    List<PartitionKey> keys = new ArrayList<>(findDeterminingKeys(node, Expressions.getVariables(value)));
+    List<PartitionKey> keys =
+        new ArrayList<>(findDeterminingKeys(node, Expressions.getVariables(value)));
     if (Expressions.stripLosslessCasts(value) instanceof Variable variable) {
       properties.getProperties(node).getPartitionKeys().stream()
           .filter(key -> key.columns().stream().allMatch(column -> column.contains(variable)))
@@ -204,7 +214,11 @@ record RowCountBounds(
             key -> {
               List<Variable> variables =
                   key.columns().stream()
-                      .flatMap(column -> column.stream().filter(variable -> !rows.isNullable(variable)).limit(1))
+                      .flatMap(
+                          column ->
+                              column.stream()
+                                  .filter(variable -> !rows.isNullable(variable))
+                                  .limit(1))
                       .toList();
               return variables.size() == key.columns().size() && isMatch.test(variables);
             })
@@ -256,8 +270,13 @@ record RowCountBounds(
       PlanNode input, List<Variable> keys, PartitionSummary summary, Extent extent) {
     double matchCount = getMaxRowCount(input, summary, extent);
     Set<Variable> fixed = properties.getProperties(input).getDependentVariables(keys);
-    for (PlanNode node : Traverser.<PlanNode>forTree(parent -> parent instanceof PlanNode.Broadcast ? List.of() : parent.getInputs()).breadthFirst(input)) {
-      if (node instanceof PlanNode.Scan scan && isPartitioned(scan) && properties.getProperties(input).isUnique(scan.outputs())) {
+    for (PlanNode node :
+        Traverser.<PlanNode>forTree(
+                parent -> parent instanceof PlanNode.Broadcast ? List.of() : parent.getInputs())
+            .breadthFirst(input)) {
+      if (node instanceof PlanNode.Scan scan
+          && isPartitioned(scan)
+          && properties.getProperties(input).isUnique(scan.outputs())) {
         matchCount = Math.min(matchCount, countFreeKeyValues(scan, fixed, summary));
       }
     }
@@ -265,14 +284,16 @@ record RowCountBounds(
   }
 
   /** Bounds the rows of {@code scan} that agree on {@code fixed} by the rest of its primary key. */
-  private double countFreeKeyValues(PlanNode.Scan scan, Set<Variable> fixed, PartitionSummary summary) {
+  private double countFreeKeyValues(
+      PlanNode.Scan scan, Set<Variable> fixed, PartitionSummary summary) {
     Table table = catalog.getTable(scan.tableId());
     List<Integer> freeColumns = new ArrayList<>(table.primaryKey());
     scan.outputs().stream()
         .filter(fixed::contains)
         .map(output -> PlanFacts.getColumnIndex(scan, output))
         .forEach(freeColumns::remove);
-    if (freeColumns.size() != 1 || !table.columns().get(freeColumns.getFirst()).type().kind().isInteger()) {
+    if (freeColumns.size() != 1
+        || !table.columns().get(freeColumns.getFirst()).type().kind().isInteger()) {
       return Double.POSITIVE_INFINITY;
     }
     ColumnStatistics column = summary.getColumn(table.id(), freeColumns.getFirst());

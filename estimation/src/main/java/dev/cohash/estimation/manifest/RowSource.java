@@ -1,9 +1,7 @@
 package dev.cohash.estimation.manifest;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 
-import com.google.common.primitives.Doubles;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.AggregateFunction;
@@ -32,9 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 
 /**
  * Bounds the rows of a per-partition plan in any set of partitions, from the manifest alone. Not
@@ -308,7 +304,8 @@ public final class RowSource {
       case "COUNT", "ROW_NUMBER", "RANK", "DENSE_RANK", "NTILE" ->
           new Range(0, rowCounts.getMaxRowCount(input, summary, extent));
       case "PERCENT_RANK", "CUME_DIST" -> new Range(0, 1);
-      case "SUM", "REPRODUCIBLE_SUM" -> sums.getSumRange(input, arguments.getFirst(), summary, extent);
+      case "SUM", "REPRODUCIBLE_SUM" ->
+          sums.getSumRange(input, arguments.getFirst(), summary, extent);
       case "ARRAY_AGG" -> Range.UNBOUNDED;
       case "LAG", "LEAD" ->
           getRange(arguments.getFirst(), summary).spanRange(getRange(arguments.getLast(), summary));
@@ -343,5 +340,4 @@ public final class RowSource {
             + 1
         : Double.POSITIVE_INFINITY;
   }
-
 }

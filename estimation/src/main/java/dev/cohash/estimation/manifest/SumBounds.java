@@ -1,45 +1,28 @@
 package dev.cohash.estimation.manifest;
 
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 
 import com.google.common.primitives.Doubles;
-import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.ColumnStatistics;
-import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.AggregateCall;
-import dev.cohash.common.plan.ColumnReference;
-import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PlanProperties;
-import dev.cohash.common.plan.PropertyDeriver;
-import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.RangeEvaluator;
 import dev.cohash.estimation.bounds.ValueEncoding;
-import java.util.BitSet;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** Bounds the sum of an expression over any subset of the rows of a per-partition plan. */
 record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
-  Range getSumRange(
-      PlanNode node, Expression argument, PartitionSummary summary, Extent extent) {
+  Range getSumRange(PlanNode node, Expression argument, PartitionSummary summary, Extent extent) {
     Expression inlined = facts.inlineProjections(argument);
     Range range =
         rows.getRange(argument, summary)
@@ -55,8 +38,8 @@ record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
       return getSumRange(node, call.arguments().getFirst(), summary, extent)
           .addRange(second.scaleRange(call.function() == ScalarFunction.ADD ? 1 : -1))
           .intersectRange(range);
-}
- return range;
+    }
+    return range;
   }
 
   /** Returns an upper bound of the sum of the absolute values of an inlined expression. */
@@ -89,10 +72,13 @@ record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
           case SUBTRACT ->
               Doubles.min(
                   sumOf.applyAsDouble(first) + sumOf.applyAsDouble(last),
-                  multiplyBounds(maxOf.applyAsDouble(call), countTelescopingSums(node, first, last, summary, extent)),
-                  multiplyBounds(maxOf.applyAsDouble(call), countTelescopingSums(node, last, first, summary, extent)));
-          case ADD, COALESCE, GREATEST, LEAST ->
-              operands.stream().mapToDouble(sumOf).sum();
+                  multiplyBounds(
+                      maxOf.applyAsDouble(call),
+                      countTelescopingSums(node, first, last, summary, extent)),
+                  multiplyBounds(
+                      maxOf.applyAsDouble(call),
+                      countTelescopingSums(node, last, first, summary, extent)));
+          case ADD, COALESCE, GREATEST, LEAST -> operands.stream().mapToDouble(sumOf).sum();
           case MULTIPLY ->
               Doubles.min(
                   multiplyBounds(sumOf.applyAsDouble(first), maxOf.applyAsDouble(last)),
@@ -105,7 +91,8 @@ record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
               Math.min(
                   sumOf.applyAsDouble(first) / getMinDivisor(last, summary),
                   extent == Extent.ESTIMATED_ROOT_KEY
-                      ? new ProportionalColumns(rows, rowCounts).estimateQuotientSum(node, call, sumOf.applyAsDouble(first), summary)
+                      ? new ProportionalColumns(rows, rowCounts)
+                          .estimateQuotientSum(node, call, sumOf.applyAsDouble(first), summary)
                       : byRowCount);
           case CASE ->
               IntStream.range(0, operands.size())
@@ -122,20 +109,27 @@ record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
   private double getMinDivisor(Expression divisor, PartitionSummary summary) {
     Range range = rows.getRange(divisor, summary);
     Expression operand = divisor;
-    while (operand instanceof Call call && call.function() == ScalarFunction.CAST && ValueEncoding.isSmoothCast(call)) {
+    while (operand instanceof Call call
+        && call.function() == ScalarFunction.CAST
+        && ValueEncoding.isSmoothCast(call)) {
       operand = call.arguments().getFirst();
     }
     DataType type = operand.type();
-    return Doubles.max(range.low(), -range.high(), type.hasLongEncoding() ? Math.pow(10, -type.scale()) : 0);
+    return Doubles.max(
+        range.low(), -range.high(), type.hasLongEncoding() ? Math.pow(10, -type.scale()) : 0);
   }
 
   /**
    * If {@code neighbor} is the adjacent {@code value} in a window that is sorted by it, their
-   * differences add up to at most the largest possible one in each window partition. Returns the number of
-   * those partitions, and otherwise infinity.
+   * differences add up to at most the largest possible one in each window partition. Returns the
+   * number of those partitions, and otherwise infinity.
    */
   private double countTelescopingSums(
-      PlanNode node, Expression value, Expression neighbor, PartitionSummary summary, Extent extent) {
+      PlanNode node,
+      Expression value,
+      Expression neighbor,
+      PartitionSummary summary,
+      Extent extent) {
     if (!(Expressions.stripLosslessCasts(neighbor) instanceof Variable variable)
         || !(facts.getDefiningNode(variable) instanceof PlanNode.Window window)
         || window.orderBy().isEmpty()) {
@@ -146,7 +140,8 @@ record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
         Expressions.stripLosslessCasts(value).equals(sortKey)
             && facts.findAdjacentValue(variable).equals(Optional.of(sortKey));
     return isAdjacent
-        ? multiplyBounds(rowCounts.getMaxRepetitions(node, window, summary),
+        ? multiplyBounds(
+            rowCounts.getMaxRepetitions(node, window, summary),
             rowCounts.getMaxGroupCount(window.input(), window.partitionBy(), summary, extent))
         : Double.POSITIVE_INFINITY;
   }

@@ -85,7 +85,9 @@ final class FunctionEstimator {
     Range covariateStep = covariate.sumLargestContributions(1);
     // Missing root keys that are large but add nothing to a divisor make up this share of it.
     double inflatedShare =
-        Math.min(weights.getMissingShare(), allowances.getLast().getLargestAmount().getMagnitude()
+        Math.min(
+            weights.getMissingShare(),
+            allowances.getLast().getLargestAmount().getMagnitude()
                 / (weights.sum() * (1 + weights.ratio())));
     return group -> {
       double seenValue = computeSeenValue(group);

@@ -42,7 +42,9 @@ final class MixtureMargin {
     double margin = Double.POSITIVE_INFINITY;
     for (int index = 0; index < DIVISION_COUNT; index++) {
       double affected =
-          Double.isFinite(affectedFactors[index]) ? amount + affectedFactors[index] * samplingMargin : 0;
+          Double.isFinite(affectedFactors[index])
+              ? amount + affectedFactors[index] * samplingMargin
+              : 0;
       margin = Math.min(margin, Math.max(ordinaryFactors[index] * samplingMargin, affected));
     }
     return margin;

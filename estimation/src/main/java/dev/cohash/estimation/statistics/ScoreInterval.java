@@ -1,8 +1,8 @@
 package dev.cohash.estimation.statistics;
 
-import java.util.List;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.commons.statistics.distribution.NormalDistribution;
@@ -28,7 +28,7 @@ final class ScoreInterval {
   private final double[] quantiles = new double[MAX_DEGREES + 1];
 
   /** By level, for weights up to that of the next level. */
- private final List<MixtureMargin> mixtures;
+  private final List<MixtureMargin> mixtures;
 
   ScoreInterval(double errorRate) {
     this(errorRate, errorRate);
@@ -109,7 +109,11 @@ final class ScoreInterval {
         break;
       }
       MixtureMargin mixture = mixtures.get(level);
-      widened = widened.spanRange(new Range(-mixture.computeMargin(-margins.low(), -amount.low()), mixture.computeMargin(margins.high(), amount.high())));
+      widened =
+          widened.spanRange(
+              new Range(
+                  -mixture.computeMargin(-margins.low(), -amount.low()),
+                  mixture.computeMargin(margins.high(), amount.high())));
     }
     return widened;
   }

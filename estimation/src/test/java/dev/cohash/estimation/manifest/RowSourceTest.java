@@ -1,8 +1,9 @@
 package dev.cohash.estimation.manifest;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
@@ -34,10 +35,18 @@ import org.junit.jupiter.api.Test;
 /** One partition with 100 customers and 1,000 orders, of which one customer has 50. */
 final class RowSourceTest {
   private static final Table CUSTOMERS =
-      new Table(0, "customers", List.of(new Column("customer", DataType.BIGINT, false)), List.of(0), List.of(), new Distribution.Hashed(List.of(0)));
+      new Table(
+          0,
+          "customers",
+          List.of(new Column("customer", DataType.BIGINT, false)),
+          List.of(0),
+          List.of(),
+          new Distribution.Hashed(List.of(0)));
   private static final ForeignKey PARENT_KEY = new ForeignKey(List.of(1), 0);
   private static final Table ORDERS =
-      new Table(1, "orders",
+      new Table(
+          1,
+          "orders",
           List.of(
               new Column("order", DataType.BIGINT, false),
               new Column("customer", DataType.BIGINT, false),
@@ -45,19 +54,24 @@ final class RowSourceTest {
               new Column("price", DataType.DOUBLE, false),
               new Column("list_price", DataType.DOUBLE, false),
               new Column("quantity", DataType.INTEGER, false)),
-          List.of(0), List.of(PARENT_KEY), new Distribution.Colocated(PARENT_KEY));
+          List.of(0),
+          List.of(PARENT_KEY),
+          new Distribution.Colocated(PARENT_KEY));
   private static final PartitionStatistics STATISTICS =
       new PartitionStatistics(
           Map.of(
               0, new TableStatistics(100, 1, List.of(new ColumnStatistics(0, 1, 100, 5050, 100))),
-              1, new TableStatistics(1000, 50,
-                  List.of(
-                      new ColumnStatistics(0, 1, 1000, 500_500, 30_000),
-                      new ColumnStatistics(0, 1, 100, 50_000, 5000),
-                      new ColumnStatistics(0, 0, 365, 180_000, 10_000),
-                      new ColumnStatistics(0, 1, 100, 20_000, 1000),
-                      new ColumnStatistics(0, 1, 100, 25_000, 1250),
-                      new ColumnStatistics(0, -1, 1, 900, 50)))));
+              1,
+                  new TableStatistics(
+                      1000,
+                      50,
+                      List.of(
+                          new ColumnStatistics(0, 1, 1000, 500_500, 30_000),
+                          new ColumnStatistics(0, 1, 100, 50_000, 5000),
+                          new ColumnStatistics(0, 0, 365, 180_000, 10_000),
+                          new ColumnStatistics(0, 1, 100, 20_000, 1000),
+                          new ColumnStatistics(0, 1, 100, 25_000, 1250),
+                          new ColumnStatistics(0, -1, 1, 900, 50)))));
 
   private final VariableAllocator variables = new VariableAllocator();
   private final PlanNode.Scan customers = createScan(CUSTOMERS);
@@ -76,7 +90,8 @@ final class RowSourceTest {
             List.of(Plans.selectOutputs(orders, List.of(customer)), customers),
             List.of(variables.createVariable("customer", DataType.BIGINT)));
 
-    assertThat(createSource(joinOrders(JoinType.INNER)).getRowCovariate()).isEqualTo(new Covariate.RowCount(List.of(1)));
+    assertThat(createSource(joinOrders(JoinType.INNER)).getRowCovariate())
+        .isEqualTo(new Covariate.RowCount(List.of(1)));
     assertThat(createSource(joinOrders(JoinType.LEFT)).getRowCovariate()).isEqualTo(both);
     assertThat(createSource(joinOrders(JoinType.FULL)).getRowCovariate()).isEqualTo(both);
     assertThat(createSource(union).getRowCovariate()).isEqualTo(both);
@@ -94,28 +109,38 @@ final class RowSourceTest {
     RowSource source = createSource(orders);
     assertThat(source.getMaxDistinctCount(customer, getSummary(), Extent.ROOT_KEY)).isEqualTo(1);
     assertThat(source.getDistinctCovariate(customer)).isEqualTo(new Covariate.RowCount(List.of(0)));
-    assertThat(countFamilyRows(new PlanNode.Aggregate(orders, List.of(customer), List.of()))).isEqualTo(1);
-    assertThat(countFamilyRows(new PlanNode.Aggregate(orders, List.of(customer, day), List.of()))).isEqualTo(50);
+    assertThat(countFamilyRows(new PlanNode.Aggregate(orders, List.of(customer), List.of())))
+        .isEqualTo(1);
+    assertThat(countFamilyRows(new PlanNode.Aggregate(orders, List.of(customer, day), List.of())))
+        .isEqualTo(50);
   }
 
   @Test
   void familyHasOneFirstRow() {
     Variable position = variables.createVariable("position", DataType.BIGINT);
-    PlanNode window = sortOrders(day, WindowCall.createRankingCall(position, WindowCall.Function.ROW_NUMBER));
-    assertThat(countFamilyRows(new PlanNode.Filter(window, isEqual(position, Expressions.createBigint(1))))).isEqualTo(1);
+    PlanNode window =
+        sortOrders(day, WindowCall.createRankingCall(position, WindowCall.Function.ROW_NUMBER));
+    assertThat(
+            countFamilyRows(
+                new PlanNode.Filter(window, isEqual(position, Expressions.createBigint(1)))))
+        .isEqualTo(1);
   }
 
   @Test
   void gapsAddUpToTheRangeOnlyOfTheSortKey() {
     Variable previous = variables.createVariable("previous", DataType.BIGINT);
     WindowCall lag =
-        new WindowCall(previous, WindowCall.Function.LAG,
-            List.of(day, Expressions.createBigint(1), Expressions.createNull(DataType.BIGINT)), WindowCall.DEFAULT_FRAME);
+        new WindowCall(
+            previous,
+            WindowCall.Function.LAG,
+            List.of(day, Expressions.createBigint(1), Expressions.createNull(DataType.BIGINT)),
+            WindowCall.DEFAULT_FRAME);
     Expression gap = Expressions.createArithmetic(ScalarFunction.SUBTRACT, day, previous);
 
     assertThat(boundSum(sortOrders(day, lag), gap, Extent.ROOT_KEY)).isEqualTo(365);
     assertThat(boundSum(sortOrders(day, lag), gap, Extent.TOTAL)).isEqualTo(100 * 365);
-    assertThat(boundSum(sortOrders(price, lag), gap, Extent.ROOT_KEY)).isGreaterThanOrEqualTo(10_000);
+    assertThat(boundSum(sortOrders(price, lag), gap, Extent.ROOT_KEY))
+        .isGreaterThanOrEqualTo(10_000);
   }
 
   @Test
@@ -132,16 +157,26 @@ final class RowSourceTest {
   }
 
   private PlanNode joinOrders(JoinType type) {
-    return new PlanNode.Join(type, customers, orders, List.of(new JoinKey(customers.outputs().getFirst(), customer, false)), Literal.TRUE);
+    return new PlanNode.Join(
+        type,
+        customers,
+        orders,
+        List.of(new JoinKey(customers.outputs().getFirst(), customer, false)),
+        Literal.TRUE);
   }
 
   private PlanNode sortOrders(Variable sortKey, WindowCall call) {
-    return new PlanNode.Window(orders, List.of(customer), List.of(new SortKey(sortKey, false, false)), List.of(call));
+    return new PlanNode.Window(
+        orders, List.of(customer), List.of(new SortKey(sortKey, false, false)), List.of(call));
   }
 
   private PlanNode.Scan createScan(Table table) {
-    return new PlanNode.Scan(table.id(), IntStream.range(0, table.columns().size()).boxed().toList(),
-        table.columns().stream().map(column -> variables.createVariable(column.name(), column.type())).toList());
+    return new PlanNode.Scan(
+        table.id(),
+        IntStream.range(0, table.columns().size()).boxed().toList(),
+        table.columns().stream()
+            .map(column -> variables.createVariable(column.name(), column.type()))
+            .toList());
   }
 
   private static double countFamilyRows(PlanNode plan) {
@@ -157,7 +192,10 @@ final class RowSourceTest {
   }
 
   private static RowSource createSource(PlanNode plan) {
-    return new RowSource(plan, new Catalog(1, List.of(CUSTOMERS, ORDERS), List.of()),
-        new Manifest(1, List.of(new PartitionEntry(1, STATISTICS)), PartitionEntry.EMPTY), Map.of());
+    return new RowSource(
+        plan,
+        new Catalog(1, List.of(CUSTOMERS, ORDERS), List.of()),
+        new Manifest(1, List.of(new PartitionEntry(1, STATISTICS)), PartitionEntry.EMPTY),
+        Map.of());
   }
 }

@@ -218,7 +218,8 @@ final class GroupEstimatorTest {
   @Test
   void hasNoBoundsIfADivisorMayHaveEitherSign() {
     addCustomers(2002, index -> index < 1002 ? createSale(0, 1, 30) : createSale(0, -1, 10));
-    assertThat(queryUnitPrice(storeSales(), false).drawSamples(50).getCoverage()).isGreaterThan(MIN_COVERAGE);
+    assertThat(queryUnitPrice(storeSales(), false).drawSamples(50).getCoverage())
+        .isGreaterThan(MIN_COVERAGE);
   }
 
   @Test

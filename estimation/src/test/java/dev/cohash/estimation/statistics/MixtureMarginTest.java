@@ -16,9 +16,11 @@ final class MixtureMarginTest {
   void missesAtMostAtTheLimitAndNotFarBelowIt(double weight) {
     MixtureMargin mixture = new MixtureMargin(weight, SAMPLING_RATE, MAX_RATE);
     for (double amount = 0; amount < 20; amount += 0.1) {
-      double margin = mixture.computeMargin(NORMAL.inverseSurvivalProbability(SAMPLING_RATE), amount);
+      double margin =
+          mixture.computeMargin(NORMAL.inverseSurvivalProbability(SAMPLING_RATE), amount);
       double missRate =
-          (1 - weight) * NORMAL.survivalProbability(margin) + weight * NORMAL.survivalProbability(margin - amount);
+          (1 - weight) * NORMAL.survivalProbability(margin)
+              + weight * NORMAL.survivalProbability(margin - amount);
       assertThat(missRate).as("with the amount %s", amount).isBetween(0.024, MAX_RATE + 1e-9);
     }
   }

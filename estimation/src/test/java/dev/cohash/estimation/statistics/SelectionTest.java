@@ -1,20 +1,20 @@
 package dev.cohash.estimation.statistics;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.cohash.estimation.statistics.SimulatedSales.AMOUNT;
 import static dev.cohash.estimation.statistics.SimulatedSales.EXECUTION;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
 import static dev.cohash.estimation.statistics.SimulatedSales.SCAN;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
-import dev.cohash.common.type.DataType;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.DoubleExpressions;
@@ -39,12 +39,21 @@ final class SelectionTest {
   @Test
   void coversTheGroupWithTheHighestEstimate() {
     SimulatedSales sales =
-        new SimulatedSales(200, IntStream.range(0, PRODUCT_COUNT * TRUE_TOTAL).mapToObj(customer -> new Sale(customer, customer % PRODUCT_COUNT, 1, 1)).toList());
+        new SimulatedSales(
+            200,
+            IntStream.range(0, PRODUCT_COUNT * TRUE_TOTAL)
+                .mapToObj(customer -> new Sale(customer, customer % PRODUCT_COUNT, 1, 1))
+                .toList());
     VariableAllocator variables = new VariableAllocator();
     Variable total = variables.createVariable("total", DataType.DOUBLE);
     PlanNode groups =
-        new PlanNode.Aggregate(new PlanNode.Gather(SCAN), List.of(PRODUCT), List.of(AggregateCall.createCall(total, AggregateFunction.SUM, AMOUNT)));
-    PlanNode first = new PlanNode.Limit(new PlanNode.Sort(groups, List.of(new SortKey(total, true, false))), 0, 1L);
+        new PlanNode.Aggregate(
+            new PlanNode.Gather(SCAN),
+            List.of(PRODUCT),
+            List.of(AggregateCall.createCall(total, AggregateFunction.SUM, AMOUNT)));
+    PlanNode first =
+        new PlanNode.Limit(
+            new PlanNode.Sort(groups, List.of(new SortKey(total, true, false))), 0, 1L);
     SplittableRandom random = new SplittableRandom(1);
 
     long missCount = 0;
@@ -53,14 +62,22 @@ final class SelectionTest {
       Stage stage =
           new RoundScheduler(
                   new QueryScope(first, variables, sales.getCatalog(), sales.getManifest(), true),
-                  (fragment, _) -> CompletableFuture.completedFuture(sales.runFragment(fragment.plan(), units, MissingReason.DOWN)),
+                  (fragment, _) ->
+                      CompletableFuture.completedFuture(
+                          sales.runFragment(fragment.plan(), units, MissingReason.DOWN)),
                   EXECUTION,
                   System.nanoTime() + TimeUnit.HOURS.toNanos(1))
               .runRounds();
       BoundedPlan rows = stage.computeEstimates();
       missCount +=
-          stage.createContext(BoundingContext.ERROR_RATE)
-              .countRows(rows.node(), Expressions.createAnd(rows.state().estimated(), DoubleExpressions.isLess(Expressions.createDouble(TRUE_TOTAL), rows.getValue(total).low())));
+          stage
+              .createContext(BoundingContext.ERROR_RATE)
+              .countRows(
+                  rows.node(),
+                  Expressions.createAnd(
+                      rows.state().estimated(),
+                      DoubleExpressions.isLess(
+                          Expressions.createDouble(TRUE_TOTAL), rows.getValue(total).low())));
     }
 
     assertThat((double) missCount / DRAW_COUNT).isLessThanOrEqualTo(0.07);

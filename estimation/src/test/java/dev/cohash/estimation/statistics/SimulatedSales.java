@@ -180,7 +180,7 @@ final class SimulatedSales {
         node ->
             switch (node) {
               case PlanNode.Scan _ -> rows;
- case PlanNode.ForEachBucket buckets -> buckets.input();
+              case PlanNode.ForEachBucket buckets -> buckets.input();
               case PlanNode.Expand expand ->
                   new PlanNode.Expand(
                       expand.input(),

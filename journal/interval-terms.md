@@ -1,0 +1,49 @@
+# Which test fails without each term
+
+## Problem
+
+Most terms of an interval overlap: on ordinary data any one can be deleted and the others still cover. A term that no test needs is either dead or unprotected.
+
+## Method
+
+Each row below is one edit of the source, compiled and run against all 72 tests of the estimation module, which take about 30 s on one core.
+The terms of aggregates of estimates are in [replicates.md](replicates.md).
+
+| Removed | Failing tests | One of them |
+|---|---:|---|
+| Scaling by size, for scaling by unit count | 12 | `scalesByTheSizeOfWhatIsMissing` |
+| Variance of the missing units, r·Σe² | 16 | `hasNearlyTheTrueErrorOnOrdinaryData` |
+| Variance of the ratio, r²·Σe² | 13 | `hasNearlyTheTrueErrorOnOrdinaryData` |
+| Covariances of totals | 1 | `cancelsTheErrorsOfTheTotalsOfAQuotient` |
+| Student's quantile | 2 | `coversNormalResidualsOfThreeUnits` |
+| The factor 1 + 1/d | 1 | `coversNormalResidualsOfThreeUnits` |
+| Skew | 4 | `coversEveryCountOfEqualContributions` |
+| Its size, from the sample | 1 | `allowsForAnUnseenSaleAtAnotherPrice` |
+| Step | 5 | `coversEveryCountOfEqualContributions` |
+| The step of a total | 2 | `allowsForOneOfSeveralLargeCustomersWhenLittleIsMissing` |
+| The step of the size x | 1 | `allowsForOneOfSeveralRejectedCustomersWhenLittleIsMissing` |
+| A divisor's relative margin | 1 | `allowsForASmallerDivisor` |
+| A divisor's inflated share | 1 | `allowsForADivisorThatAMissingCustomerInflates` |
+| Open bounds for a divisor of either sign | 1 | `hasNoBoundsIfADivisorMayHaveEitherSign` |
+| Likely complete groups | 1 | `hasNoMarginIfAGroupIsLikelyComplete` |
+| Their exception for groups that are summed again | 1 | `keepsTheMarginsOfGroupsThatAreSummedAgain` |
+| The largest missing customers | 4 | `allowsForCustomersWhoDominateAGroup` |
+| All but the first of them | 1 | `allowsForCustomersWhoDominateAGroup` |
+| Their division among groups | 1 | `sharesOneCustomerAmongManyGroups` |
+| Their effect on x | 1 | `allowsForACustomerThatTheFilterRejects` |
+| Seen dominant contributions | 1 | `learnsFromTheCustomersWhoDominateOtherGroups` |
+| The sampling error beside an unseen amount | 6 | `addsTheSamplingErrorToAnUnseenContribution` |
+| The wider margin of unaffected intervals | 3 | `missesAtMostAtTheLimitAndNotFarBelowIt` |
+| Missing outliers | 4 | `allowsForMissingOutliersAndDoesNotScaleIncludedOnes` |
+| An outlier partition's excess | 1 | `allowsForSeveralOutliersInOnePartition` |
+| Not scaling included outliers | 2 | `allowsForMissingOutliersAndDoesNotScaleIncludedOnes` |
+| Four deviations for a cut-off partition | 1 | `allowsForAFewPartitionsThatWereCutOff` |
+| Its largest customer | 1 | `allowsForTheLargestCustomerOfACutOffPartition` |
+| Hard bounds for many of them | 1 | `usesHardBoundsIfManyPartitionsWereCutOff` |
+| Selection | 1 | `coversTheGroupWithTheHighestEstimate` |
+
+## What it found
+
+Two removals at first failed nothing: the inflated share and an outlier partition's excess. Writing the test for the first showed that the term was wrong. If missing customers
+hold the share s of the estimated divisor and nothing of the true one, the quotient's error grows by 1/(1 − s). The code had 1 + s, its first-order approximation, and
+the new test fails with it at s = 0.43.
