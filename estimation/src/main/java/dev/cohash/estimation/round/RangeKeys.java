@@ -42,13 +42,15 @@ final class RangeKeys {
           && shared.stream()
               .map(aggregate.keys()::get)
               .anyMatch(
-                  key ->
-                      key.type().kind().isInteger()
-                          && source.getDomainSize(key) >= MIN_VALUE_COUNT)) {
+                  key -> hasManyValues(key, source))) {
         return shared;
       }
     }
     return indexes;
+  }
+
+  static boolean hasManyValues(Variable key, RowSource source) {
+    return key.type().kind().isInteger() && source.getDomainSize(key) >= MIN_VALUE_COUNT;
   }
 
   /** Returns the keys of an operator that needs all rows of a group in one process. */

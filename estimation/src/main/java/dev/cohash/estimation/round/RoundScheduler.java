@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.round.WindowShuffle.ReceivedRows;
+import java.util.concurrent.TimeUnit;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.cohash.common.query.QueryFutures.awaitResult;
 import static java.util.Objects.requireNonNull;
@@ -50,7 +52,7 @@ public final class RoundScheduler {
 
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
-  private record SiteResult(Source relation, boolean isExact) {}
+  private record SiteResult(PlanNode replacedNode, Source relation, boolean isExact) {}
 
   private final QueryScope scope;
   private final FragmentRunner runner;
@@ -89,9 +91,7 @@ public final class RoundScheduler {
     List<SiteResult> results =
         mapConcurrently(sites, site -> runSite(site, laterRoundCount, sites.size() == 1));
     Map<PlanNode, Source> sources = new HashMap<>();
-    for (int index = 0; index < sites.size(); index++) {
-      sources.put(sites.get(index).getReplacedNode(), results.get(index).relation());
-    }
+    results.forEach(result -> sources.put(result.replacedNode(), result.relation()));
     return new Stage(
         plan,
         sources,
@@ -135,11 +135,11 @@ public final class RoundScheduler {
       }
     }
     NodePlan plan = NodePlan.createPlan(site, inputs, ranges, scope);
-    Optional<RowSample> rowSample = chooseRowSample(site, plan, laterRoundCount);
-    GatherTask task =
-        rowSample.isPresent()
-            ? new RowGather(site, plan, scope, rowSample.get())
-            : GatherTask.createTask(site, plan, scope);
+    boolean hasExactInputs = stages.stream().allMatch(Stage::isExact);
+ Optional<WindowShuffle> shuffle = WindowShuffle.findShuffle(site, plan, scope).filter(_ -> hasExactInputs);
+    RowSample rowSample = shuffle.isPresent() ? RowSample.ALL : chooseRowSample(site, plan, laterRoundCount);
+    GatherTask task = GatherTask.createTask(site, plan, scope, rowSample);
+    Fragment fragment = shuffle.map(window -> window.addRangeKeys(task.getFragment())).orElseGet(task::getFragment);
     // All fragments share one sample, which for any other would no longer be random.
     if (isAloneInStage
         && laterRoundCount == 0
@@ -150,9 +150,19 @@ public final class RoundScheduler {
 
     long startNanos = System.nanoTime();
     long deadlineNanos = budget.getRoundEndNanos(startNanos, laterRoundCount);
-    FragmentResult result = awaitResult(runner.runFragment(task.getFragment(), deadlineNanos));
+    FragmentResult result = awaitResult(runner.runFragment(fragment, deadlineNanos));
     checkIncludedPartitions(site, result);
-    PlanNode rows = executor.readResult(task.getFragment(), result);
+    PlanNode mergedRows = executor.readResult(fragment, result);
+    
+    ReceivedRows received =
+        shuffle.isEmpty() || result.heldRows() == null
+            ? new ReceivedRows(site.getReplacedNode(), mergedRows, rowSample)
+            : shuffle.get().reduceRows(
+                mergedRows,
+                isComplete(result) ? Optional.empty() : Optional.of(SplitRowSampler.sampleHeldRows(result.heldRows(), site, plan, scope, deadlineNanos - System.nanoTime())),
+                node -> executeInTime(node, laterRoundCount == 0 ? budget.getExtendedEndNanos() : budget.getGraceEndNanos(deadlineNanos)));
+    PlanNode replacedNode = received.replacedNode();
+    PlanNode rows = received.rows();
     Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
     rounds.add(
         new RoundResult(
@@ -161,10 +171,11 @@ public final class RoundScheduler {
             result,
             elapsedTime,
             rows instanceof PlanNode.Values values ? values.rows().rowCount() : 0,
-            rowSample.map(RowSample::skippedDataShare).orElse(0.0),
-            false));
+            received.sample().skippedDataShare(), false));
 
-    boolean hasExactInputs = stages.stream().allMatch(Stage::isExact);
+    if (!replacedNode.equals(site.getReplacedNode())) {
+      return new SiteResult(replacedNode, _ -> BoundedPlan.createCertain(rows), true);
+    }
     if (hasExactInputs && isComplete(result) && task instanceof GroupGather groups) {
       SelectionRounds selection = new SelectionRounds(site, laterRoundCount, result);
       Source relation =
@@ -172,10 +183,10 @@ public final class RoundScheduler {
               rows,
               scope.createContext(executor::executePlan, BoundingContext.ERROR_RATE),
               selection);
-      return new SiteResult(relation, !selection.hasIncompleteRound);
+      return new SiteResult(replacedNode, relation, !selection.hasIncompleteRound);
     }
-    Source relation =
-        task instanceof GroupGather groups && rows instanceof PlanNode.Gather held
+    GatherTask interpreter = received.sample().equals(rowSample) ? task : new RowGather(site, plan, scope, received.sample());
+    Source relation = task instanceof GroupGather groups && rows instanceof PlanNode.Gather held
             ? new HeldGroupSource(
                 groups,
                 result,
@@ -184,16 +195,15 @@ public final class RoundScheduler {
                 executor,
                 scope.variables(),
                 budget.deadlineNanos())
-            : task.interpretResult(result, rows, this::runReplicatedQuery);
+            : interpreter.interpretResult(result, rows, this::runReplicatedQuery);
     if (hasExactInputs) {
       return new SiteResult(
-          relation, !site.isPartitioned() || (rowSample.isEmpty() && isComplete(result)));
+          replacedNode, relation, !site.isPartitioned() || (received.sample().share() == 1 && isComplete(result)));
     }
     // The nodes have applied 95% intervals, from which nothing is proven.
-    return new SiteResult(
-        context ->
+    return new SiteResult(replacedNode, context ->
             context.requiresHardBounds()
-                ? Certainty.dropProofs(relation.boundRows(context), site.getReplacedNode())
+                ? Certainty.dropProofs(relation.boundRows(context), replacedNode)
                 : relation.boundRows(context),
         false);
   }
@@ -250,8 +260,14 @@ public final class RoundScheduler {
     }
   }
 
+  /** Returns empty if the answer may be approximate and {@code plan} does not finish in time. */
+  private Optional<Batch> executeInTime(PlanNode plan, long endNanos) {
+    CompletableFuture<Optional<Batch>> rows = CompletableFuture.supplyAsync(() -> Optional.of(executor.executePlan(plan)), VIRTUAL_THREADS);
+    return awaitResult(scope.needsEstimates() ? rows.completeOnTimeout(Optional.empty(), endNanos - System.nanoTime(), TimeUnit.NANOSECONDS) : rows);
+  }
+
   /** May run a round of its own, which counts the rows. */
-  private Optional<RowSample> chooseRowSample(GatherSite site, NodePlan plan, int laterRoundCount) {
+  private RowSample chooseRowSample(GatherSite site, NodePlan plan, int laterRoundCount) {
     long startNanos = System.nanoTime();
     return SplitRowSampler.createSampler(
             site, plan, scope, budget.getRoundEndNanos(startNanos, laterRoundCount) - startNanos)
@@ -265,8 +281,9 @@ public final class RoundScheduler {
                       runner.runFragment(
                           count, budget.getRoundEndNanos(startNanos, laterRoundCount + 1))),
                   scope);
-            });
-  }
+ })
+.orElse(RowSample.ALL);
+}
 
   private void checkIncludedPartitions(GatherSite site, FragmentResult result) {
     if (!site.isPartitioned()) {

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.common.query.HeldRows;
 import static dev.cohash.common.expression.Expressions.createArithmetic;
 import static dev.cohash.common.expression.Expressions.createBigint;
 import static dev.cohash.common.expression.Expressions.createCast;
@@ -119,6 +120,16 @@ record SplitRowSampler(
             * scope.catalog().partitionCount()
             * Buckets.COUNT
             / Math.max(1, counts.units().stream().mapToInt(SamplingUnit::bucketCount).sum());
+    return chooseSample(rowCount, scope);
+  }
+
+  /** Returns the part of {@code rows}, a result of {@code site}, that can be gathered in time. */
+  static RowSample sampleHeldRows(HeldRows rows, GatherSite site, NodePlan plan, QueryScope scope, long remainingNanos) {
+    double rowCount = (double) rows.getByteCount() / Long.BYTES / site.gather().getOutputs().size();
+    return createSampler(site, plan, scope, remainingNanos).flatMap(sampler -> sampler.chooseSample(rowCount, scope)).orElse(RowSample.ALL);
+  }
+
+  private Optional<RowSample> chooseSample(double rowCount, QueryScope scope) {
     if (rowCount <= maxRowCount) {
       return Optional.empty();
     }

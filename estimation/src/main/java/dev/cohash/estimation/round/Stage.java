@@ -94,13 +94,7 @@ public final class Stage {
 
   private BoundedPlan boundPlan(BoundingContext context) {
     Function<PlanNode, @Nullable Source> findSource =
-        node -> {
-          boolean mayBeSite =
-              node instanceof PlanNode.Gather
-                  || (node instanceof PlanNode.Aggregate aggregate
-                      && aggregate.input() instanceof PlanNode.Gather);
-          return mayBeSite ? sources.get(node) : null;
-        };
+        node -> node instanceof PlanNode.Gather || node instanceof PlanNode.Aggregate ? sources.get(node) : null;
     return new PlanBounder(context, findSource).boundPlan(plan);
   }
 }

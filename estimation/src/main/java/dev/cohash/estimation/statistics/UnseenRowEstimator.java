@@ -57,8 +57,8 @@ public final class UnseenRowEstimator {
     PartitionSummary all = source.getProfile().getOverallSummary();
     Map<Expression, Range> ranges = describeValues(outputs, all);
     double hardCount = source.getMaxRowCount(all, Extent.TOTAL);
-    if (interval == null) {
-      return new UnseenRows(ranges, UnseenRows.Frequency.createLimited(hardCount), null);
+    if (interval == null || share == 0) {
+ return new UnseenRows(ranges, UnseenRows.Frequency.createLimited(hardCount), null);
     }
     // Only the missing units take rows in clusters, of which the sample has its share.
     double unitRatio = sample.getRowWeights().ratio();

@@ -1,5 +1,18 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.bounds.DoubleExpressions;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import java.util.Optional;
+import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.query.HeldRows;
+import dev.cohash.common.query.SamplingUnit;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.ColumnStatistics;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.WindowCall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -87,6 +100,56 @@ final class RoundSchedulerTest {
     assertThatThrownBy(createScheduler(plan, runner, System.nanoTime())::runRounds)
         .isSameAs(failure);
     pending.completeExceptionally(failure);
+  }
+
+  @Test
+  void windowThatTheNodesDoNotFinishHasOnlyUnseenRows() {
+    PlanNode rows = new PlanNode.Gather(createScan());
+    Variable position = variables.createVariable("position", DataType.BIGINT);
+    Variable total = variables.createVariable("total", DataType.BIGINT);
+    PlanNode plan =
+        new PlanNode.Aggregate(
+            new PlanNode.Window(rows, rows.getOutputs(), List.of(), List.of(WindowCall.createRankingCall(position, WindowCall.Function.ROW_NUMBER))),
+            List.of(),
+            List.of(AggregateCall.createCall(total, AggregateFunction.COUNT, position)));
+    TableStatistics statistics = new TableStatistics(1000, 1, List.of(new ColumnStatistics(0, 1, 1000, 500_500, 1000)));
+    Manifest manifest = new Manifest(1, List.of(new PartitionEntry(1, new PartitionStatistics(Map.of(TABLE.id(), statistics)))), PartitionEntry.EMPTY);
+    FragmentResult result =
+        new FragmentResult(List.of(), List.of(new SamplingUnit(0, Buckets.COUNT)), Map.of(), 1, 0, new StalledRows());
+
+    Stage stage =
+        new RoundScheduler(
+                new QueryScope(plan, variables, new Catalog(1, List.of(TABLE), List.of()), manifest, true),
+                (_, _) -> CompletableFuture.completedFuture(result),
+                ExecutionContext.createSerial(() -> false, 1 << 24),
+                System.nanoTime())
+            .runRounds();
+
+    BoundedPlan counts = stage.computeEstimates();
+    assertThat(stage.isExact()).isFalse();
+    assertThat(stage.createContext(0).countRows(counts.node(), DoubleExpressions.isAtMost(Expressions.createDouble(1000), counts.getValue(total).high()))).isEqualTo(1);
+  }
+
+  private static final class StalledRows implements HeldRows {
+    @Override
+    public int getRangeCount() {
+      return 1;
+    }
+
+    @Override
+    public long getByteCount() {
+      return 8000;
+    }
+
+    @Override
+    public CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int rangeCount) {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public Optional<CompletableFuture<FragmentResult>> findReplacement() {
+      return Optional.empty();
+    }
   }
 
   private RoundScheduler createScheduler(PlanNode plan, FragmentRunner runner, long startNanos) {
