@@ -32,12 +32,12 @@ final class SplitKeyWindowTest {
           CREATE TABLE sales (sale_id int PRIMARY KEY, customer_id int, product_id int) COLOCATE WITH customers (customer_id);
           """);
       Sql.execute(connection, "INSERT INTO customers VALUES (1)");
-      Sql.execute(connection, "INSERT INTO sales SELECT i, 1, i % 1000 FROM generate_series(1, 400000) i");
+      Sql.execute(connection, "INSERT INTO sales SELECT 1000 * i + j, 1, j FROM generate_series(1, 400) i, generate_series(1, 1000) j");
 
       assertThat(Sql.queryColumn(connection, "SELECT count(*) FROM cohash.split_keys")).containsExactly("1");
       assertThat(Sql.queryRows(connection, GAPS).getFirst())
           .containsAllEntriesOf(Map.of("gap_count", "399000", "gap_sum", "399000000", "_answer", "exact"));
-      assertThat(String.join("\n", Sql.queryColumn(connection, "EXPLAIN ANALYZE " + GAPS))).doesNotContain("400000", "400,000");
+      assertThat(String.join("\n", Sql.queryColumn(connection, "EXPLAIN ANALYZE " + GAPS))).contains("rows=1 ").doesNotContain("rows=400000");
 
       Sql.execute(connection, "SET cohash.sample_percent = 50");
       Map<String, String> estimate = Sql.queryRows(connection, GAPS).getFirst();
