@@ -132,7 +132,8 @@ public record RangePlan(
 
   private Batch mergeParts(List<Batch> parts, ExecutionContext context) {
     if (resultFragment.mergePlan() == null) {
-      return Batch.concatenateBatches(Layouts.getTypes(getMergedColumns(resultFragment.plan())), parts);
+      return Batch.concatenateBatches(
+          Layouts.getTypes(getMergedColumns(resultFragment.plan())), parts);
     }
     PlanNode.Aggregate merge = getMergePlan(resultFragment);
     List<Variable> outputs = getMergedColumns(merge);

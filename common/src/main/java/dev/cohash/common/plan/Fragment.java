@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the batches that the {@link PlanNode.Input} nodes of {@code plan} read
  * @param minUnitsPerPartition a node cuts what it reads of a bucketed partition into at least about
  *     this many sampling units
- * @param rangeKeyIndexes some outputs of {@code plan}, which are keys of the Aggregate that {@code mergePlan} is unless it is null. A large result stays
- *     on its node, split by their hash; without any, every result is sent to the coordinator.
+ * @param rangeKeyIndexes some outputs of {@code plan}, which are keys of the Aggregate that {@code
+ *     mergePlan} is unless it is null. A large result stays on its node, split by their hash;
+ *     without any, every result is sent to the coordinator.
  */
 public record Fragment(
     PlanNode plan,

@@ -10,7 +10,8 @@ import java.util.function.Function;
 
 /** Builds the fragment of one {@link GatherSite}, and interprets its result. */
 sealed interface GatherTask permits RowGather, GroupGather {
-  static GatherTask createTask(GatherSite site, NodePlan plan, QueryScope scope, RowSample rowSample) {
+  static GatherTask createTask(
+      GatherSite site, NodePlan plan, QueryScope scope, RowSample rowSample) {
     return site.root() instanceof PlanNode.Aggregate aggregate
         ? new GroupGather(site, aggregate, plan, scope)
         : new RowGather(site, plan, scope, rowSample);

@@ -121,7 +121,8 @@ public final class PlanExplainer {
               scope.createContext(null, BoundingContext.ERROR_RATE)));
     }
     GatherTask task =
-        GatherTask.createTask(site, NodePlan.createPlan(site, inputs, Map.of(), scope), scope, RowSample.ALL);
+        GatherTask.createTask(
+            site, NodePlan.createPlan(site, inputs, Map.of(), scope), scope, RowSample.ALL);
     int roundNumber = site.getRoundNumber(properties);
     List<String> lines = linesByRound.computeIfAbsent(roundNumber, _ -> new ArrayList<>());
     lines.add(

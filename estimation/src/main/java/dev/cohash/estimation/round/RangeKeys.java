@@ -41,8 +41,7 @@ final class RangeKeys {
           && Plans.containsMatch(node.getInputs().getFirst(), aggregate::equals)
           && shared.stream()
               .map(aggregate.keys()::get)
-              .anyMatch(
-                  key -> hasManyValues(key, source))) {
+              .anyMatch(key -> hasManyValues(key, source))) {
         return shared;
       }
     }

@@ -1,7 +1,5 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.round.WindowShuffle.ReceivedRows;
-import java.util.concurrent.TimeUnit;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.cohash.common.query.QueryFutures.awaitResult;
 import static java.util.Objects.requireNonNull;
@@ -29,6 +27,7 @@ import dev.cohash.estimation.bounds.Certainty;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.RangeEvaluator;
 import dev.cohash.estimation.bounds.Source;
+import dev.cohash.estimation.round.WindowShuffle.ReceivedRows;
 import dev.cohash.estimation.statistics.PercentileSelector;
 import java.time.Duration;
 import java.util.Arrays;
@@ -41,6 +40,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -136,10 +136,13 @@ public final class RoundScheduler {
     }
     NodePlan plan = NodePlan.createPlan(site, inputs, ranges, scope);
     boolean hasExactInputs = stages.stream().allMatch(Stage::isExact);
- Optional<WindowShuffle> shuffle = WindowShuffle.findShuffle(site, plan, scope).filter(_ -> hasExactInputs);
-    RowSample rowSample = shuffle.isPresent() ? RowSample.ALL : chooseRowSample(site, plan, laterRoundCount);
+    Optional<WindowShuffle> shuffle =
+        WindowShuffle.findShuffle(site, plan, scope).filter(_ -> hasExactInputs);
+    RowSample rowSample =
+        shuffle.isPresent() ? RowSample.ALL : chooseRowSample(site, plan, laterRoundCount);
     GatherTask task = GatherTask.createTask(site, plan, scope, rowSample);
-    Fragment fragment = shuffle.map(window -> window.addRangeKeys(task.getFragment())).orElseGet(task::getFragment);
+    Fragment fragment =
+        shuffle.map(window -> window.addRangeKeys(task.getFragment())).orElseGet(task::getFragment);
     // All fragments share one sample, which for any other would no longer be random.
     if (isAloneInStage
         && laterRoundCount == 0
@@ -153,14 +156,29 @@ public final class RoundScheduler {
     FragmentResult result = awaitResult(runner.runFragment(fragment, deadlineNanos));
     checkIncludedPartitions(site, result);
     PlanNode mergedRows = executor.readResult(fragment, result);
-    
+
     ReceivedRows received =
         shuffle.isEmpty() || result.heldRows() == null
             ? new ReceivedRows(site.getReplacedNode(), mergedRows, rowSample)
-            : shuffle.get().reduceRows(
-                mergedRows,
-                isComplete(result) ? Optional.empty() : Optional.of(SplitRowSampler.sampleHeldRows(result.heldRows(), site, plan, scope, deadlineNanos - System.nanoTime())),
-                node -> executeInTime(node, laterRoundCount == 0 ? budget.getExtendedEndNanos() : budget.getGraceEndNanos(deadlineNanos)));
+            : shuffle
+                .get()
+                .reduceRows(
+                    mergedRows,
+                    isComplete(result)
+                        ? Optional.empty()
+                        : Optional.of(
+                            SplitRowSampler.sampleHeldRows(
+                                result.heldRows(),
+                                site,
+                                plan,
+                                scope,
+                                deadlineNanos - System.nanoTime())),
+                    node ->
+                        executeInTime(
+                            node,
+                            laterRoundCount == 0
+                                ? budget.getExtendedEndNanos()
+                                : budget.getGraceEndNanos(deadlineNanos)));
     PlanNode replacedNode = received.replacedNode();
     PlanNode rows = received.rows();
     Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
@@ -171,7 +189,8 @@ public final class RoundScheduler {
             result,
             elapsedTime,
             rows instanceof PlanNode.Values values ? values.rows().rowCount() : 0,
-            received.sample().skippedDataShare(), false));
+            received.sample().skippedDataShare(),
+            false));
 
     if (!replacedNode.equals(site.getReplacedNode())) {
       return new SiteResult(replacedNode, _ -> BoundedPlan.createCertain(rows), true);
@@ -185,8 +204,12 @@ public final class RoundScheduler {
               selection);
       return new SiteResult(replacedNode, relation, !selection.hasIncompleteRound);
     }
-    GatherTask interpreter = received.sample().equals(rowSample) ? task : new RowGather(site, plan, scope, received.sample());
-    Source relation = task instanceof GroupGather groups && rows instanceof PlanNode.Gather held
+    GatherTask interpreter =
+        received.sample().equals(rowSample)
+            ? task
+            : new RowGather(site, plan, scope, received.sample());
+    Source relation =
+        task instanceof GroupGather groups && rows instanceof PlanNode.Gather held
             ? new HeldGroupSource(
                 groups,
                 result,
@@ -198,10 +221,14 @@ public final class RoundScheduler {
             : interpreter.interpretResult(result, rows, this::runReplicatedQuery);
     if (hasExactInputs) {
       return new SiteResult(
-          replacedNode, relation, !site.isPartitioned() || (received.sample().share() == 1 && isComplete(result)));
+          replacedNode,
+          relation,
+          !site.isPartitioned() || (received.sample().share() == 1 && isComplete(result)));
     }
     // The nodes have applied 95% intervals, from which nothing is proven.
-    return new SiteResult(replacedNode, context ->
+    return new SiteResult(
+        replacedNode,
+        context ->
             context.requiresHardBounds()
                 ? Certainty.dropProofs(relation.boundRows(context), replacedNode)
                 : relation.boundRows(context),
@@ -262,8 +289,14 @@ public final class RoundScheduler {
 
   /** Returns empty if the answer may be approximate and {@code plan} does not finish in time. */
   private Optional<Batch> executeInTime(PlanNode plan, long endNanos) {
-    CompletableFuture<Optional<Batch>> rows = CompletableFuture.supplyAsync(() -> Optional.of(executor.executePlan(plan)), VIRTUAL_THREADS);
-    return awaitResult(scope.needsEstimates() ? rows.completeOnTimeout(Optional.empty(), endNanos - System.nanoTime(), TimeUnit.NANOSECONDS) : rows);
+    CompletableFuture<Optional<Batch>> rows =
+        CompletableFuture.supplyAsync(
+            () -> Optional.of(executor.executePlan(plan)), VIRTUAL_THREADS);
+    return awaitResult(
+        scope.needsEstimates()
+            ? rows.completeOnTimeout(
+                Optional.empty(), endNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+            : rows);
   }
 
   /** May run a round of its own, which counts the rows. */
@@ -281,9 +314,9 @@ public final class RoundScheduler {
                       runner.runFragment(
                           count, budget.getRoundEndNanos(startNanos, laterRoundCount + 1))),
                   scope);
- })
-.orElse(RowSample.ALL);
-}
+            })
+        .orElse(RowSample.ALL);
+  }
 
   private void checkIncludedPartitions(GatherSite site, FragmentResult result) {
     if (!site.isPartitioned()) {

@@ -11,5 +11,5 @@ import dev.cohash.common.expression.Literal;
  */
 record RowSample(Expression isSelected, double share, double skippedDataShare) {
   static final RowSample ALL = new RowSample(Literal.TRUE, 1, 0);
- static final RowSample NONE = new RowSample(Literal.FALSE, 0, 1);
+  static final RowSample NONE = new RowSample(Literal.FALSE, 0, 1);
 }

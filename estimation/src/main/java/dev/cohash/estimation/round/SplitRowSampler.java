@@ -1,6 +1,5 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.common.query.HeldRows;
 import static dev.cohash.common.expression.Expressions.createArithmetic;
 import static dev.cohash.common.expression.Expressions.createBigint;
 import static dev.cohash.common.expression.Expressions.createCast;
@@ -20,6 +19,7 @@ import dev.cohash.common.plan.PartitionKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.manifest.Extent;
@@ -124,9 +124,12 @@ record SplitRowSampler(
   }
 
   /** Returns the part of {@code rows}, a result of {@code site}, that can be gathered in time. */
-  static RowSample sampleHeldRows(HeldRows rows, GatherSite site, NodePlan plan, QueryScope scope, long remainingNanos) {
+  static RowSample sampleHeldRows(
+      HeldRows rows, GatherSite site, NodePlan plan, QueryScope scope, long remainingNanos) {
     double rowCount = (double) rows.getByteCount() / Long.BYTES / site.gather().getOutputs().size();
-    return createSampler(site, plan, scope, remainingNanos).flatMap(sampler -> sampler.chooseSample(rowCount, scope)).orElse(RowSample.ALL);
+    return createSampler(site, plan, scope, remainingNanos)
+        .flatMap(sampler -> sampler.chooseSample(rowCount, scope))
+        .orElse(RowSample.ALL);
   }
 
   private Optional<RowSample> chooseSample(double rowCount, QueryScope scope) {

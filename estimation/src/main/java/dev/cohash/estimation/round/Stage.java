@@ -94,7 +94,10 @@ public final class Stage {
 
   private BoundedPlan boundPlan(BoundingContext context) {
     Function<PlanNode, @Nullable Source> findSource =
-        node -> node instanceof PlanNode.Gather || node instanceof PlanNode.Aggregate ? sources.get(node) : null;
+        node ->
+            node instanceof PlanNode.Gather || node instanceof PlanNode.Aggregate
+                ? sources.get(node)
+                : null;
     return new PlanBounder(context, findSource).boundPlan(plan);
   }
 }

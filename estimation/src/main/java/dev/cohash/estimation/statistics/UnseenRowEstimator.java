@@ -58,7 +58,7 @@ public final class UnseenRowEstimator {
     Map<Expression, Range> ranges = describeValues(outputs, all);
     double hardCount = source.getMaxRowCount(all, Extent.TOTAL);
     if (interval == null || share == 0) {
- return new UnseenRows(ranges, UnseenRows.Frequency.createLimited(hardCount), null);
+      return new UnseenRows(ranges, UnseenRows.Frequency.createLimited(hardCount), null);
     }
     // Only the missing units take rows in clusters, of which the sample has its share.
     double unitRatio = sample.getRowWeights().ratio();

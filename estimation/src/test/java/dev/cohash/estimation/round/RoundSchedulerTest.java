@@ -1,45 +1,45 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.bounds.DoubleExpressions;
-import dev.cohash.estimation.bounds.BoundedPlan;
-import java.util.Optional;
-import dev.cohash.common.catalog.Buckets;
-import dev.cohash.common.query.HeldRows;
-import dev.cohash.common.query.SamplingUnit;
-import dev.cohash.common.manifest.PartitionStatistics;
-import dev.cohash.common.manifest.ColumnStatistics;
-import dev.cohash.common.manifest.TableStatistics;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.plan.AggregateCall;
-import dev.cohash.common.plan.WindowCall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.expression.VariableAllocator;
+import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.common.query.HeldRows;
+import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.DoubleExpressions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -109,17 +109,33 @@ final class RoundSchedulerTest {
     Variable total = variables.createVariable("total", DataType.BIGINT);
     PlanNode plan =
         new PlanNode.Aggregate(
-            new PlanNode.Window(rows, rows.getOutputs(), List.of(), List.of(WindowCall.createRankingCall(position, WindowCall.Function.ROW_NUMBER))),
+            new PlanNode.Window(
+                rows,
+                rows.getOutputs(),
+                List.of(),
+                List.of(WindowCall.createRankingCall(position, WindowCall.Function.ROW_NUMBER))),
             List.of(),
             List.of(AggregateCall.createCall(total, AggregateFunction.COUNT, position)));
-    TableStatistics statistics = new TableStatistics(1000, 1, List.of(new ColumnStatistics(0, 1, 1000, 500_500, 1000)));
-    Manifest manifest = new Manifest(1, List.of(new PartitionEntry(1, new PartitionStatistics(Map.of(TABLE.id(), statistics)))), PartitionEntry.EMPTY);
+    TableStatistics statistics =
+        new TableStatistics(1000, 1, List.of(new ColumnStatistics(0, 1, 1000, 500_500, 1000)));
+    Manifest manifest =
+        new Manifest(
+            1,
+            List.of(new PartitionEntry(1, new PartitionStatistics(Map.of(TABLE.id(), statistics)))),
+            PartitionEntry.EMPTY);
     FragmentResult result =
-        new FragmentResult(List.of(), List.of(new SamplingUnit(0, Buckets.COUNT)), Map.of(), 1, 0, new StalledRows());
+        new FragmentResult(
+            List.of(),
+            List.of(new SamplingUnit(0, Buckets.COUNT)),
+            Map.of(),
+            1,
+            0,
+            new StalledRows());
 
     Stage stage =
         new RoundScheduler(
-                new QueryScope(plan, variables, new Catalog(1, List.of(TABLE), List.of()), manifest, true),
+                new QueryScope(
+                    plan, variables, new Catalog(1, List.of(TABLE), List.of()), manifest, true),
                 (_, _) -> CompletableFuture.completedFuture(result),
                 ExecutionContext.createSerial(() -> false, 1 << 24),
                 System.nanoTime())
@@ -127,7 +143,14 @@ final class RoundSchedulerTest {
 
     BoundedPlan counts = stage.computeEstimates();
     assertThat(stage.isExact()).isFalse();
-    assertThat(stage.createContext(0).countRows(counts.node(), DoubleExpressions.isAtMost(Expressions.createDouble(1000), counts.getValue(total).high()))).isEqualTo(1);
+    assertThat(
+            stage
+                .createContext(0)
+                .countRows(
+                    counts.node(),
+                    DoubleExpressions.isAtMost(
+                        Expressions.createDouble(1000), counts.getValue(total).high())))
+        .isEqualTo(1);
   }
 
   private static final class StalledRows implements HeldRows {

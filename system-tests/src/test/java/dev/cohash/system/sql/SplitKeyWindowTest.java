@@ -21,7 +21,8 @@ final class SplitKeyWindowTest {
       """;
 
   @Test
-  void nodesAggregateAWindowWithFurtherKeys(@TempDir Path directory) throws IOException, SQLException {
+  void nodesAggregateAWindowWithFurtherKeys(@TempDir Path directory)
+      throws IOException, SQLException {
     try (TestCluster cluster = TestCluster.start(directory, 3, 8);
         Connection connection = cluster.openConnection()) {
       Sql.execute(
@@ -32,12 +33,18 @@ final class SplitKeyWindowTest {
           CREATE TABLE sales (sale_id int PRIMARY KEY, customer_id int, product_id int) COLOCATE WITH customers (customer_id);
           """);
       Sql.execute(connection, "INSERT INTO customers VALUES (1)");
-      Sql.execute(connection, "INSERT INTO sales SELECT 1000 * i + j, 1, j FROM generate_series(1, 400) i, generate_series(1, 1000) j");
+      Sql.execute(
+          connection,
+          "INSERT INTO sales SELECT 1000 * i + j, 1, j FROM generate_series(1, 400) i, generate_series(1, 1000) j");
 
-      assertThat(Sql.queryColumn(connection, "SELECT count(*) FROM cohash.split_keys")).containsExactly("1");
+      assertThat(Sql.queryColumn(connection, "SELECT count(*) FROM cohash.split_keys"))
+          .containsExactly("1");
       assertThat(Sql.queryRows(connection, GAPS).getFirst())
-          .containsAllEntriesOf(Map.of("gap_count", "399000", "gap_sum", "399000000", "_answer", "exact"));
-      assertThat(String.join("\n", Sql.queryColumn(connection, "EXPLAIN ANALYZE " + GAPS))).contains("rows=1 ").doesNotContain("rows=400000");
+          .containsAllEntriesOf(
+              Map.of("gap_count", "399000", "gap_sum", "399000000", "_answer", "exact"));
+      assertThat(String.join("\n", Sql.queryColumn(connection, "EXPLAIN ANALYZE " + GAPS)))
+          .contains("rows=1 ")
+          .doesNotContain("rows=400000");
 
       Sql.execute(connection, "SET cohash.sample_percent = 50");
       Map<String, String> estimate = Sql.queryRows(connection, GAPS).getFirst();
