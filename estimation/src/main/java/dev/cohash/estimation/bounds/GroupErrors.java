@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * @param columns by total, and by smooth expression over the totals
  * @param supports for each group, the number of sampling units in which it was seen
  * @param missingShare the probability that a given root key is missing
- * @param clusterSize the most groups that a typical large root key contributes to
+ * @param clusterSize the most groups that a missing root key contributes to
  */
 public record GroupErrors(
     PlanNode.Values certainColumns,

@@ -126,7 +126,7 @@ public final class GroupErrorEstimator {
             weights.getMissingShare(),
             Math.max(
                 1,
-                sample.getSource().getMaxRowCount(sample.getTypicalSummary(), Extent.ROOT_KEY))));
+                sample.getSource().getMaxRowCount(sample.getMissingSummary(), Extent.ROOT_KEY))));
   }
 
   private GroupErrors.Column estimateColumn(

@@ -77,6 +77,7 @@ final class ValueSetEstimator {
         Variable value = context.createVariable("value", DataType.DOUBLE);
         Variable greatestValue = context.createVariable("value", DataType.DOUBLE);
         Measure rowMeasure = getRowMeasure(set);
+ double fraction = QuantileBounder.findFraction(call).orElseThrow();
         // The rows of an included outlier are not scaled, so they weigh too much among the seen
         // rows.
         Expression weightError =
@@ -84,7 +85,7 @@ final class ValueSetEstimator {
                 ? ZERO
                 : createProduct(
                     decomposition.getPartial(rowMeasure.outlierTotal()),
-                    createDouble(sample.getRowWeights().getMissingShare() / 2));
+                    createDouble(sample.getRowWeights().getMissingShare() * Math.max(fraction, 1 - fraction)));
         QuantileBounder.Ranks ranks =
             bounder.createRanks(
                 decomposition.getAggregate().keys(),
@@ -207,7 +208,8 @@ final class ValueSetEstimator {
         new UnseenAllowance(rows, weights, (int) groupCount, new double[0], interval)
             .getLargestAmount();
     // A seen row stands for this many, so each further row moves a rank among them that much less.
-    double expansion = 1 + weights.ratio();
+    // The ratio of the row counts would include the further rows themselves.
+ double expansion = 1 + Math.min(weights.ratio(), sample.getWeights(Covariate.BUCKETS).ratio());
     return new QuantileBounder.MissingRows(
         weights.ratio(),
         interval.getQuantile(weights.getDegrees()),

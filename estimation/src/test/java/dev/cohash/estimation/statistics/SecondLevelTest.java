@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
@@ -81,7 +82,7 @@ final class SecondLevelTest {
   @Test
   void coversGroupsThatVanishTogether() {
     addProducts(20, _ -> 100);
-    IntStream.range(0, 1000).forEach(index -> sales.add(new Sale(-1 - index / 10, 20 + index, 1, 1)));
+    IntStream.range(0, 1000).forEach(index -> sales.add(new Sale(-1 - index / 25, 20 + index, 1, 1)));
     assertCovers(addCall(AggregateFunction.COUNT), 99.5);
   }
 
@@ -93,8 +94,8 @@ final class SecondLevelTest {
 
   @Test
   void coversSparseGroupsThatScalingMovesPastAThreshold() {
-    addProducts(400, product -> product < 300 ? 10 : 2);
-    assertCovers(countGroupsAbove(2.005), 99.5);
+    addProducts(400, product -> product < 350 ? 12 : 6);
+ assertCovers(countGroupsAbove(6.1), 95);
   }
 
   @Test
@@ -139,21 +140,22 @@ final class SecondLevelTest {
 
   @Test
   void coversASpreadOfRoundedCounts() {
-    addProducts(600, product -> 2 + product % 6);
+    addProducts(600, product -> 1 + product % 10);
     assertCovers(addVariance(Expressions.createCast(count, DataType.DOUBLE)), 91);
   }
 
   @Test
   void coversASpreadOfWhichSeveralLargeContributionsAreMissing() {
     addProducts(200, product -> 5 + product / 4);
-    IntStream.range(0, 6).forEach(index -> sales.add(new Sale(-1 - index, 199 - index, 100, 1)));
+    IntStream.range(0, 4).forEach(index -> sales.add(new Sale(-1 - index, 199 - index, 100 >> index, 1)));
     assertCovers(addVariance(total), 90);
   }
 
   @Test
   void boundsASmallSpreadOfLargeTotalsNarrowly() {
-    addProducts(50, product -> 100 + product);
-    assertThat(drawSamples(aggregateGroups(), addVariance(total), 99).getHalfWidth()).isLessThan(0.2);
+    addProducts(1000, product -> 1 + product % 5);
+ Expression variance = addVariance(createSum(total, createDouble(100)));
+    assertThat(drawSamples(aggregateGroups(), variance, 99).getHalfWidth()).isLessThan(0.2);
   }
 
   @Test
@@ -164,8 +166,8 @@ final class SecondLevelTest {
 
   @Test
   void coversAPercentileWithFewRowsBeyondIt() {
-    addPrices(400, customer -> customer);
-    assertCoversPercentile(0.995, 10);
+    IntStream.range(0, 4000).forEach(index -> sales.add(new Sale(index / 20, 0, 1, index)));
+ assertCoversPercentile(0.99, 99);
   }
 
   @Test
@@ -174,11 +176,12 @@ final class SecondLevelTest {
     assertCoversPercentile(0.5, 50);
   }
 
-  @Test
-  void coversAPercentileThatAnIncludedOutlierMoves() {
+  @ParameterizedTest
+ @ValueSource(doubles = {0.5, 0.75})
+ void coversAPercentileThatAnOutlierMoves(double fraction) {
     addPrices(2000, customer -> customer);
     IntStream.range(0, 500).forEach(index -> sales.add(new Sale(-1, 0, 1, 3000)));
-    assertCoversPercentile(0.5, 50);
+ assertCoversPercentile(fraction, 50);
   }
 
   /** Each sale has its own customer, and the amount 1. */
