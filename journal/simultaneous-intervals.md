@@ -48,3 +48,19 @@ The percentile still used replicates. It now needs 8 rows beyond it, and covers 
 | `stddev` of daily counts near 5, 90% | 82%, once the turnover was centered | Scaling and rounding take 5 to 6 but leave 4; replicates started before the rounding, and hid that bias | Start after it | 100% |
 
 On 3 million lines the elasticity is now ±3.0% at 99.9% and ±9.7% at 99%, or 2.2 and 2.6 times its true error.
+
+## A second search
+
+I then wrote 26 more queries over daily and product totals of `bulk_orders.sql`. Six failed, which 640 random queries had not shown:
+
+| Query | Lowest coverage | Cause | Fix | After |
+|---|---:|---|---|---:|
+| Mean of daily maxima | 36% | Each maximum is rarely missing, so each interval was nearly a point | A Markov weight in sums; the same for percentiles and distinct counts | 100%, but ±22% at 99.9% |
+| Mean of daily means | 69% | Unseen amounts were added to totals, but not to formulas of them | Evaluate the formula at the changed totals | 100% |
+| Σr²/(Σr)² over products | 81% | The unseen amount went to a random product; bulk orders are in the largest | Further variants draw groups by their variance | 96% |
+| `power`, `round` or an integer quotient of counts | 13% | I had listed the functions that compare | List those that do not | 100% |
+| `EXISTS` a day above a threshold | All `present` rows wrong | A semi-join also combines rows | Simultaneous intervals | None wrong |
+| `count(DISTINCT)` of counts | 67% | Noise makes equal counts distinct, unseen by the probes | No replicates for `DISTINCT` | 100% |
+
+Writing a test for each term found one more: a median covered 77% when one customer had a fifth of the rows. The missing customer's rows were divided by an
+expansion factor that included those same rows.

@@ -9,3 +9,7 @@ FROM (SELECT i, CASE WHEN i % 13 <> 0 THEN 1 + floor(u * u * 15000) END AS accou
 SELECT regr_slope(quantity, amount / quantity / price) AS elasticity FROM sales JOIN products USING (product_id);
 SELECT avg(revenue) AS daily_mean, stddev(revenue) AS daily_spread FROM (SELECT sold_on, sum(amount) AS revenue FROM sales GROUP BY 1) t;
 SELECT avg(amount / quantity) AS unit_price FROM sales WHERE channel = 'web';
+CREATE VIEW days AS SELECT count(*) AS sales, avg(amount) AS mean, max(amount) AS largest FROM sales GROUP BY sold_on;
+SELECT avg(largest) AS mean_largest FROM days;
+SELECT avg(mean) AS mean_of_means FROM days;
+SELECT sum(revenue * revenue) / (sum(revenue) * sum(revenue)) AS concentration FROM (SELECT sum(amount) AS revenue FROM sales GROUP BY product_id) t;

@@ -16,3 +16,6 @@ SELECT store, rank() OVER (ORDER BY revenue) AS position, first_value(revenue) O
 SELECT count(*) AS sale_total FROM sales WHERE store IN (SELECT store FROM stores WHERE revenue < 132000);
 SELECT store < 20 AS is_north, bool_or(revenue > 132000) AS has_large FROM stores GROUP BY 1;
 SELECT max(median) AS highest FROM (SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY paid) AS median FROM sales GROUP BY store) AS medians;
+SELECT avg(power(revenue - 129260, 2)) AS variance FROM stores;
+SELECT count(DISTINCT round(revenue, -2)) AS level_count FROM stores;
+SELECT level FROM (VALUES (131000), (133000)) AS levels (level) WHERE EXISTS (SELECT FROM stores WHERE revenue > level);

@@ -1,5 +1,7 @@
 package dev.cohash.estimation.bounds;
 
+import dev.cohash.common.expression.Variable;
+import java.util.function.Function;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.plan.PlanNode;
 import java.util.Arrays;
@@ -30,13 +32,14 @@ public record GroupErrors(
    * One value of every group.
    *
    * @param estimates NaN for NULL
+   * @param formula computes the column from other values of its totals
    */
   public record Column(
-      boolean isTotal, double[] estimates, double[] standardErrors, UnseenAmounts unseen) {
+      boolean isTotal, double[] estimates, double[] standardErrors, UnseenAmounts unseen, Function<Function<Variable, double[]>, double[]> formula) {
     /** Variants must start from the integers that the estimate reads, or rounding hides a bias. */
     Column roundEstimates() {
       return new Column(
-          isTotal, Arrays.stream(estimates).map(Math::rint).toArray(), standardErrors, unseen);
+          isTotal, Arrays.stream(estimates).map(Math::rint).toArray(), standardErrors, unseen, formula);
     }
   }
 
@@ -80,7 +83,7 @@ public record GroupErrors(
                     new UnseenAmounts(
                         column.unseen.overall.scaleRange(share),
                         column.unseen.perRow,
-                        column.unseen.perGroup))));
+                        column.unseen.perGroup), column.formula)));
     return new GroupErrors(
         new PlanNode.Values(certainColumns.outputs(), certainColumns.rows().selectRows(groups)),
         selected,

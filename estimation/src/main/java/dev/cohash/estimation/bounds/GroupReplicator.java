@@ -1,5 +1,7 @@
 package dev.cohash.estimation.bounds;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.DoubleStream;
 import com.google.common.collect.Streams;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
@@ -172,9 +174,14 @@ final class GroupReplicator {
     return columns.stream().anyMatch(column -> column.unseen().overall().getMagnitude() > 0);
   }
 
-  /** Adds one end of each unseen amount to random groups, as the fewest rows that can hold it. */
-  Batch addUnseenAmounts(boolean isHigh, long seed) {
-    return createRows(
+  /**
+   * Adds one end of each unseen amount to random groups, as the fewest rows that can hold it.
+   *
+   * @param prefersNoisyGroups whether a group is drawn in proportion to its variance, because large
+   *     contributions recur where they were seen
+   */
+  Batch addUnseenAmounts(boolean isHigh, boolean prefersNoisyGroups, long seed) {
+    Function<GroupErrors.Column, double[]> addAmount =
         column -> {
           double[] values = column.estimates().clone();
           double amount =
@@ -182,12 +189,27 @@ final class GroupReplicator {
           int rowCount =
               Math.clamp((long) (Math.abs(amount) / column.unseen().perRow()), 1, values.length);
           // The same seed puts the rows of all totals into the same groups.
-          new SplittableRandom(seed)
-              .ints(rowCount, 0, values.length)
+          drawGroups(column, prefersNoisyGroups, new SplittableRandom(seed).doubles(rowCount))
               .forEach(group -> values[group] += amount / rowCount);
           return values;
-        },
+        };
+    Function<Variable, double[]> totals = total -> addAmount.apply(requireNonNull(errors.columns().get(total)));
+    return createRows(
+        column -> column.isTotal() ? addAmount.apply(column) : column.formula().apply(totals),
         _ -> true);
+  }
+
+  private static IntStream drawGroups(GroupErrors.Column column, boolean prefersNoisyGroups, DoubleStream fractions) {
+    double[] weights =
+        Arrays.stream(column.standardErrors())
+            .map(error -> prefersNoisyGroups && error > 0 ? error * error : Double.MIN_NORMAL)
+            .toArray();
+    for (int group = 1; group < weights.length; group++) {
+      weights[group] += weights[group - 1];
+    }
+    return fractions
+        .mapToInt(fraction -> Arrays.binarySearch(weights, fraction * weights[weights.length - 1]))
+        .map(index -> Math.min(index < 0 ? ~index : index, weights.length - 1));
   }
 
   /** Adds to every group one end of what a single missing root key may add to one of them. */

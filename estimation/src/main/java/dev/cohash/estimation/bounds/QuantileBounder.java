@@ -44,7 +44,8 @@ public final class QuantileBounder {
    * @param ratio the rows missing at random per seen row
    * @param quantile the critical value of the interval
    * @param clusterSize the rows that are missing together, unless {@link Ranks} measures that
-   * @param extraRowCount with {@code extraRatio} per seen row, the other rows that may be missing
+   * @param extraRowCount the other rows that may be missing
+   * @param isSummedAgain whether the bounds of many groups are added, so that no loss is rare
    * @param range the values of the missing rows
    */
   public record MissingRows(
@@ -52,7 +53,7 @@ public final class QuantileBounder {
       double quantile,
       double clusterSize,
       double extraRowCount,
-      double extraRatio,
+      boolean isSummedAgain,
       Range range) {}
 
   /** The window functions that rank the rows of each group by {@code value}. */
@@ -100,7 +101,7 @@ public final class QuantileBounder {
     return new QuantileBounder(
         call,
         new MissingRows(
-            ratio, BoundingContext.NORMAL_QUANTILE, clusterSize, extraRowCount, 0, range),
+            ratio, BoundingContext.NORMAL_QUANTILE, clusterSize, extraRowCount, false, range),
         context);
   }
 
@@ -210,7 +211,7 @@ public final class QuantileBounder {
   }
 
   private Expression mayMissRows(Ranks ranks) {
-    if (missing.extraRowCount() > 0 || missing.extraRatio() > 0) {
+    if (missing.extraRowCount() > 0 || missing.isSummedAgain()) {
       return createIsNotNull(ranks.value());
     }
     // A group of n rows is in at most n clusters.
@@ -246,9 +247,7 @@ public final class QuantileBounder {
             createDouble(
                 share == 0 ? 0 : shift * (quantileSquared * share * shift + 0.5 * (1 - share))));
     Expression extra =
-        createSum(
-            createProduct(getRowCount(ranks), createDouble(shift * missing.extraRatio())),
-            createDouble(shift == 0 ? 0 : shift * missing.extraRowCount()));
+        createDouble(shift == 0 ? 0 : shift * missing.extraRowCount());
     return createSum(createSum(deviation, jump), createSum(extra, getWeightError(ranks)));
   }
 }

@@ -100,10 +100,11 @@ final class ReplicateEnvelope {
     commonShifts.add(measureChanges(input -> input.shiftValues(normalQuantile)));
     commonShifts.add(measureCommonLoss(random));
     if (plan.inputs().stream().anyMatch(GroupReplicator::hasUnseenAmount)) {
-      for (int index = 0; index < replicateCount / 2; index++) {
+      for (int index = 0; index < replicateCount * 3 / 4; index++) {
         boolean isHigh = index % 2 == 0;
+        boolean prefersNoisyGroups = index >= replicateCount / 2;
         unseenShifts.add(
-            measureChanges(input -> input.addUnseenAmounts(isHigh, random.nextLong())));
+            measureChanges(input -> input.addUnseenAmounts(isHigh, prefersNoisyGroups, random.nextLong())));
       }
     }
   }

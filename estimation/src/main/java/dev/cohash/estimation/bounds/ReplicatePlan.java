@@ -143,7 +143,7 @@ record ReplicatePlan(
     PlanNode rows = getAggregate().input();
     return inputs.size() == 1
         && extremes.isEmpty()
-        && getAggregate().calls().stream().noneMatch(AggregateCall::distinct)
+        
         && results.stream().noneMatch(result -> Double.isNaN(findDegree(result)))
         && !Plans.containsMatch(
             rows,
@@ -248,8 +248,9 @@ record ReplicatePlan(
         && node.getInputs().stream().allMatch(input -> collectSources(input, sources, leaves));
   }
 
-  private static boolean isReplicable(AggregateCall call) {
-    return call.output().type().kind().isNumber()
+  /** The probes cannot tell how much of the input of a DISTINCT call changes. */
+ private static boolean isReplicable(AggregateCall call) {
+ return !call.distinct() && call.output().type().kind().isNumber()
         && call.function() != AggregateFunction.SINGLE_VALUE;
   }
 

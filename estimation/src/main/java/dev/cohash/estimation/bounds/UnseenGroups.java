@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import static dev.cohash.common.expression.Expressions.createAnd;
 import static dev.cohash.common.expression.Expressions.createBigint;
 import static dev.cohash.common.expression.Expressions.createIsNull;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
@@ -88,7 +89,8 @@ record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingCon
                 .map(key -> branchPlan.getOutputs().get(union.outputs().indexOf(key)))
                 .toList();
         if (context.isUnique(branchPlan, branchKeys)) {
-          exclusions.put(rows, isEqual(branch.column(), createBigint(branch.index())));
+          // Only the true rows are unique, so one that may not belong excludes nothing.
+ exclusions.put(rows, createAnd(input.state().certain(), isEqual(branch.column(), createBigint(branch.index()))));
         }
       }
     }

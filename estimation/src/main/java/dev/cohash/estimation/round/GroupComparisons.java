@@ -1,5 +1,11 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.bounds.ValueEncoding;
+import java.util.List;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.AggregateCall;
+import java.util.HashMap;
+import java.util.Map;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
@@ -23,6 +29,9 @@ final class GroupComparisons {
   /** The estimates of {@link #groups}, and the variables that are computed from them. */
   private final Set<Variable> estimates = new HashSet<>();
 
+  /** The functions of those estimates that are unchanged outputs of {@link #groups}. */
+  private final Map<Expression, AggregateFunction> functions = new HashMap<>();
+
   private boolean hasComparison;
   private boolean combinesComparisons;
 
@@ -30,7 +39,8 @@ final class GroupComparisons {
     this.groups = groups;
     groups.calls().stream()
         .filter(call -> call.function() != AggregateFunction.ANY_VALUE)
-        .forEach(call -> estimates.add(call.output()));
+        .forEach(call -> functions.put(call.output(), call.function()));
+ functions.keySet().forEach(output -> Expressions.collectVariables(output, estimates));
   }
 
   static boolean needsSimultaneousIntervals(PlanNode query, PlanNode.Aggregate groups) {
@@ -53,7 +63,7 @@ final class GroupComparisons {
               || Plans.getExpressions(node).stream()
                   .anyMatch(root -> Expressions.containsMatch(root, this::isComparison));
       combinesComparisons |=
-          hasComparison && (node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window);
+          hasComparison && combinesRows(node);
       // A rank compares two intervals, so by itself it is wrong only if both are far off.
       hasComparison |=
           node instanceof PlanNode.Window window
@@ -63,19 +73,31 @@ final class GroupComparisons {
     return readsGroups;
   }
 
-  private static Stream<? extends Expression> listComparedValues(PlanNode node) {
+  private static boolean combinesRows(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Aggregate _, PlanNode.Window _ -> true;
+      case PlanNode.Join join -> join.type() == JoinType.SEMI || join.type() == JoinType.ANTI;
+      default -> false;
+    };
+  }
+
+  /** The greatest of the groups' maxima is the value of one row, as any maximum is. */
+  private boolean mergesExtremes(AggregateCall call) {
+    return (call.function() == AggregateFunction.MIN || call.function() == AggregateFunction.MAX)
+        && functions.get(call.arguments().getFirst()) == call.function();
+  }
+
+  private Stream<? extends Expression> listComparedValues(PlanNode node) {
     return switch (node) {
       case PlanNode.Aggregate aggregate ->
           Stream.concat(
               aggregate.keys().stream(),
               aggregate.calls().stream()
-                  .flatMap(
-                      call ->
-                          switch (call.function()) {
-                            case MIN, MAX, PERCENTILE_CONT, PERCENTILE_DISC ->
-                                call.arguments().stream().limit(1);
-                            default -> Stream.empty();
-                          }));
+                  .filter(call -> switch (call.function()) {
+                            case MIN, MAX, PERCENTILE_CONT, PERCENTILE_DISC -> !mergesExtremes(call);
+                            default -> call.distinct();
+                          })
+                  .map(call -> call.arguments().getFirst()));
       case PlanNode.Window window ->
           Stream.concat(
               window.partitionBy().stream(),
@@ -93,30 +115,39 @@ final class GroupComparisons {
     };
   }
 
+  /** Any function with a step or a turning point selects by the value of its argument. */
   private boolean isComparison(Expression expression) {
     return expression instanceof Call call
         && switch (call.function()) {
-          case GREATEST, LEAST, ABS, SIGN, FLOOR, CEIL, TRUNC -> true;
-          default -> call.type().kind() == TypeKind.BOOLEAN;
+          case ADD, SUBTRACT, NEGATE, MULTIPLY, SQRT, EXP, LN, LOG10, CASE, COALESCE, EXACT_NUMERIC -> false;
+          case DIVIDE -> call.type().kind().isInteger();
+          case CAST -> !ValueEncoding.isSmoothCast(call);
+          default -> true;
         }
         && isEstimate(call);
   }
 
   private void addEstimates(PlanNode node) {
-    if (node instanceof PlanNode.Project project) {
-      project.assignments().stream()
-          .filter(assignment -> isEstimate(assignment.expression()))
-          .forEach(assignment -> estimates.add(assignment.output()));
-    } else {
-      Set<Variable> defined = new HashSet<>(node.getOutputs());
-      node.getInputs().forEach(input -> input.getOutputs().forEach(defined::remove));
-      if (node instanceof PlanNode.UnionAll || node instanceof PlanNode.Expand) {
-        defined.removeIf(
-            output ->
-                PlanFacts.getBranchValues(node, node.getOutputs().indexOf(output)).stream()
-                    .noneMatch(this::isEstimate));
+    List<Variable> outputs = node.getOutputs();
+    for (int index = 0; index < outputs.size(); index++) {
+      Variable output = outputs.get(index);
+      switch (node) {
+        case PlanNode.Project project -> assignValue(output, project.assignments().get(index).expression());
+        case PlanNode.UnionAll _, PlanNode.Expand _ ->
+            PlanFacts.getBranchValues(node, index).forEach(value -> assignValue(output, value));
+        default -> {
+          if (node.getInputs().stream().noneMatch(input -> input.getOutputs().contains(output))) {
+            estimates.add(output);
+          }
+        }
       }
-      estimates.addAll(defined);
+    }
+  }
+
+  private void assignValue(Variable output, Expression value) {
+    if (isEstimate(value)) {
+      estimates.add(output);
+      functions.computeIfAbsent(output, _ -> functions.get(value));
     }
   }
 

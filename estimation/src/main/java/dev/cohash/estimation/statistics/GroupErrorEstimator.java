@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.AggregateFunction;
@@ -158,6 +159,17 @@ public final class GroupErrorEstimator {
           .forEach(group -> estimates[group] = Double.NaN);
     }
     return new GroupErrors.Column(
-        expression instanceof Variable, estimates, standardErrors, unseen);
+        expression instanceof Variable, estimates, standardErrors, unseen, values -> evaluateColumns(function, inputs.stream().map(values).toList()));
+  }
+
+  private static double[] evaluateColumns(SmoothFunction function, List<double[]> inputs) {
+    double[] point = new double[inputs.size()];
+    return IntStream.range(0, inputs.getFirst().length)
+        .mapToDouble(
+            group -> {
+              Arrays.setAll(point, index -> inputs.get(index)[group]);
+              return function.evaluateAt(point);
+            })
+        .toArray();
   }
 }

@@ -84,7 +84,7 @@ public final class GroupEstimator {
     this.origins = origins;
     this.isSummedAgain = isSummedAgain;
     interval = ScoreInterval.createInterval(context);
-    valueSets = new ValueSetEstimator(decomposition, sample, origins, context);
+    valueSets = new ValueSetEstimator(decomposition, sample, origins, isSummedAgain, context);
     formulas = new KnownFormulas(decomposition.getAggregate(), sample.getSource());
     groups = valueSets.readGroups(mergedRows);
     supports = groups.readSums(decomposition.getSupport());
@@ -243,7 +243,7 @@ public final class GroupEstimator {
           if (isUnlikelyMissing && gap > 0) {
             gap =
                 Math.max(
-                    missingShare * Math.min(gap, Math.abs(extreme)),
+                    isSummedAgain ? requireNonNull(interval).getRareEventWeight(missingShare) * gap : missingShare * Math.min(gap, Math.abs(extreme)),
                     Math.min(gap, ValueEncoding.getMinimumMargin(extreme)));
           }
           return new Range(extreme, extreme + gap).scaleRange(sign);

@@ -58,7 +58,15 @@ final class ScoreInterval {
 
   /** Returns whether an event is too rare for the interval to have to allow for it. */
   boolean isRare(double probability) {
-    return probability < BoundingContext.RARE_EVENT_SHARE * errorRate;
+    return getRareEventWeight(probability) < 1;
+  }
+
+  /**
+   * Returns the share of the effect of a rare event that each term of a sum must allow for. By
+   * Markov's inequality, it is then rare that all the events together exceed the allowance.
+   */
+  double getRareEventWeight(double probability) {
+    return Math.min(1, probability / (BoundingContext.RARE_EVENT_SHARE * samplingErrorRate));
   }
 
   double getQuantile(double degrees) {

@@ -36,6 +36,7 @@ final class ValueSetEstimator {
   private final AggregateDecomposition decomposition;
   private final PartitionSample sample;
   private final Function<AggregateCall, AggregateCall> origins;
+  private final boolean isSummedAgain;
   private final BoundingContext context;
   private final @Nullable ScoreInterval interval;
 
@@ -49,7 +50,9 @@ final class ValueSetEstimator {
       AggregateDecomposition decomposition,
       PartitionSample sample,
       Function<AggregateCall, AggregateCall> origins,
-      BoundingContext context) {
+ boolean isSummedAgain,
+ BoundingContext context) {
+ this.isSummedAgain = isSummedAgain;
     this.decomposition = decomposition;
     this.sample = sample;
     this.origins = origins;
@@ -200,7 +203,7 @@ final class ValueSetEstimator {
             AggregateCall.createCall(call.output(), AggregateFunction.COUNT), sample);
     if (interval == null) {
       return new QuantileBounder.MissingRows(
-          0, 0, 1, rows.getHardRange().high(), 0, getMissingRange(call));
+          0, 0, 1, rows.getHardRange().high(), isSummedAgain, getMissingRange(call));
     }
     UnitWeights weights = sample.getRowWeights();
     long groupCount = decomposition.countGroups(mergedRows, context);
@@ -214,9 +217,7 @@ final class ValueSetEstimator {
         weights.ratio(),
         interval.getQuantile(weights.getDegrees()),
         1,
-        unseenRows.high() / expansion,
-        0,
-        getMissingRange(call));
+        unseenRows.high() / expansion, isSummedAgain, getMissingRange(call));
   }
 
   /**
@@ -255,7 +256,8 @@ final class ValueSetEstimator {
           double novelty = singletons[group] / rowCount;
           double clusterSize =
               1 + novelty * Math.max(0, rows.getResidualSquares(group) / rowCount - 1);
-          double limit = interval.computeCountLimit(singletons[group], ratio, clusterSize);
+          double limit = Math.max(interval.computeCountLimit(singletons[group], ratio, clusterSize),
+ isSummedAgain ? interval.getRareEventWeight((singletons[group] + 1) * ratio) : 0);
           double mean = Math.min(limit, singletons[group] * ratio);
           double high =
               mean

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,7 +83,7 @@ final class SecondLevelTest {
   @Test
   void coversGroupsThatVanishTogether() {
     addProducts(20, _ -> 100);
-    IntStream.range(0, 1000).forEach(index -> sales.add(new Sale(-1 - index / 25, 20 + index, 1, 1)));
+    IntStream.range(0, 570).forEach(index -> sales.add(new Sale(-1 - index / 19, 20 + index, 1, 1)));
     assertCovers(addCall(AggregateFunction.COUNT), 99.5);
   }
 
@@ -139,9 +140,32 @@ final class SecondLevelTest {
   }
 
   @Test
-  void coversASpreadOfRoundedCounts() {
-    addProducts(600, product -> 1 + product % 10);
-    assertCovers(addVariance(Expressions.createCast(count, DataType.DOUBLE)), 91);
+  void coversAMissingOutlierInTheMeanOfAGroup() {
+    addProducts(100, _ -> 20);
+    sales.add(new Sale(-1, 0, 1000, 1));
+    Expression mean = createQuotient(total, Expressions.createCast(count, DataType.DOUBLE));
+    assertCovers(addCall(AggregateFunction.SUM, mean), 80);
+  }
+
+  @Test
+  void coversAMissingOutlierInTheSquareOfTheLargestGroup() {
+    addProducts(100, product -> product == 0 ? 2000 : 20);
+    sales.add(new Sale(-1, 0, 1000, 1));
+    assertCovers(addCall(AggregateFunction.SUM, createProduct(total, total)), 85);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MAX", "PERCENTILE_DISC"})
+  void coversASumOfValuesThatAreEachRarelyWrong(AggregateFunction function) {
+    IntStream.range(0, 1500).forEach(index -> sales.add(new Sale(index, index / 3, 1, index % 3)));
+    AggregateCall call =
+        function == AggregateFunction.MAX
+            ? AggregateCall.createCall(total, function, PRICE)
+            : AggregateCall.createCall(total, function, PRICE, createDouble(0.9));
+    PlanNode groups =
+        new PlanNode.Aggregate(new PlanNode.Gather(SimulatedSales.SCAN), List.of(PRODUCT), List.of(call));
+    assertThat(drawSamples(groups, addCall(AggregateFunction.SUM, total), 99.5).getCoverage())
+        .isGreaterThanOrEqualTo(0.93);
   }
 
   @Test
@@ -165,9 +189,9 @@ final class SecondLevelTest {
   }
 
   @Test
-  void coversAPercentileWithFewRowsBeyondIt() {
-    IntStream.range(0, 4000).forEach(index -> sales.add(new Sale(index / 20, 0, 1, index)));
- assertCoversPercentile(0.99, 99);
+  void coversAPercentileOfFewCustomers() {
+    IntStream.range(0, 1000).forEach(index -> sales.add(new Sale(index / 40, 0, 1, index)));
+ assertCoversPercentile(0.5, 99.5);
   }
 
   @Test
