@@ -64,3 +64,13 @@ I then wrote 26 more queries over daily and product totals of `bulk_orders.sql`.
 
 Writing a test for each term found one more: a median covered 77% when one customer had a fifth of the rows. The missing customer's rows were divided by an
 expansion factor that included those same rows.
+
+A third search, of 26 queries, found three:
+
+| Query | Lowest coverage | Cause | Fix | After |
+|---|---:|---|---|---:|
+| Products with any rebate, as `count(sum(rebate))` | 10% | No replicate made a total NULL while its group remained | A sparse total loses its (Σy)²/Σy² contributors by itself | 95% |
+| Mean of each month's least daily count | 72% | Only an outermost extreme avoided replicates | Inner ones too | 100% |
+| Mean of `r / max(r) OVER ()` | 90% | A window had no allowance for a large customer in any group | It divides the whole error rate by G | 100% |
+
+Each search still found faults, so a further one probably would.

@@ -18,4 +18,5 @@ SELECT store < 20 AS is_north, bool_or(revenue > 132000) AS has_large FROM store
 SELECT max(median) AS highest FROM (SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY paid) AS median FROM sales GROUP BY store) AS medians;
 SELECT avg(power(revenue - 129260, 2)) AS variance FROM stores;
 SELECT count(DISTINCT round(revenue, -2)) AS level_count FROM stores;
-SELECT level FROM (VALUES (131000), (133000)) AS levels (level) WHERE EXISTS (SELECT FROM stores WHERE revenue > level);
+SELECT level FROM (VALUES (131000), (133000)) AS levels (level) WHERE EXISTS (SELECT 1 FROM stores WHERE revenue > level);
+SELECT avg(lowest) AS mean_lowest FROM (SELECT min(sales) AS lowest FROM (SELECT store, count(*) AS sales FROM sales GROUP BY store, sale_id % 20) AS a GROUP BY store) AS b;

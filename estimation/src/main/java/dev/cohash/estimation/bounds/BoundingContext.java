@@ -76,6 +76,11 @@ public final class BoundingContext {
 
   /** Returns a context in which {@code intervalCount} intervals share the error rate. */
   public BoundingContext shareErrorRate(long intervalCount) {
+    return new BoundingContext(variables, properties, facts, executor, errorRate / Math.max(1, intervalCount));
+  }
+
+  /** The same, except that each interval keeps its own allowance for unseen root keys. */
+  public BoundingContext shareSamplingErrorRate(long intervalCount) {
     BoundingContext shared = new BoundingContext(variables, properties, facts, executor, errorRate);
     shared.simultaneousCount = Math.max(1, intervalCount);
     return shared;

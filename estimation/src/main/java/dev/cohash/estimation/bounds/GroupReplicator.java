@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import java.util.stream.DoubleStream;
 import com.google.common.collect.Streams;
@@ -39,6 +40,9 @@ final class GroupReplicator {
   private final Variable sign;
   private final DoubleVector signs;
 
+  /** For each total to which some group has no contribution, the 0 or NaN that it then is. */
+  private final Map<Expression, Double> emptyValues = new HashMap<>();
+
   private GroupReplicator(
       GroupErrors errors,
       Map<Expression, Variable> variables,
@@ -47,6 +51,11 @@ final class GroupReplicator {
     this.errors = errors;
     this.variables = variables;
     this.sign = sign;
+    errors.columns().forEach((value, column) ->
+                Arrays.stream(column.estimates())
+                    .filter(estimate -> column.isTotal() && (estimate == 0 || Double.isNaN(estimate)))
+                    .max()
+                    .ifPresent(empty -> emptyValues.put(value, empty)));
     columns =
         errors.columns().entrySet().stream()
             .map(
@@ -127,9 +136,43 @@ final class GroupReplicator {
    * direction, so with {@code isMirrored} the values gain what they would lose.
    */
   Batch drawReplicate(boolean isMirrored, RandomGenerator random) {
+    double[] fractions = random.doubles(errors.getGroupCount()).toArray();
+    Map<Expression, double[]> emptiedTotals = new HashMap<>();
+    emptyValues.forEach((total, empty) -> emptiedTotals.put(total, emptyTotals(getColumn(total), empty, fractions)));
     return createRows(
-        column -> drawValues(column, isMirrored ? -1 : 1, random),
-        group -> random.nextDouble() >= getLossProbability(group));
+        column -> {
+          double[] values = drawValues(column, isMirrored ? -1 : 1, random);
+          if (!emptiedTotals.isEmpty()) {
+            double[] before = column.formula().apply(total -> getColumn(total).estimates());
+            double[] after =
+                column.formula().apply(total -> emptiedTotals.getOrDefault(total, getColumn(total).estimates()));
+            Arrays.setAll(values, group -> before[group] == after[group] ? values[group] : after[group]);
+          }
+          return values;
+        },
+        group -> fractions[group] >= getLossProbability(group));
+  }
+
+  /**
+   * A total to which only some of a group's units contribute may lose them all, although the group
+   * remains. Their effective number is (Σy)²/Σy².
+   *
+   * @param fractions for each group, a uniform random number
+   */
+  private double[] emptyTotals(GroupErrors.Column column, double emptyValue, double[] fractions) {
+    double[] values = column.estimates().clone();
+    for (int group = 0; group < values.length; group++) {
+      double unitCount = errors.missingShare() * Math.pow(values[group] / column.standardErrors()[group], 2);
+      if (fractions[group] < errors.missingShare()
+          && fractions[group] < Math.pow(errors.missingShare(), unitCount)) {
+        values[group] = emptyValue;
+      }
+    }
+    return values;
+  }
+
+  private GroupErrors.Column getColumn(Expression value) {
+    return requireNonNull(errors.columns().get(value));
   }
 
   /** Undoes the scaling of the totals of the groups that most likely lack nothing. */
@@ -193,7 +236,7 @@ final class GroupReplicator {
               .forEach(group -> values[group] += amount / rowCount);
           return values;
         };
-    Function<Variable, double[]> totals = total -> addAmount.apply(requireNonNull(errors.columns().get(total)));
+    Function<Variable, double[]> totals = total -> addAmount.apply(getColumn(total));
     return createRows(
         column -> column.isTotal() ? addAmount.apply(column) : column.formula().apply(totals),
         _ -> true);

@@ -176,7 +176,7 @@ final class ReplicateEnvelope {
     double correlatedMargin =
         Math.min(
             findLargestChange(commonShifts, result, row),
-            normalQuantile * deviation * Math.sqrt(clusterSize));
+            (independentMargin - Math.abs(bias)) * Math.sqrt(clusterSize));
     double margin = Math.max(independentMargin, correlatedMargin);
     Range sampling = new Range(-margin, margin);
     Range changes =

@@ -129,7 +129,11 @@ record ReplicatePlan(
 
   /** Returns the smallest share of the input rows that lies beyond a percentile, or 1. */
   double getTailShare() {
-    return getAggregate().calls().stream()
+ return getTailShare(getAggregate());
+ }
+
+ private static double getTailShare(PlanNode.Aggregate aggregate) {
+ return aggregate.calls().stream()
         .flatMapToDouble(call -> QuantileBounder.findFraction(call).stream())
         .map(fraction -> Math.min(fraction, 1 - fraction))
         .reduce(1, Math::min);
@@ -237,14 +241,34 @@ record ReplicatePlan(
         .collect(Collectors.toSet());
   }
 
-  /** Returns false if an operator has several branches, through which no sign is passed. */
+  /** Returns whether {@code node} passes on the value of an outermost group, and so its error. */
+  private static boolean selectsExtreme(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Aggregate aggregate ->
+          !findExtremes(aggregate).isEmpty()
+              || getTailShare(aggregate) < 0.25
+              || aggregate.calls().stream().anyMatch(AggregateCall::distinct);
+      case PlanNode.Window window ->
+          window.calls().stream()
+              .anyMatch(call -> switch (call.function()) {
+                        case MIN, MAX, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
+                        default -> false;
+                      });
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns false if an operator selects an extreme, or has several branches, through which no sign
+   * is passed.
+   */
   private static boolean collectSources(
       PlanNode node, Function<PlanNode, @Nullable Source> sources, List<Source> leaves) {
     Source source = sources.apply(node);
     if (source != null) {
       return leaves.add(source);
     }
-    return !(node instanceof PlanNode.UnionAll || node instanceof PlanNode.Expand)
+    return !(node instanceof PlanNode.UnionAll || node instanceof PlanNode.Expand || selectsExtreme(node))
         && node.getInputs().stream().allMatch(input -> collectSources(input, sources, leaves));
   }
 

@@ -1,5 +1,7 @@
 package dev.cohash.estimation.round;
 
+import java.util.function.LongSupplier;
+import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import java.util.List;
 import dev.cohash.common.plan.JoinType;
@@ -43,9 +45,21 @@ final class GroupComparisons {
  functions.keySet().forEach(output -> Expressions.collectVariables(output, estimates));
   }
 
-  static boolean needsSimultaneousIntervals(PlanNode query, PlanNode.Aggregate groups) {
+  /** Returns the context in which to estimate {@code groups}, an Aggregate of {@code query}. */
+  static BoundingContext adjustContext(
+      PlanNode query, PlanNode.Aggregate groups, LongSupplier groupCount, BoundingContext context) {
     GroupComparisons comparisons = new GroupComparisons(groups);
-    return comparisons.visitAncestors(query) && comparisons.combinesComparisons;
+    if (!comparisons.visitAncestors(query) || !comparisons.combinesComparisons) {
+      return context;
+    }
+    // Only the extreme of an Aggregate has its own allowance for a root key in any one group.
+    return Plans.containsMatch(query, comparisons::isWindowExtreme)
+        ? context.shareErrorRate(groupCount.getAsLong())
+        : context.shareSamplingErrorRate(groupCount.getAsLong());
+  }
+
+  private boolean isWindowExtreme(PlanNode node) {
+    return node instanceof PlanNode.Window && listComparedValues(node).anyMatch(this::isEstimate);
   }
 
   /** Visits the operators above the groups bottom-up; returns whether {@code node} reads them. */

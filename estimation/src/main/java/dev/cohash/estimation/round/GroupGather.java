@@ -145,9 +145,7 @@ final class GroupGather implements GatherTask {
                 sample,
                 GroupGather.this::getOrigin,
                 isSummedAgain,
-                GroupComparisons.needsSimultaneousIntervals(scope.query(), aggregate)
-                    ? context.shareErrorRate(decomposition.countGroups(mergedRows, context))
-                    : context);
+                GroupComparisons.adjustContext(scope.query(), aggregate, () -> decomposition.countGroups(mergedRows, context), context));
         BoundedPlan seen = estimator.estimateGroups(smoothExpressions);
         BoundedPlan groups = finishGroups(seen);
         if (aggregate.keys().isEmpty()) {

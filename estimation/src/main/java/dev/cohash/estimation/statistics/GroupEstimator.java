@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import java.util.DoubleSummaryStatistics;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.AggregateFunction;
@@ -232,6 +233,11 @@ public final class GroupEstimator {
                     .getRange(origin.arguments().getFirst(), sample.getIncludedSummary())
                     .scaleRange(sign)
                     .high();
+    // A group's gap grows when it loses its extreme, so the largest gap limits the expected loss.
+    DoubleSummaryStatistics gaps =
+        Arrays.stream(seen).filter(value -> !Double.isNaN(value)).map(value -> Math.max(0, limit - sign * value)).summaryStatistics();
+    double summedWeight =
+        interval == null || !Double.isFinite(gaps.getMax()) ? 1 : interval.getRareEventWeight(missingShare * gaps.getMax() / gaps.getAverage());
     return new CallEstimate(
         group -> seen[group],
         group -> {
@@ -243,7 +249,7 @@ public final class GroupEstimator {
           if (isUnlikelyMissing && gap > 0) {
             gap =
                 Math.max(
-                    isSummedAgain ? requireNonNull(interval).getRareEventWeight(missingShare) * gap : missingShare * Math.min(gap, Math.abs(extreme)),
+                    isSummedAgain ? summedWeight * gap : missingShare * Math.min(gap, Math.abs(extreme)),
                     Math.min(gap, ValueEncoding.getMinimumMargin(extreme)));
           }
           return new Range(extreme, extreme + gap).scaleRange(sign);

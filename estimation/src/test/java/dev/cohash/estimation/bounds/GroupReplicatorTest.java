@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import com.google.common.primitives.Doubles;
 import java.util.Map;
 import dev.cohash.common.plan.PropertyDeriver;
 import java.util.stream.DoubleStream;
@@ -26,7 +27,7 @@ final class GroupReplicatorTest {
 
   @Test
   void replicatesAreCenteredOnTheRoundedEstimates() {
-    assertThat(Stats.meanOf(drawCounts(false))).isCloseTo(6, within(0.1));
+    assertThat(Stats.meanOf(Doubles.concat(drawCounts(false), drawCounts(true)))).isCloseTo(6, within(0.1));
   }
 
   @Test

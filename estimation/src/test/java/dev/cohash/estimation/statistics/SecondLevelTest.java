@@ -1,5 +1,7 @@
 package dev.cohash.estimation.statistics;
 
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import org.junit.jupiter.params.provider.EnumSource;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
@@ -82,7 +84,7 @@ final class SecondLevelTest {
 
   @Test
   void coversGroupsThatVanishTogether() {
-    addProducts(20, _ -> 100);
+    addProducts(20, _ -> 600);
     IntStream.range(0, 570).forEach(index -> sales.add(new Sale(-1 - index / 19, 20 + index, 1, 1)));
     assertCovers(addCall(AggregateFunction.COUNT), 99.5);
   }
@@ -149,8 +151,8 @@ final class SecondLevelTest {
 
   @Test
   void coversAMissingOutlierInTheSquareOfTheLargestGroup() {
-    addProducts(100, product -> product == 0 ? 2000 : 20);
-    sales.add(new Sale(-1, 0, 1000, 1));
+    addProducts(300, product -> product == 150 ? 2000 : 10);
+ sales.add(new Sale(-1, 150, 1000, 1));
     assertCovers(addCall(AggregateFunction.SUM, createProduct(total, total)), 85);
   }
 
@@ -190,7 +192,8 @@ final class SecondLevelTest {
 
   @Test
   void coversAPercentileOfFewCustomers() {
-    IntStream.range(0, 1000).forEach(index -> sales.add(new Sale(index / 40, 0, 1, index)));
+    IntStream.range(0, 1000).forEach(index -> sales.add(new Sale(-1 - index / 40, 0, 1, index)));
+ addProducts(2, product -> 20_000 * product);
  assertCoversPercentile(0.5, 99.5);
   }
 
@@ -257,7 +260,7 @@ final class SecondLevelTest {
   }
 
   private void assertCoversPercentile(double fraction, double percent) {
-    Variable result = addCall(AggregateFunction.PERCENTILE_CONT, PRICE, createDouble(fraction));
+    Variable result = addCall(AggregateFunction.PERCENTILE_CONT, keepWhere(isEqual(PRODUCT, ZERO), PRICE), createDouble(fraction));
     assertThat(drawSamples(new PlanNode.Gather(SimulatedSales.SCAN), result, percent).getCoverage())
         .isGreaterThanOrEqualTo(0.93);
   }
