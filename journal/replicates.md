@@ -76,3 +76,11 @@ CPU seconds of the coordinator for 1.2 million groups with 1 of 100 partitions m
 
 Sampling applies where each group adds its own term, so not to windows or extremes. The changes of the sample are scaled by the degree of the
 result: 1 for a total, 0 for a mean. What remained in the regression was one evaluation of its exact sums over all groups.
+
+## Tests of the terms
+
+I removed each term from the source and ran `SecondLevelTest`. A test fails without each of these: independent errors, the common shift, the common loss, bias,
+sparse groups, emptied totals, unseen customers (also in formulas, and in noisy groups), turnover, its centering, vanishing rows, rows beyond a percentile, simultaneous quantiles,
+a customer in an extreme, summed extremes, summed percentiles, and a percentile's deviation, unseen rows, outlier weight and bin.
+`GroupReplicatorTest` and `QuantileBounderTest` assert mirroring, rounding and a percentile's step directly, since other terms covered for them on my data.
+The factor 1 + z²q of a spread has no test in the module.

@@ -76,7 +76,8 @@ public final class BoundingContext {
 
   /** Returns a context in which {@code intervalCount} intervals share the error rate. */
   public BoundingContext shareErrorRate(long intervalCount) {
-    return new BoundingContext(variables, properties, facts, executor, errorRate / Math.max(1, intervalCount));
+    return new BoundingContext(
+        variables, properties, facts, executor, errorRate / Math.max(1, intervalCount));
   }
 
   /** The same, except that each interval keeps its own allowance for unseen root keys. */

@@ -1,12 +1,12 @@
 package dev.cohash.estimation.bounds;
 
-import dev.cohash.common.expression.Variable;
-import java.util.function.Function;
 import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -33,13 +33,24 @@ public record GroupErrors(
    *
    * @param estimates NaN for NULL
    * @param formula computes the column from other values of its totals
+   * @param missingShare of the covariate that scales the column
    */
   public record Column(
-      boolean isTotal, double[] estimates, double[] standardErrors, UnseenAmounts unseen, Function<Function<Variable, double[]>, double[]> formula) {
+      boolean isTotal,
+      double[] estimates,
+      double[] standardErrors,
+      UnseenAmounts unseen,
+      Function<Function<Variable, double[]>, double[]> formula,
+      double missingShare) {
     /** Variants must start from the integers that the estimate reads, or rounding hides a bias. */
     Column roundEstimates() {
       return new Column(
-          isTotal, Arrays.stream(estimates).map(Math::rint).toArray(), standardErrors, unseen, formula);
+          isTotal,
+          Arrays.stream(estimates).map(Math::rint).toArray(),
+          standardErrors,
+          unseen,
+          formula,
+          missingShare);
     }
   }
 
@@ -83,7 +94,9 @@ public record GroupErrors(
                     new UnseenAmounts(
                         column.unseen.overall.scaleRange(share),
                         column.unseen.perRow,
-                        column.unseen.perGroup), column.formula)));
+                        column.unseen.perGroup),
+                    column.formula,
+                    column.missingShare)));
     return new GroupErrors(
         new PlanNode.Values(certainColumns.outputs(), certainColumns.rows().selectRows(groups)),
         selected,

@@ -1,8 +1,7 @@
 package dev.cohash.estimation.bounds;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
-import java.util.stream.DoubleStream;
+
 import com.google.common.collect.Streams;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
@@ -14,6 +13,7 @@ import dev.cohash.common.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,9 +52,13 @@ final class GroupReplicator {
     this.errors = errors;
     this.variables = variables;
     this.sign = sign;
-    errors.columns().forEach((value, column) ->
+    errors
+        .columns()
+        .forEach(
+            (value, column) ->
                 Arrays.stream(column.estimates())
-                    .filter(estimate -> column.isTotal() && (estimate == 0 || Double.isNaN(estimate)))
+                    .filter(
+                        estimate -> column.isTotal() && (estimate == 0 || Double.isNaN(estimate)))
                     .max()
                     .ifPresent(empty -> emptyValues.put(value, empty)));
     columns =
@@ -138,15 +143,21 @@ final class GroupReplicator {
   Batch drawReplicate(boolean isMirrored, RandomGenerator random) {
     double[] fractions = random.doubles(errors.getGroupCount()).toArray();
     Map<Expression, double[]> emptiedTotals = new HashMap<>();
-    emptyValues.forEach((total, empty) -> emptiedTotals.put(total, emptyTotals(getColumn(total), empty, fractions)));
+    emptyValues.forEach(
+        (total, empty) ->
+            emptiedTotals.put(total, emptyTotals(getColumn(total), empty, fractions)));
     return createRows(
         column -> {
           double[] values = drawValues(column, isMirrored ? -1 : 1, random);
           if (!emptiedTotals.isEmpty()) {
             double[] before = column.formula().apply(total -> getColumn(total).estimates());
             double[] after =
-                column.formula().apply(total -> emptiedTotals.getOrDefault(total, getColumn(total).estimates()));
-            Arrays.setAll(values, group -> before[group] == after[group] ? values[group] : after[group]);
+                column
+                    .formula()
+                    .apply(
+                        total -> emptiedTotals.getOrDefault(total, getColumn(total).estimates()));
+            Arrays.setAll(
+                values, group -> before[group] == after[group] ? values[group] : after[group]);
           }
           return values;
         },
@@ -162,7 +173,8 @@ final class GroupReplicator {
   private double[] emptyTotals(GroupErrors.Column column, double emptyValue, double[] fractions) {
     double[] values = column.estimates().clone();
     for (int group = 0; group < values.length; group++) {
-      double unitCount = errors.missingShare() * Math.pow(values[group] / column.standardErrors()[group], 2);
+      double unitCount =
+          column.missingShare() * Math.pow(values[group] / column.standardErrors()[group], 2);
       if (fractions[group] < errors.missingShare()
           && fractions[group] < Math.pow(errors.missingShare(), unitCount)) {
         values[group] = emptyValue;
@@ -242,7 +254,8 @@ final class GroupReplicator {
         _ -> true);
   }
 
-  private static IntStream drawGroups(GroupErrors.Column column, boolean prefersNoisyGroups, DoubleStream fractions) {
+  private static IntStream drawGroups(
+      GroupErrors.Column column, boolean prefersNoisyGroups, DoubleStream fractions) {
     double[] weights =
         Arrays.stream(column.standardErrors())
             .map(error -> prefersNoisyGroups && error > 0 ? error * error : Double.MIN_NORMAL)

@@ -246,8 +246,7 @@ public final class QuantileBounder {
             createQuotient(getClusterSquares(ranks), createGreatest(getRowCount(ranks), ONE)),
             createDouble(
                 share == 0 ? 0 : shift * (quantileSquared * share * shift + 0.5 * (1 - share))));
-    Expression extra =
-        createDouble(shift == 0 ? 0 : shift * missing.extraRowCount());
+    Expression extra = createDouble(shift == 0 ? 0 : shift * missing.extraRowCount());
     return createSum(createSum(deviation, jump), createSum(extra, getWeightError(ranks)));
   }
 }

@@ -104,7 +104,8 @@ final class ReplicateEnvelope {
         boolean isHigh = index % 2 == 0;
         boolean prefersNoisyGroups = index >= replicateCount / 2;
         unseenShifts.add(
-            measureChanges(input -> input.addUnseenAmounts(isHigh, prefersNoisyGroups, random.nextLong())));
+            measureChanges(
+                input -> input.addUnseenAmounts(isHigh, prefersNoisyGroups, random.nextLong())));
       }
     }
   }

@@ -129,11 +129,11 @@ record ReplicatePlan(
 
   /** Returns the smallest share of the input rows that lies beyond a percentile, or 1. */
   double getTailShare() {
- return getTailShare(getAggregate());
- }
+    return getTailShare(getAggregate());
+  }
 
- private static double getTailShare(PlanNode.Aggregate aggregate) {
- return aggregate.calls().stream()
+  private static double getTailShare(PlanNode.Aggregate aggregate) {
+    return aggregate.calls().stream()
         .flatMapToDouble(call -> QuantileBounder.findFraction(call).stream())
         .map(fraction -> Math.min(fraction, 1 - fraction))
         .reduce(1, Math::min);
@@ -147,7 +147,6 @@ record ReplicatePlan(
     PlanNode rows = getAggregate().input();
     return inputs.size() == 1
         && extremes.isEmpty()
-        
         && results.stream().noneMatch(result -> Double.isNaN(findDegree(result)))
         && !Plans.containsMatch(
             rows,
@@ -250,7 +249,9 @@ record ReplicatePlan(
               || aggregate.calls().stream().anyMatch(AggregateCall::distinct);
       case PlanNode.Window window ->
           window.calls().stream()
-              .anyMatch(call -> switch (call.function()) {
+              .anyMatch(
+                  call ->
+                      switch (call.function()) {
                         case MIN, MAX, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
                         default -> false;
                       });
@@ -268,13 +269,16 @@ record ReplicatePlan(
     if (source != null) {
       return leaves.add(source);
     }
-    return !(node instanceof PlanNode.UnionAll || node instanceof PlanNode.Expand || selectsExtreme(node))
+    return !(node instanceof PlanNode.UnionAll
+            || node instanceof PlanNode.Expand
+            || selectsExtreme(node))
         && node.getInputs().stream().allMatch(input -> collectSources(input, sources, leaves));
   }
 
   /** The probes cannot tell how much of the input of a DISTINCT call changes. */
- private static boolean isReplicable(AggregateCall call) {
- return !call.distinct() && call.output().type().kind().isNumber()
+  private static boolean isReplicable(AggregateCall call) {
+    return !call.distinct()
+        && call.output().type().kind().isNumber()
         && call.function() != AggregateFunction.SINGLE_VALUE;
   }
 

@@ -90,7 +90,10 @@ record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingCon
                 .toList();
         if (context.isUnique(branchPlan, branchKeys)) {
           // Only the true rows are unique, so one that may not belong excludes nothing.
- exclusions.put(rows, createAnd(input.state().certain(), isEqual(branch.column(), createBigint(branch.index()))));
+          exclusions.put(
+              rows,
+              createAnd(
+                  input.state().certain(), isEqual(branch.column(), createBigint(branch.index()))));
         }
       }
     }

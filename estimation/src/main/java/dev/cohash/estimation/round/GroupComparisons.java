@@ -1,24 +1,23 @@
 package dev.cohash.estimation.round;
 
-import java.util.function.LongSupplier;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.ValueEncoding;
-import java.util.List;
-import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.AggregateCall;
-import java.util.HashMap;
-import java.util.Map;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.type.TypeKind;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.PlanFacts;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +41,7 @@ final class GroupComparisons {
     groups.calls().stream()
         .filter(call -> call.function() != AggregateFunction.ANY_VALUE)
         .forEach(call -> functions.put(call.output(), call.function()));
- functions.keySet().forEach(output -> Expressions.collectVariables(output, estimates));
+    functions.keySet().forEach(output -> Expressions.collectVariables(output, estimates));
   }
 
   /** Returns the context in which to estimate {@code groups}, an Aggregate of {@code query}. */
@@ -76,8 +75,7 @@ final class GroupComparisons {
           listComparedValues(node).anyMatch(this::isEstimate)
               || Plans.getExpressions(node).stream()
                   .anyMatch(root -> Expressions.containsMatch(root, this::isComparison));
-      combinesComparisons |=
-          hasComparison && combinesRows(node);
+      combinesComparisons |= hasComparison && combinesRows(node);
       // A rank compares two intervals, so by itself it is wrong only if both are far off.
       hasComparison |=
           node instanceof PlanNode.Window window
@@ -107,8 +105,11 @@ final class GroupComparisons {
           Stream.concat(
               aggregate.keys().stream(),
               aggregate.calls().stream()
-                  .filter(call -> switch (call.function()) {
-                            case MIN, MAX, PERCENTILE_CONT, PERCENTILE_DISC -> !mergesExtremes(call);
+                  .filter(
+                      call ->
+                          switch (call.function()) {
+                            case MIN, MAX, PERCENTILE_CONT, PERCENTILE_DISC ->
+                                !mergesExtremes(call);
                             default -> call.distinct();
                           })
                   .map(call -> call.arguments().getFirst()));
@@ -133,7 +134,18 @@ final class GroupComparisons {
   private boolean isComparison(Expression expression) {
     return expression instanceof Call call
         && switch (call.function()) {
-          case ADD, SUBTRACT, NEGATE, MULTIPLY, SQRT, EXP, LN, LOG10, CASE, COALESCE, EXACT_NUMERIC -> false;
+          case ADD,
+              SUBTRACT,
+              NEGATE,
+              MULTIPLY,
+              SQRT,
+              EXP,
+              LN,
+              LOG10,
+              CASE,
+              COALESCE,
+              EXACT_NUMERIC ->
+              false;
           case DIVIDE -> call.type().kind().isInteger();
           case CAST -> !ValueEncoding.isSmoothCast(call);
           default -> true;
@@ -146,7 +158,8 @@ final class GroupComparisons {
     for (int index = 0; index < outputs.size(); index++) {
       Variable output = outputs.get(index);
       switch (node) {
-        case PlanNode.Project project -> assignValue(output, project.assignments().get(index).expression());
+        case PlanNode.Project project ->
+            assignValue(output, project.assignments().get(index).expression());
         case PlanNode.UnionAll _, PlanNode.Expand _ ->
             PlanFacts.getBranchValues(node, index).forEach(value -> assignValue(output, value));
         default -> {

@@ -145,7 +145,11 @@ final class GroupGather implements GatherTask {
                 sample,
                 GroupGather.this::getOrigin,
                 isSummedAgain,
-                GroupComparisons.adjustContext(scope.query(), aggregate, () -> decomposition.countGroups(mergedRows, context), context));
+                GroupComparisons.adjustContext(
+                    scope.query(),
+                    aggregate,
+                    () -> decomposition.countGroups(mergedRows, context),
+                    context));
         BoundedPlan seen = estimator.estimateGroups(smoothExpressions);
         BoundedPlan groups = finishGroups(seen);
         if (aggregate.keys().isEmpty()) {

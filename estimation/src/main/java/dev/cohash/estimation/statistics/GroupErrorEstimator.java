@@ -1,6 +1,5 @@
 package dev.cohash.estimation.statistics;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.AggregateFunction;
@@ -17,6 +16,7 @@ import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -159,7 +159,14 @@ public final class GroupErrorEstimator {
           .forEach(group -> estimates[group] = Double.NaN);
     }
     return new GroupErrors.Column(
-        expression instanceof Variable, estimates, standardErrors, unseen, values -> evaluateColumns(function, inputs.stream().map(values).toList()));
+        expression instanceof Variable,
+        estimates,
+        standardErrors,
+        unseen,
+        values -> evaluateColumns(function, inputs.stream().map(values).toList()),
+        sample
+            .getWeights(requireNonNull(totals.get(inputs.getFirst())).getCovariate())
+            .getMissingShare());
   }
 
   private static double[] evaluateColumns(SmoothFunction function, List<double[]> inputs) {

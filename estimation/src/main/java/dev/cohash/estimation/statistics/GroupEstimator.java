@@ -1,6 +1,5 @@
 package dev.cohash.estimation.statistics;
 
-import java.util.DoubleSummaryStatistics;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.AggregateFunction;
@@ -23,6 +22,7 @@ import dev.cohash.estimation.manifest.Covariate;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -235,9 +235,14 @@ public final class GroupEstimator {
                     .high();
     // A group's gap grows when it loses its extreme, so the largest gap limits the expected loss.
     DoubleSummaryStatistics gaps =
-        Arrays.stream(seen).filter(value -> !Double.isNaN(value)).map(value -> Math.max(0, limit - sign * value)).summaryStatistics();
+        Arrays.stream(seen)
+            .filter(value -> !Double.isNaN(value))
+            .map(value -> Math.max(0, limit - sign * value))
+            .summaryStatistics();
     double summedWeight =
-        interval == null || !Double.isFinite(gaps.getMax()) ? 1 : interval.getRareEventWeight(missingShare * gaps.getMax() / gaps.getAverage());
+        interval == null || !Double.isFinite(gaps.getMax())
+            ? 1
+            : interval.getRareEventWeight(missingShare * gaps.getMax() / gaps.getAverage());
     return new CallEstimate(
         group -> seen[group],
         group -> {
@@ -249,7 +254,9 @@ public final class GroupEstimator {
           if (isUnlikelyMissing && gap > 0) {
             gap =
                 Math.max(
-                    isSummedAgain ? summedWeight * gap : missingShare * Math.min(gap, Math.abs(extreme)),
+                    isSummedAgain
+                        ? summedWeight * gap
+                        : missingShare * Math.min(gap, Math.abs(extreme)),
                     Math.min(gap, ValueEncoding.getMinimumMargin(extreme)));
           }
           return new Range(extreme, extreme + gap).scaleRange(sign);

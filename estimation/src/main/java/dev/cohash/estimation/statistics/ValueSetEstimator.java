@@ -50,9 +50,9 @@ final class ValueSetEstimator {
       AggregateDecomposition decomposition,
       PartitionSample sample,
       Function<AggregateCall, AggregateCall> origins,
- boolean isSummedAgain,
- BoundingContext context) {
- this.isSummedAgain = isSummedAgain;
+      boolean isSummedAgain,
+      BoundingContext context) {
+    this.isSummedAgain = isSummedAgain;
     this.decomposition = decomposition;
     this.sample = sample;
     this.origins = origins;
@@ -80,7 +80,7 @@ final class ValueSetEstimator {
         Variable value = context.createVariable("value", DataType.DOUBLE);
         Variable greatestValue = context.createVariable("value", DataType.DOUBLE);
         Measure rowMeasure = getRowMeasure(set);
- double fraction = QuantileBounder.findFraction(call).orElseThrow();
+        double fraction = QuantileBounder.findFraction(call).orElseThrow();
         // The rows of an included outlier are not scaled, so they weigh too much among the seen
         // rows.
         Expression weightError =
@@ -88,7 +88,9 @@ final class ValueSetEstimator {
                 ? ZERO
                 : createProduct(
                     decomposition.getPartial(rowMeasure.outlierTotal()),
-                    createDouble(sample.getRowWeights().getMissingShare() * Math.max(fraction, 1 - fraction)));
+                    createDouble(
+                        sample.getRowWeights().getMissingShare()
+                            * Math.max(fraction, 1 - fraction)));
         QuantileBounder.Ranks ranks =
             bounder.createRanks(
                 decomposition.getAggregate().keys(),
@@ -212,12 +214,14 @@ final class ValueSetEstimator {
             .getLargestAmount();
     // A seen row stands for this many, so each further row moves a rank among them that much less.
     // The ratio of the row counts would include the further rows themselves.
- double expansion = 1 + Math.min(weights.ratio(), sample.getWeights(Covariate.BUCKETS).ratio());
+    double expansion = 1 + Math.min(weights.ratio(), sample.getWeights(Covariate.BUCKETS).ratio());
     return new QuantileBounder.MissingRows(
         weights.ratio(),
         interval.getQuantile(weights.getDegrees()),
         1,
-        unseenRows.high() / expansion, isSummedAgain, getMissingRange(call));
+        unseenRows.high() / expansion,
+        isSummedAgain,
+        getMissingRange(call));
   }
 
   /**
@@ -256,8 +260,10 @@ final class ValueSetEstimator {
           double novelty = singletons[group] / rowCount;
           double clusterSize =
               1 + novelty * Math.max(0, rows.getResidualSquares(group) / rowCount - 1);
-          double limit = Math.max(interval.computeCountLimit(singletons[group], ratio, clusterSize),
- isSummedAgain ? interval.getRareEventWeight((singletons[group] + 1) * ratio) : 0);
+          double limit =
+              Math.max(
+                  interval.computeCountLimit(singletons[group], ratio, clusterSize),
+                  isSummedAgain ? interval.getRareEventWeight((singletons[group] + 1) * ratio) : 0);
           double mean = Math.min(limit, singletons[group] * ratio);
           double high =
               mean

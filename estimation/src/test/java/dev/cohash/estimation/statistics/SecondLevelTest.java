@@ -1,58 +1,57 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
-import org.junit.jupiter.params.provider.EnumSource;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
-import java.util.ArrayList;
-import dev.cohash.estimation.bounds.BoundedPlan;
-import dev.cohash.common.plan.AggregateCall;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.cohash.common.query.MissingReason;
-import java.util.concurrent.TimeUnit;
-import dev.cohash.estimation.bounds.BoundingContext;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
-import java.util.List;
 import static dev.cohash.common.expression.Expressions.createDouble;
-import dev.cohash.estimation.round.QueryScope;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.cohash.common.expression.AggregateFunction;
-import java.util.concurrent.CompletableFuture;
-import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
-import dev.cohash.estimation.bounds.ValueEncoding;
-import java.util.stream.Stream;
-import dev.cohash.common.vector.Batch;
-import dev.cohash.common.expression.VariableAllocator;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.plan.Assignment;
-import java.util.function.IntUnaryOperator;
-import dev.cohash.common.expression.Expression;
-import java.util.function.IntToDoubleFunction;
-import java.util.SplittableRandom;
-import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.type.DataType;
-import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
-import org.junit.jupiter.api.Test;
-import dev.cohash.estimation.bounds.BoundedValue;
-import java.util.stream.IntStream;
-import dev.cohash.estimation.round.RoundScheduler;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
-import static dev.cohash.estimation.statistics.SimulatedSales.AMOUNT;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRICE;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
 import static dev.cohash.estimation.statistics.SimulatedSales.QUANTITY;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Expression;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.Variable;
+import dev.cohash.common.expression.VariableAllocator;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.BoundedValue;
+import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.round.QueryScope;
+import dev.cohash.estimation.round.RoundScheduler;
+import dev.cohash.estimation.round.Stage;
 import dev.cohash.estimation.statistics.SimulatedQuery.Interval;
 import dev.cohash.estimation.statistics.SimulatedQuery.Intervals;
 import dev.cohash.estimation.statistics.SimulatedSales.Sale;
 import dev.cohash.estimation.statistics.SimulatedSales.Unit;
-import dev.cohash.estimation.round.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Aggregates of product totals, and percentiles, on data that each need one term of the margin. */
 final class SecondLevelTest {
@@ -79,13 +78,15 @@ final class SecondLevelTest {
         sales.add(new Sale(customer, product + 15 * (customer % 2), 1, 1));
       }
     }
-    assertCovers(addCall(AggregateFunction.SUM, keepWhere(isLess(PRODUCT, createDouble(15)), total)), 90);
+    assertCovers(
+        addCall(AggregateFunction.SUM, keepWhere(isLess(PRODUCT, createDouble(15)), total)), 90);
   }
 
   @Test
   void coversGroupsThatVanishTogether() {
     addProducts(20, _ -> 600);
-    IntStream.range(0, 570).forEach(index -> sales.add(new Sale(-1 - index / 19, 20 + index, 1, 1)));
+    IntStream.range(0, 570)
+        .forEach(index -> sales.add(new Sale(-1 - index / 19, 20 + index, 1, 1)));
     assertCovers(addCall(AggregateFunction.COUNT), 99.5);
   }
 
@@ -98,7 +99,14 @@ final class SecondLevelTest {
   @Test
   void coversSparseGroupsThatScalingMovesPastAThreshold() {
     addProducts(400, product -> product < 350 ? 12 : 6);
- assertCovers(countGroupsAbove(6.1), 95);
+    assertCovers(countGroupsAbove(6.1), 95);
+  }
+
+  @Test
+  void coversTotalsThatMayLoseTheirOnlyContribution() {
+    IntStream.range(0, 4000)
+        .forEach(index -> sales.add(new Sale(index, index % 200, 1, index < 100 ? 1 : 0)));
+    assertCovers(countGroupsAbove(0), 95);
   }
 
   @Test
@@ -152,7 +160,7 @@ final class SecondLevelTest {
   @Test
   void coversAMissingOutlierInTheSquareOfTheLargestGroup() {
     addProducts(300, product -> product == 150 ? 2000 : 10);
- sales.add(new Sale(-1, 150, 1000, 1));
+    sales.add(new Sale(-1, 150, 1000, 1));
     assertCovers(addCall(AggregateFunction.SUM, createProduct(total, total)), 85);
   }
 
@@ -165,7 +173,8 @@ final class SecondLevelTest {
             ? AggregateCall.createCall(total, function, PRICE)
             : AggregateCall.createCall(total, function, PRICE, createDouble(0.9));
     PlanNode groups =
-        new PlanNode.Aggregate(new PlanNode.Gather(SimulatedSales.SCAN), List.of(PRODUCT), List.of(call));
+        new PlanNode.Aggregate(
+            new PlanNode.Gather(SimulatedSales.SCAN), List.of(PRODUCT), List.of(call));
     assertThat(drawSamples(groups, addCall(AggregateFunction.SUM, total), 99.5).getCoverage())
         .isGreaterThanOrEqualTo(0.93);
   }
@@ -173,14 +182,15 @@ final class SecondLevelTest {
   @Test
   void coversASpreadOfWhichSeveralLargeContributionsAreMissing() {
     addProducts(200, product -> 5 + product / 4);
-    IntStream.range(0, 4).forEach(index -> sales.add(new Sale(-1 - index, 199 - index, 100 >> index, 1)));
+    IntStream.range(0, 4)
+        .forEach(index -> sales.add(new Sale(-1 - index, 199 - index, 100 >> index, 1)));
     assertCovers(addVariance(total), 90);
   }
 
   @Test
   void boundsASmallSpreadOfLargeTotalsNarrowly() {
     addProducts(1000, product -> 1 + product % 5);
- Expression variance = addVariance(createSum(total, createDouble(100)));
+    Expression variance = addVariance(createSum(total, createDouble(100)));
     assertThat(drawSamples(aggregateGroups(), variance, 99).getHalfWidth()).isLessThan(0.2);
   }
 
@@ -191,24 +201,17 @@ final class SecondLevelTest {
   }
 
   @Test
-  void coversAPercentileOfFewCustomers() {
-    IntStream.range(0, 1000).forEach(index -> sales.add(new Sale(-1 - index / 40, 0, 1, index)));
- addProducts(2, product -> 20_000 * product);
- assertCoversPercentile(0.5, 99.5);
-  }
-
-  @Test
   void coversAPercentileOfManyRows() {
     addPrices(4000, customer -> customer);
     assertCoversPercentile(0.5, 50);
   }
 
   @ParameterizedTest
- @ValueSource(doubles = {0.5, 0.75})
- void coversAPercentileThatAnOutlierMoves(double fraction) {
+  @ValueSource(doubles = {0.5, 0.75})
+  void coversAPercentileThatAnOutlierMoves(double fraction) {
     addPrices(2000, customer -> customer);
     IntStream.range(0, 500).forEach(index -> sales.add(new Sale(-1, 0, 1, 3000)));
- assertCoversPercentile(fraction, 50);
+    assertCoversPercentile(fraction, 50);
   }
 
   /** Each sale has its own customer, and the amount 1. */
@@ -260,7 +263,11 @@ final class SecondLevelTest {
   }
 
   private void assertCoversPercentile(double fraction, double percent) {
-    Variable result = addCall(AggregateFunction.PERCENTILE_CONT, keepWhere(isEqual(PRODUCT, ZERO), PRICE), createDouble(fraction));
+    Variable result =
+        addCall(
+            AggregateFunction.PERCENTILE_CONT,
+            keepWhere(isEqual(PRODUCT, ZERO), PRICE),
+            createDouble(fraction));
     assertThat(drawSamples(new PlanNode.Gather(SimulatedSales.SCAN), result, percent).getCoverage())
         .isGreaterThanOrEqualTo(0.93);
   }

@@ -188,8 +188,13 @@ final class SimulatedSales {
                       expand.projections().stream()
                           .map(row -> concatenate(row, unitKeys))
                           .toList());
-              case PlanNode.Project project -> new PlanNode.Project(project.input(), concatenate(project.assignments(), Plans.createIdentityAssignments(unitKeys)));
- case PlanNode.Aggregate aggregate -> new PlanNode.Aggregate(
+              case PlanNode.Project project ->
+                  new PlanNode.Project(
+                      project.input(),
+                      concatenate(
+                          project.assignments(), Plans.createIdentityAssignments(unitKeys)));
+              case PlanNode.Aggregate aggregate ->
+                  new PlanNode.Aggregate(
                       aggregate.input(),
                       concatenate(aggregate.keys(), unitKeys),
                       aggregate.calls());
