@@ -41,14 +41,12 @@ import org.jspecify.annotations.Nullable;
 final class InProcessNodes {
   private final int partitionCount;
   private final IntFunction<PartitionSnapshot> snapshots;
-  private final ExecutionContext execution;
+
   private final Map<PlanNode, Map<Integer, Batch>> resultsByPlan = new ConcurrentHashMap<>();
 
-  InProcessNodes(
-      int partitionCount, IntFunction<PartitionSnapshot> snapshots, ExecutionContext execution) {
+  InProcessNodes(int partitionCount, IntFunction<PartitionSnapshot> snapshots) {
     this.partitionCount = partitionCount;
     this.snapshots = snapshots;
-    this.execution = execution;
   }
 
   FragmentResult runFragment(Fragment fragment, Map<MissingReason, BitSet> missing) {
@@ -152,6 +150,6 @@ final class InProcessNodes {
     return Engine.prepareFragment(
         optimized.deferAggregation().orElse(optimized),
         snapshots.apply(PartitionEntry.REPLICATED_PARTITION_INDEX),
-        execution);
+        ExecutionContext.createSerial(() -> false, InProcessWarehouse.MEMORY_LIMIT_BYTES));
   }
 }

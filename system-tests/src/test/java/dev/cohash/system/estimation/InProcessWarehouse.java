@@ -78,8 +78,10 @@ import org.jspecify.annotations.Nullable;
  * decides which partitions are missing and why. Queries may run concurrently.
  */
 public final class InProcessWarehouse implements AutoCloseable {
+  static final long MEMORY_LIMIT_BYTES = 2L << 30;
+
   private static final ExecutionContext EXECUTION =
-      ExecutionContext.createSerial(() -> false, 2L << 30);
+      ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES);
 
   /** So few partitions are treated as large ones: stored in bucket order, and sampled by bucket. */
   private static final int MAX_LARGE_PARTITION_COUNT = 16;
@@ -287,7 +289,7 @@ public final class InProcessWarehouse implements AutoCloseable {
   public final class RepeatedQuery {
     private final QueryPlan plan;
     private final InProcessNodes nodes =
-        new InProcessNodes(partitionCount, InProcessWarehouse.this::getSnapshot, EXECUTION);
+        new InProcessNodes(partitionCount, InProcessWarehouse.this::getSnapshot);
 
     private Duration timeout = Duration.ofMinutes(10);
     private BiFunction<Fragment, FragmentResult, FragmentResult> holder = (_, result) -> result;
