@@ -28,7 +28,8 @@ final class FusedAggregation {
   /** More slots than this miss the cache more often than the lookup of a group does. */
   private static final int MAX_SLOT_COUNT = 1 << 20;
 
-  private static final int KEY_RETRY_INTERVAL = 16;
+  /** An attempt that has failed evaluates its inputs in vain, so it waits this many chunks. */
+private static final int RETRY_INTERVAL = 16;
 
   private enum Mode {
     IDLE,
@@ -47,7 +48,10 @@ final class FusedAggregation {
   private int layoutSlotCount = 1;
   private Mode mode = Mode.IDLE;
   private long keySlotCount;
-  private int skippedChunkCount;
+  private int chunkCount;
+
+/** The rows since the last attempt to fuse a chunk, if that failed, and otherwise 0. */
+private int interpretedRowCount;
 
   /** Whether groups came in runs, which the interpreter adds with one addition each. */
   private boolean hasRuns;
@@ -74,6 +78,22 @@ final class FusedAggregation {
     if (mode == Mode.IDLE && !canAffordSlots(table.getGroupCount())) {
       return false;
     }
+    chunkCount++;
+    boolean hasFailed = interpretedRowCount > 0;
+    interpretedRowCount += rowCount;
+    if (hasFailed && !isRetryDue()) {
+      return false;
+    }
+    boolean isAdded = fuseChunk(input, keys, rowCount);
+    interpretedRowCount = isAdded ? 0 : rowCount;
+    return isAdded;
+  }
+
+  private boolean isRetryDue() {
+    return chunkCount % RETRY_INTERVAL == 0 || LoopTiering.isEager();
+  }
+
+  private boolean fuseChunk(Operator input, ColumnSource keys, int rowCount) {
     if (calls.bindRows(input, rowCount)) {
       // Formulas change only a few times, so the mode continues without a new justification.
       sums.evictAllSlots();
@@ -82,14 +102,14 @@ final class FusedAggregation {
     }
     int fusedCount = calls.getFusedCallIndexes().cardinality();
     if (fusedCount == callCount && bindKeySlots(keys, rowCount)) {
-      if (prepareLayout((int) keySlotCount, rowCount)) {
+      if (prepareLayout((int) keySlotCount)) {
         addByKey(rowCount);
         return true;
       }
     } else if (fusedCount > 0
         && !hasRuns
         && canAffordSlots(table.getGroupCount())
-        && prepareLayout(table.getGroupCount(), rowCount)) {
+        && prepareLayout(table.getGroupCount())) {
       addByGroup(input, keys, rowCount);
       return true;
     }
@@ -110,7 +130,7 @@ final class FusedAggregation {
     // Keys that needed too many slots may come in a denser form later.
     if (mode != Mode.BY_KEY
         && !canAffordSlots(keySlotCount)
-        && ++skippedChunkCount % KEY_RETRY_INTERVAL != 0) {
+        && !isRetryDue()) {
       return false;
     }
     keySlotCount = keySlots.bindKeys(keys, rowCount);
@@ -118,13 +138,13 @@ final class FusedAggregation {
   }
 
   /** Returns whether there are compiled loops whose layout suits {@code slotCount} slots. */
-  private boolean prepareLayout(int slotCount, int rowCount) {
+  private boolean prepareLayout(int slotCount) {
     if (slotCount > layoutSlotCount && !sums.getLayout().suitsSlotCount(slotCount)) {
       layoutSlotCount = 2 * Integer.highestOneBit(slotCount) - 1;
       sums.evictAllSlots();
       sums.setLayout(new SumLayout(summands, layoutSlotCount));
     }
-    return sums.getLayout().suitsSlotCount(slotCount) && sums.getLayout().requestCode(rowCount);
+    return sums.getLayout().suitsSlotCount(slotCount) && sums.getLayout().requestCode(interpretedRowCount);
   }
 
   private void addByKey(int rowCount) {

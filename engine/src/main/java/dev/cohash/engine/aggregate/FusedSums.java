@@ -2,6 +2,10 @@ package dev.cohash.engine.aggregate;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.ScalarFunction;
+import java.util.Set;
 import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
@@ -29,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class FusedSums {
   /** In place of a summand's index: the number of rows. */
   private static final int ROW_COUNT = -1;
+
+private static final Set<ScalarFunction> CHEAP_FUNCTIONS = Set.of(ScalarFunction.ADD, ScalarFunction.SUBTRACT, ScalarFunction.MULTIPLY, ScalarFunction.CAST, ScalarFunction.COALESCE);
 
   /** The summands whose sums are a call's result, and 0 exactly if that result is NULL. */
   private record FusedCall(int callIndex, int resultIndex, int presenceIndex) {}
@@ -117,7 +123,13 @@ final class FusedSums {
   private static boolean isCandidate(AggregateCall call) {
     return !call.distinct()
         && (call.function() == AggregateFunction.COUNT || call.function() == AggregateFunction.SUM)
-        && call.arguments().stream().allMatch(argument -> argument.type().hasLongEncoding());
+        && call.arguments().stream().allMatch(argument -> argument.type().hasLongEncoding())
+ && (call.filter() == null || call.arguments().stream().allMatch(FusedSums::isCheap));
+}
+
+/** The interpreter evaluates a filtered argument only for the accepted rows; a loop for all. */
+private static boolean isCheap(Expression argument) {
+return !Expressions.containsMatch(argument, operand -> operand instanceof Call call && !(CHEAP_FUNCTIONS.contains(call.function()) && call.type().hasLongEncoding()));
   }
 
   private void fuseCall(

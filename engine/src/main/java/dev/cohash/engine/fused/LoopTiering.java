@@ -5,13 +5,14 @@ import dev.cohash.common.Simd;
 
 /**
  * Decides when generated loops pay. An operator derives them after a few chunks, and the process
- * compiles a shape after the interpreter has spent about as much time on it as compiling takes.
+ * compiles a shape once all its queries together have interpreted it for many rows.
  */
 public final class LoopTiering {
   /** Deriving the loops of an operator takes as long as interpreting a tenth of these rows. */
   private static final long MIN_OPERATOR_ROW_COUNT = 1 << 16;
 
-  private static final long MIN_SHAPE_ROW_COUNT = 1 << 23;
+  /** Compiling a loop takes about 40 ms. It would have saved a third of that on these rows. */
+private static final long MIN_SHAPE_ROW_COUNT = 1 << 25;
 
   private static volatile boolean isEager = Boolean.getBoolean("cohash.generatesLoopsEagerly");
 
