@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Sums whose bounds allow it become bit fields of one long, and are added as one.
  *   <li>A run of rows in one group is added once, as a difference of prefix sums.
- *   <li>With very few groups, each has several stripes that rows use in turn, so that an addition
- *       does not wait for the store of the previous one.
+ *   <li>With very few groups, each has several {@link Stripes}.
  * </ul>
  */
 final class ChunkSums {
@@ -30,9 +28,6 @@ final class ChunkSums {
 
   private static final int STRIPE_BIT_COUNT = 3;
   private static final int STRIPE_COUNT = 1 << STRIPE_BIT_COUNT;
-
-  private static final int[] STRIPES =
-      IntStream.range(0, CHUNK_SIZE).map(row -> row % STRIPE_COUNT).toArray();
 
   /** A deferred sum of {@code values}, or a count if that is null. */
   private record Sum(long @Nullable [] values, long maxMagnitude, long[] output) {}
@@ -46,7 +41,7 @@ final class ChunkSums {
   private final int[] fieldWidths = new int[Long.SIZE];
   private long[] buffer = {};
   private long[] packedSums = {};
-  private int[] stripes = {};
+  private final Stripes stripes = new Stripes();
 
   void addSum(long @Nullable [] values, long maxMagnitude, long[] output) {
     sums.add(new Sum(values, maxMagnitude, output));
@@ -86,7 +81,10 @@ final class ChunkSums {
     }
     int stripeBitCount =
         !hasRuns && rows.groupCount() * STRIPE_COUNT <= maxSlotCount ? STRIPE_BIT_COUNT : 0;
-    int[] slots = hasRuns || stripeBitCount == 0 ? null : assignStripes(rows);
+    int[] slots =
+        hasRuns || stripeBitCount == 0
+            ? null
+            : stripes.assignSlots(rows.getGroups(), STRIPE_COUNT, rows.rowCount());
     int slotCount = rows.groupCount() << stripeBitCount;
     packedSums = packedSums.length < slotCount ? new long[2 * slotCount] : packedSums;
     sums.sort(PACKING_ORDER);
@@ -185,16 +183,6 @@ final class ChunkSums {
       output[groups[run]] += current - previous;
       previous = current;
     }
-  }
-
-  private int[] assignStripes(GroupedRows rows) {
-    stripes = stripes.length == 0 ? new int[CHUNK_SIZE] : stripes;
-    int[] groups = rows.getGroups();
-    int[] output = stripes;
-    for (int row = 0, rowCount = rows.rowCount(); row < rowCount; row++) {
-      output[row] = groups[row] << STRIPE_BIT_COUNT | STRIPES[row];
-    }
-    return output;
   }
 
   private long[] reserveBuffer() {

@@ -151,8 +151,13 @@ final class ExtremeAccumulator implements Accumulator {
     int rowCount = rows.rowCount();
     if (rows.hasFewGroups()) {
       // Most chunks cannot change any group, as their bounds show.
-      long chunkExtreme = (isMaximum ? input.max() : input.min()) ^ complement;
-      if (chunkExtreme <= Kernels.getCurrent().computeBounds(output, rows.groupCount()).min()) {
+      long weakestExtreme = Kernels.getCurrent().computeBounds(output, rows.groupCount()).min();
+      if (((isMaximum ? input.max() : input.min()) ^ complement) <= weakestExtreme) {
+        return;
+      }
+      // The values of NULL rows can only widen the tight bounds.
+      Kernels.Bounds bounds = Kernels.getCurrent().computeBounds(values, rowCount);
+      if (((isMaximum ? bounds.max() : bounds.min()) ^ complement) <= weakestExtreme) {
         return;
       }
       int[] groups = rows.getGroups();

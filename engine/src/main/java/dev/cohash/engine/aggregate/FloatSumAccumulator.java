@@ -6,6 +6,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.ColumnSource;
@@ -14,8 +15,7 @@ import java.util.BitSet;
 
 /** SUM of floating-point values, accumulated in double precision. */
 final class FloatSumAccumulator implements Accumulator {
-  /** Rows use the stripes of their group in turn, so that an addition need not wait for a store. */
-  private static final int STRIPE_COUNT = 4;
+  private static final int STRIPE_COUNT = 8;
 
   private static final int MAX_STRIPED_GROUP_COUNT = 4096;
 
@@ -32,9 +32,10 @@ final class FloatSumAccumulator implements Accumulator {
   private double[] sums = {};
 
   /** Further parts of the first {@link #stripedGroupCount} sums. */
-  private double[] stripes = {};
+  private double[] stripedSums = {};
 
   private int stripedGroupCount;
+  private final Stripes stripes = new Stripes();
 
   FloatSumAccumulator(DataType outputType, ExecutionLimits limits) {
     this.limits = limits;
@@ -65,14 +66,19 @@ final class FloatSumAccumulator implements Accumulator {
         output[groups[row]] +=
             Double.longBitsToDouble(Double.doubleToRawLongBits(values[row]) & valueMask);
       }
-    } else if (rowCount >= MIN_STRIPED_ROW_COUNT && rows.groupCount() <= MAX_STRIPED_GROUP_COUNT) {
+    } else if (rowCount >= MIN_STRIPED_ROW_COUNT
+        && rowCount <= Chunks.CHUNK_SIZE
+        && rows.groupCount() <= MAX_STRIPED_GROUP_COUNT) {
       stripedGroupCount = rows.groupCount();
-      stripes = limits.growArray(stripes, (long) stripedGroupCount * STRIPE_COUNT);
-      addToStripes(values, groups, rowCount, stripes);
-    } else {
-      for (int row = 0; row < rowCount; row++) {
-        output[groups[row]] += values[row];
+      stripedSums = limits.growArray(stripedSums, (long) stripedGroupCount * STRIPE_COUNT);
+      if (stripedGroupCount == 1) {
+        stripedSums[0] += sumValues(values, rowCount);
+      } else {
+        scatterValues(
+            values, stripes.assignSlots(groups, STRIPE_COUNT, rowCount), rowCount, stripedSums);
       }
+    } else {
+      scatterValues(values, groups, rowCount, output);
     }
   }
 
@@ -80,7 +86,7 @@ final class FloatSumAccumulator implements Accumulator {
   public Vector computeResults(int groupCount) {
     sums = limits.growArray(sums, groupCount);
     for (int index = 0; index < stripedGroupCount * STRIPE_COUNT; index++) {
-      sums[index / STRIPE_COUNT] += stripes[index];
+      sums[index / STRIPE_COUNT] += stripedSums[index];
     }
     clearStripes();
     for (int group = 0; group < groupCount; group++) {
@@ -102,13 +108,25 @@ final class FloatSumAccumulator implements Accumulator {
   }
 
   private void clearStripes() {
-    Arrays.fill(stripes, 0, stripedGroupCount * STRIPE_COUNT, 0);
+    Arrays.fill(stripedSums, 0, stripedGroupCount * STRIPE_COUNT, 0);
     stripedGroupCount = 0;
   }
 
-  private static void addToStripes(double[] values, int[] groups, int rowCount, double[] output) {
+  private static void scatterValues(double[] values, int[] slots, int rowCount, double[] output) {
     for (int row = 0; row < rowCount; row++) {
-      output[groups[row] * STRIPE_COUNT + (row & (STRIPE_COUNT - 1))] += values[row];
+      output[slots[row]] += values[row];
     }
+  }
+
+  private static double sumValues(double[] values, int rowCount) {
+    double sum = 0;
+    int row = 0;
+    for (; row < rowCount - 3; row += 4) {
+      sum += (values[row] + values[row + 1]) + (values[row + 2] + values[row + 3]);
+    }
+    for (; row < rowCount; row++) {
+      sum += values[row];
+    }
+    return sum;
   }
 }

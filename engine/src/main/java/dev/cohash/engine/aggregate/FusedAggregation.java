@@ -10,6 +10,7 @@ import dev.cohash.engine.group.GroupRuns;
 import dev.cohash.engine.group.GroupTable;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -29,12 +30,13 @@ final class FusedAggregation {
   private static final int MAX_SLOT_COUNT = 1 << 20;
 
   /** An attempt that has failed evaluates its inputs in vain, so it waits this many chunks. */
-private static final int RETRY_INTERVAL = 16;
+  private static final int RETRY_INTERVAL = 16;
 
   private enum Mode {
     IDLE,
     BY_KEY,
-    BY_GROUP
+    BY_GROUP,
+    BY_GROUP_AND_STRIPE
   }
 
   private final int callCount;
@@ -44,14 +46,15 @@ private static final int RETRY_INTERVAL = 16;
   private final FusedSums calls;
   private final KeySlots keySlots;
   private final PackedSums sums;
+  private final Stripes stripes = new Stripes();
   private List<Formula> summands = List.of();
   private int layoutSlotCount = 1;
   private Mode mode = Mode.IDLE;
   private long keySlotCount;
   private int chunkCount;
 
-/** The rows since the last attempt to fuse a chunk, if that failed, and otherwise 0. */
-private int interpretedRowCount;
+  /** The rows since the last attempt to fuse a chunk, if that failed, and otherwise 0. */
+  private int interpretedRowCount;
 
   /** Whether groups came in runs, which the interpreter adds with one addition each. */
   private boolean hasRuns;
@@ -128,9 +131,7 @@ private int interpretedRowCount;
   /** Returns whether the chunk should be added by key. */
   private boolean bindKeySlots(ColumnSource keys, int rowCount) {
     // Keys that needed too many slots may come in a denser form later.
-    if (mode != Mode.BY_KEY
-        && !canAffordSlots(keySlotCount)
-        && !isRetryDue()) {
+    if (mode != Mode.BY_KEY && !canAffordSlots(keySlotCount) && !isRetryDue()) {
       return false;
     }
     keySlotCount = keySlots.bindKeys(keys, rowCount);
@@ -144,7 +145,8 @@ private int interpretedRowCount;
       sums.evictAllSlots();
       sums.setLayout(new SumLayout(summands, layoutSlotCount));
     }
-    return sums.getLayout().suitsSlotCount(slotCount) && sums.getLayout().requestCode(interpretedRowCount);
+    return sums.getLayout().suitsSlotCount(slotCount)
+        && sums.getLayout().requestCode(interpretedRowCount);
   }
 
   private void addByKey(int rowCount) {
@@ -157,12 +159,23 @@ private int interpretedRowCount;
   }
 
   private void addByGroup(Operator input, ColumnSource keys, int rowCount) {
-    if (mode != Mode.BY_GROUP) {
-      switchMode(Mode.BY_GROUP);
+    boolean usesStripes =
+        table.getGroupCount() > 1
+            && table.getGroupCount() <= KeySlots.MAX_STRIPED_KEY_COUNT / KeySlots.STRIPE_COUNT;
+    Mode groupMode = usesStripes ? Mode.BY_GROUP_AND_STRIPE : Mode.BY_GROUP;
+    if (mode != groupMode) {
+      switchMode(groupMode);
     }
     GroupRuns groups = table.insertKeys(keys, rowCount);
     hasRuns = groups.getRunCount() > 0;
-    sums.addRows(groups.getRowGroups(), table.getGroupCount(), rowCount);
+    if (usesStripes) {
+      sums.addRows(
+          stripes.assignSlots(groups.getRowGroups(), KeySlots.STRIPE_COUNT, rowCount),
+          table.getGroupCount() * KeySlots.STRIPE_COUNT,
+          rowCount);
+    } else {
+      sums.addRows(groups.getRowGroups(), table.getGroupCount(), rowCount);
+    }
     states.addRows(groups, rowCount, table.getGroupCount(), input, calls.getFusedCallIndexes());
   }
 
@@ -179,9 +192,13 @@ private int interpretedRowCount;
 
   private void addEvictedSums(int[] slots, long[] counts, int sumCount) {
     int[] groups =
-        mode == Mode.BY_KEY
-            ? table.insertKeys(keySlots.decodeKeys(slots, sumCount), sumCount).getRowGroups()
-            : slots;
+        switch (mode) {
+          case BY_KEY ->
+              table.insertKeys(keySlots.decodeKeys(slots, sumCount), sumCount).getRowGroups();
+          case BY_GROUP_AND_STRIPE ->
+              Arrays.stream(slots, 0, sumCount).map(slot -> slot / KeySlots.STRIPE_COUNT).toArray();
+          default -> slots;
+        };
     calls.addEvictedSums(
         sums, counts, new GroupedRows(groups, sumCount, table.getGroupCount(), false), states);
   }

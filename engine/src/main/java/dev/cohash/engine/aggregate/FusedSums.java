@@ -2,12 +2,11 @@ package dev.cohash.engine.aggregate;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
+import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.ScalarFunction;
-import java.util.Set;
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.vector.LongVector;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,13 @@ final class FusedSums {
   /** In place of a summand's index: the number of rows. */
   private static final int ROW_COUNT = -1;
 
-private static final Set<ScalarFunction> CHEAP_FUNCTIONS = Set.of(ScalarFunction.ADD, ScalarFunction.SUBTRACT, ScalarFunction.MULTIPLY, ScalarFunction.CAST, ScalarFunction.COALESCE);
+  private static final Set<ScalarFunction> CHEAP_FUNCTIONS =
+      Set.of(
+          ScalarFunction.ADD,
+          ScalarFunction.SUBTRACT,
+          ScalarFunction.MULTIPLY,
+          ScalarFunction.CAST,
+          ScalarFunction.COALESCE);
 
   /** The summands whose sums are a call's result, and 0 exactly if that result is NULL. */
   private record FusedCall(int callIndex, int resultIndex, int presenceIndex) {}
@@ -124,12 +130,16 @@ private static final Set<ScalarFunction> CHEAP_FUNCTIONS = Set.of(ScalarFunction
     return !call.distinct()
         && (call.function() == AggregateFunction.COUNT || call.function() == AggregateFunction.SUM)
         && call.arguments().stream().allMatch(argument -> argument.type().hasLongEncoding())
- && (call.filter() == null || call.arguments().stream().allMatch(FusedSums::isCheap));
-}
+        && (call.filter() == null || call.arguments().stream().allMatch(FusedSums::isCheap));
+  }
 
-/** The interpreter evaluates a filtered argument only for the accepted rows; a loop for all. */
-private static boolean isCheap(Expression argument) {
-return !Expressions.containsMatch(argument, operand -> operand instanceof Call call && !(CHEAP_FUNCTIONS.contains(call.function()) && call.type().hasLongEncoding()));
+  /** The interpreter evaluates a filtered argument only for the accepted rows; a loop for all. */
+  private static boolean isCheap(Expression argument) {
+    return !Expressions.containsMatch(
+        argument,
+        operand ->
+            operand instanceof Call call
+                && !(CHEAP_FUNCTIONS.contains(call.function()) && call.type().hasLongEncoding()));
   }
 
   private void fuseCall(
@@ -156,10 +166,12 @@ return !Expressions.containsMatch(argument, operand -> operand instanceof Call c
     if (isInput == null) {
       resultIndex = isSum ? appendSummand(summands, argument) : ROW_COUNT;
     } else if (isSum) {
-      Formula value = new Formula(argument.value(), null, argument.min(), argument.max());
+
       resultIndex =
           appendSummand(
-              summands, Formula.selectFormula(isInput, value, new Formula(Term.ZERO, null, 0, 0)));
+              summands,
+              Formula.selectFormula(
+                  isInput, argument.dropNullFlag(), new Formula(Term.ZERO, null, 0, 0)));
       presenceIndex =
           argument.min() > 0
               ? resultIndex

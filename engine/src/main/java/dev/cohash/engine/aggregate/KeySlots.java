@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class KeySlots {
   static final long UNSUPPORTED = Long.MAX_VALUE;
 
-  private static final int STRIPE_COUNT = 4;
+  static final int STRIPE_COUNT = 4;
 
   /** The stripes of this many keys fill half of an L1 cache. */
-  private static final int MAX_STRIPED_KEY_COUNT = 1024;
+  static final int MAX_STRIPED_KEY_COUNT = 1024;
 
   private static final int[] STRIPES =
       IntStream.range(0, CHUNK_SIZE).map(row -> row % STRIPE_COUNT).toArray();

@@ -73,8 +73,8 @@ public final class GatherBuffer {
     boolean[] output = reserveNulls(rowCount);
     for (int row = 0; row < rowCount; row++) {
       clampedRows[row] = Math.max(rows[row], 0);
-      output[row] = rows[row] < 0;
     }
+    var _ = Kernels.getCurrent().flagInts(rows, Chunks.NO_ROW, Chunks.NO_ROW, rowCount, output);
     for (int row = 0; sourceNulls != null && row < rowCount; row++) {
       output[row] |= sourceNulls[clampedRows[row]];
     }

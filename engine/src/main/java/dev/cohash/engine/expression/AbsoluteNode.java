@@ -3,6 +3,9 @@ package dev.cohash.engine.expression;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.fused.Formula;
+import dev.cohash.engine.fused.Operation;
+import dev.cohash.engine.fused.Term;
 import org.jspecify.annotations.Nullable;
 
 /** The absolute value of an integer or a fixed-scale numeric. */
@@ -14,7 +17,7 @@ final class AbsoluteNode extends UnaryLongNode {
   @Override
   @Nullable Vector mapValues(LongVector input, int rowCount) {
     long max = Math.max(input.max(), -input.min());
-    if (input.min() == Long.MIN_VALUE || !isInRange(0, max)) {
+    if (mayOverflow(input.min(), input.max())) {
       return null;
     }
     long[] values = input.values();
@@ -23,5 +26,27 @@ final class AbsoluteNode extends UnaryLongNode {
       result[rowIndex] = Math.abs(values[rowIndex]);
     }
     return new LongVector(result, input.nulls(), 0, max);
+  }
+
+  @Override
+  @Nullable Formula deriveFormula(FormulaGraph graph) {
+    Formula input = findArgumentFormula(graph, argumentIndex);
+    if (input == null || mayOverflow(input.min(), input.max())) {
+      return null;
+    }
+    Term isNegative = Term.applyOperation(Operation.IS_LESS, input.value(), Term.ZERO);
+    return new Formula(
+        Term.applyOperation(
+            Operation.SELECT_VALUE,
+            isNegative,
+            Term.subtractTerms(Term.ZERO, input.value()),
+            input.value()),
+        input.nullFlag(),
+        0,
+        Math.max(input.max(), -input.min()));
+  }
+
+  private boolean mayOverflow(long min, long max) {
+    return min == Long.MIN_VALUE || !isInRange(0, Math.max(max, -min));
   }
 }

@@ -18,8 +18,11 @@ final class BranchBlender {
   private final SplitDecimals converted = new SplitDecimals();
   private final DataType type;
   private final Buffers buffers = new Buffers();
+  private final Buffers branchBuffers = new Buffers();
+  private final TextBlender texts;
 
-  BranchBlender(DataType type) {
+  BranchBlender(DataType type, int branchCount) {
+    texts = new TextBlender(branchCount);
     this.type = type;
   }
 
@@ -39,6 +42,14 @@ final class BranchBlender {
         && rowCount > 0
         && blendDecimals(results, branches, rowCount)) {
       return new ObjectVector(decimals, blendNulls(results, branches, rowCount));
+    }
+    Vector codes =
+        type.kind().isText()
+            ? texts.blendResults(
+                results, branches, blendNulls(results, branches, rowCount), rowCount)
+            : null;
+    if (codes != null) {
+      return codes;
     }
     VectorBuilder builder = new VectorBuilder(type);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -96,10 +107,12 @@ final class BranchBlender {
       if (flags != null) {
         boolean keepsFlags = nulls != null;
         nulls = buffers.getFlags(rowCount);
+        boolean[] isInBranch = branchBuffers.getFlags(rowCount);
+        var _ =
+            Kernels.getCurrent().flagLongs(branches, null, branch, branch, rowCount, isInBranch);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
           nulls[rowIndex] =
-              (nulls[rowIndex] & keepsFlags)
-                  | (flags[rowIndex] & (((int) branches[rowIndex] ^ branch) == 0));
+              (nulls[rowIndex] & keepsFlags) | (flags[rowIndex] & isInBranch[rowIndex]);
         }
       }
     }

@@ -58,8 +58,7 @@ final class CallRewriter {
           rewriteComparison(call);
       case ADD, SUBTRACT, MODULO -> alignScales(call);
       case EQUAL_ANY -> rewriteEqualAny(call);
-      case GREATEST, LEAST ->
-          arguments.size() == 2 && areCheap(arguments) ? rewriteExtreme(call) : call;
+      case GREATEST, LEAST -> rewriteExtreme(call);
       case IS_NOT_DISTINCT -> areCheap(arguments) ? rewriteNotDistinct(call) : call;
       case CAST, EXTRACT, DATE_TRUNC, TO_CHAR -> CalendarRewriter.rewriteCall(call);
       default -> call;
@@ -125,6 +124,12 @@ final class CallRewriter {
   }
 
   private static Expression rewriteExtreme(Call call) {
+    if (call.type().hasLongEncoding()) {
+      return Expressions.mapOperands(call, argument -> convertValue(argument, call.type()));
+    }
+    if (call.arguments().size() != 2 || !areCheap(call.arguments())) {
+      return call;
+    }
     Expression left = convertValue(call.arguments().getFirst(), call.type());
     Expression right = convertValue(call.arguments().getLast(), call.type());
     ScalarFunction comparison =

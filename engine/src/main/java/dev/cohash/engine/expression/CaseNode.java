@@ -29,7 +29,7 @@ final class CaseNode extends Node {
     Arrays.setAll(conditions, branch -> factory.getNode(arguments.get(2 * branch)));
     Arrays.setAll(results, branch -> factory.getNode(arguments.get(getResultIndex(call, branch))));
     selectedResults = new Vector[results.length];
-    blender = new BranchBlender(call.type());
+    blender = new BranchBlender(call.type(), results.length);
   }
 
   /** Returns the index of a branch's result among the arguments. The last branch is ELSE. */

@@ -7,6 +7,7 @@ import dev.cohash.engine.fused.Formula;
 import dev.cohash.engine.fused.LoopTiering;
 import dev.cohash.engine.fused.Operation;
 import dev.cohash.engine.fused.Term;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class FusedNode extends Node {
   private @Nullable Formula formula;
   private @Nullable CompiledTerm<long[]> valueLoop;
   private @Nullable CompiledTerm<int[]> offsetLoop;
+  private @Nullable CompiledTerm<int[]> nullLoop;
 
   FusedNode(Node root) {
     super(root.cursor);
@@ -32,10 +34,14 @@ final class FusedNode extends Node {
     Formula current = bindFormula(rowCount);
     if (current != null) {
       valueLoop = valueLoop == null ? CompiledTerm.compileToLongs(current.value()) : valueLoop;
-      if (valueLoop.requestCode(rowCount)) {
+      Term nullFlag = current.nullFlag();
+      nullLoop =
+          nullLoop == null && nullFlag != null ? CompiledTerm.compileToInts(nullFlag) : nullLoop;
+      boolean hasNullCode = nullLoop == null || nullLoop.requestCode(rowCount);
+      if (valueLoop.requestCode(rowCount) && hasNullCode) {
         long[] values = buffers.getLongs(rowCount);
         valueLoop.computeRows(rowCount, values);
-        return new LongVector(values, null, current.min(), current.max());
+        return new LongVector(values, computeNulls(rowCount), current.min(), current.max());
       }
     }
     return evaluateOperand(root);
@@ -44,7 +50,9 @@ final class FusedNode extends Node {
   @Override
   @Nullable Offsets computeOffsets(int rowCount) {
     Formula current = bindFormula(rowCount);
-    if (current != null && Offsets.canSpan(current.min(), current.max())) {
+    if (current != null
+        && current.nullFlag() == null
+        && Offsets.canSpan(current.min(), current.max())) {
       if (offsetLoop == null) {
         offsetLoop =
             CompiledTerm.compileToInts(
@@ -70,6 +78,16 @@ final class FusedNode extends Node {
     return root.findCodes();
   }
 
+  private boolean @Nullable [] computeNulls(int rowCount) {
+    if (nullLoop == null) {
+      return null;
+    }
+    int[] flags = buffers.getInts(rowCount);
+    boolean[] nulls = buffers.getFlags(rowCount);
+    nullLoop.computeRows(rowCount, flags);
+    return Kernels.getCurrent().flagInts(flags, 1, 1, rowCount, nulls) == 0 ? null : nulls;
+  }
+
   /** Returns the formula for the current batch, or null if that is interpreted. */
   private @Nullable Formula bindFormula(int rowCount) {
     if (boundBatchNumber == cursor.getBatchNumber()) {
@@ -81,9 +99,9 @@ final class FusedNode extends Node {
       graph = new FormulaGraph(cursor, List.of(root));
     }
     if (graph != null && graph.refreshFormulas()) {
-      Formula derived = root.deriveFormula(graph);
-      formula = derived != null && derived.nullFlag() == null ? derived : null;
+      formula = root.deriveFormula(graph);
       valueLoop = null;
+      nullLoop = null;
       offsetLoop = null;
       if (formula == null) {
         graph.discardFormulas();

@@ -5,6 +5,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a lookup table by index. */
@@ -37,11 +38,8 @@ final class GatherKernels {
         yield new DoubleVector(values, nulls);
       }
       case TextVector vector -> {
-        int[] source = vector.codes();
         int[] codes = buffers.getInts(rowCount);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-          codes[rowIndex] = source[indexes[rowIndex]];
-        }
+        Kernels.getCurrent().gatherInts(vector.codes(), indexes, rowCount, codes);
         yield new TextVector(codes, nulls, vector.dictionary());
       }
       case ObjectVector vector -> {

@@ -60,6 +60,7 @@ final class KernelSelector {
       case IS_NULL -> new IsNullNode(factory.getNode(arguments.getFirst()));
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           new ComparisonNode(factory, call);
+      case GREATEST, LEAST -> call.type().hasLongEncoding() ? new ExtremeNode(factory, call) : null;
       case IN -> hasOnlyVariableAt(0) ? new InListNode(factory, call) : null;
       case LIKE -> hasOnlyVariableAt(0) ? createLike() : null;
       case CAST -> hasOnlyVariableAt(0) && firstType.hasLongEncoding() ? createCast() : null;

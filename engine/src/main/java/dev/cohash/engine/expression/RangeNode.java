@@ -51,6 +51,10 @@ final class RangeNode extends Node {
     }
     long low = Math.max(range.low(), input.min());
     long high = Math.min(range.high(), input.max());
+    if (input.min() == 0 && input.max() == 1 && low == high) {
+      return Formula.createBoolean(
+          input.value(), (low == 0) != range.isNegated(), input.nullFlag());
+    }
     // An empty range moves next to the bounds, where no difference overflows.
     Term isOutside =
         Term.applyOperation(

@@ -16,6 +16,9 @@ public record Formula(Term value, @Nullable Term nullFlag, long min, long max) {
   }
 
   public static Formula selectFormula(Term flag, Formula ifSet, Formula ifClear) {
+    if (invertFlag(flag).equals(ifSet.nullFlag)) {
+      return selectFormula(flag, ifSet.dropNullFlag(), ifClear);
+    }
     if (Term.ONE.equals(ifClear.nullFlag)) {
       return new Formula(
           ifSet.value, mergeFlags(invertFlag(flag), ifSet.nullFlag), ifSet.min, ifSet.max);
@@ -45,6 +48,11 @@ public record Formula(Term value, @Nullable Term nullFlag, long min, long max) {
     return flag.operation == Operation.INVERT_FLAG
         ? flag.operands.getFirst()
         : applyOperation(Operation.INVERT_FLAG, flag);
+  }
+
+  /** Returns this formula for a consumer that reads no NULL row. */
+  public Formula dropNullFlag() {
+    return new Formula(value, null, min, max);
   }
 
   public Term getNullFlagOrZero() {

@@ -12,7 +12,7 @@ public final class LoopTiering {
   private static final long MIN_OPERATOR_ROW_COUNT = 1 << 16;
 
   /** Compiling a loop takes about 40 ms. It would have saved a third of that on these rows. */
-private static final long MIN_SHAPE_ROW_COUNT = 1 << 25;
+  private static final long MIN_SHAPE_ROW_COUNT = 1 << 25;
 
   private static volatile boolean isEager = Boolean.getBoolean("cohash.generatesLoopsEagerly");
 

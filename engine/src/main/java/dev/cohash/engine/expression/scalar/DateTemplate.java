@@ -4,6 +4,9 @@ import static dev.cohash.engine.expression.scalar.DateTimeFunctions.getDateField
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateField;
@@ -47,6 +50,13 @@ public final class DateTemplate {
   private static final List<String> ROMAN_MONTHS =
       List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
   private static final DateTimeFormatter ZONE_NAME = DateTimeFormatter.ofPattern("z", Locale.US);
+
+  /** By the identity of a template, since all rows of a call share the instance of its literal. */
+  private static final LoadingCache<String, List<Token>> TOKEN_CACHE =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .maximumSize(64)
+          .build(CacheLoader.from(DateTemplate::parseTokens));
 
   private DateTemplate() {}
 
@@ -96,7 +106,7 @@ public final class DateTemplate {
             ? instant.atZone(zone)
             : Casts.toLocalTime(value, zone).atZone(ZoneOffset.UTC);
     StringBuilder output = new StringBuilder();
-    for (Token token : parseTokens(template)) {
+    for (Token token : TOKEN_CACHE.getUnchecked(template)) {
       boolean omitsZone = token.keyword().equals("TZ") && !(value instanceof Instant);
       output.append(omitsZone ? "" : formatToken(token, time));
     }
