@@ -149,7 +149,7 @@ public final class Job {
     }
     int finishedCount = costs.getFinishedStepCount();
     int stepCount = finishedCount + countQueuedSteps() + usedCoreCount;
-    if (finishedCount < policy.sampleShare() * stepCount
+    if (finishedCount < policy.sampleShare() / policy.goal().maxShare() * stepCount
         && usedNanos < coreCount * MAX_SAMPLING_NANOS) {
       return new Priority(Phase.SAMPLING, userStatus, usedNanos / QUANTUM_NANOS);
     }
