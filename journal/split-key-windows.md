@@ -21,6 +21,18 @@ a merge plan. The coordinator receives one row per range and group. A node's tra
 The owners start as soon as the rows are complete, beside the fragment of the regular keys, and not in the quarter of the deadline that is kept for the final plan.
 If they do not finish, the answer treats all those rows as unseen instead of failing.
 
+## Measurements
+
+Two nodes with 4 cores each on a shared host (load average 40 to 55), 50 million lines and 20 heavy keys. Each node then has about 5 million such rows, as on the slice.
+
+| | Result |
+|---|---|
+| Warm, `best_effort` or `exact` | Exact in 1.0 to 2.0 s |
+| CPU per node | 3.2 to 5.7 s, of which the window and aggregate on the owners are 35% and splitting and packing 24% |
+| CPU of the coordinator | 0.13 to 0.22 s |
+| Deadlines of 0.9 and 0.6 s | Approximate and useless, at the deadline |
+| The first two queries after the load and 20 idle minutes | A timeout at 20 s, then 11 s. I did not find the cause. |
+
 ## Limits
 
 - With any bucket missing, a row's predecessor is unknown. The coordinator then bounds a uniform sample as before, which is useless for a `lag` of a price.

@@ -1,5 +1,8 @@
 package dev.cohash.estimation.manifest;
 
+import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.expression.Call;
+import dev.cohash.common.plan.ColumnReference;
 import com.google.common.graph.Traverser;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
@@ -241,7 +244,49 @@ record RowCountBounds(
     if (!isPartitioned(join.left())) {
       return rightCount == 0 ? 0 : leftCount * rightCount;
     }
-    return leftCount * getMaxMatches(join, false, summary) + unmatchedRightCount;
+    double pairCount = getMaxPairCount(join, summary, extent) + (join.type() == JoinType.INNER ? 0 : leftCount);
+    return Math.min(pairCount, leftCount * getMaxMatches(join, false, summary)) + unmatchedRightCount;
+  }
+
+  /** With a and b rows per key, the matches Σab are at most √(Σa²·Σb²). */
+  private double getMaxPairCount(PlanNode.Join join, PartitionSummary summary, Extent extent) {
+    List<Variable> leftKeys = join.keys().stream().map(JoinKey::left).toList();
+    List<Variable> rightKeys = join.keys().stream().map(JoinKey::right).toList();
+    Optional<ColumnReference> left = findNumberingColumn(join.left(), leftKeys);
+    Optional<ColumnReference> right = findNumberingColumn(join.right(), rightKeys);
+    if (left.isEmpty() || right.isEmpty() || getMatchExtent(join.right(), rightKeys) == Extent.TOTAL) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double count = Math.sqrt(sumSquaredCounts(left.get(), summary, extent) * sumSquaredCounts(right.get(), summary, extent));
+    boolean isOrdered = left.equals(right) && ordersPairs(join, left.get());
+    return Double.isNaN(count) ? Double.POSITIVE_INFINITY : Math.ceil(isOrdered ? count / 2 : count);
+  }
+
+  /** Returns whether {@code join} requires {@code column} to be less in one input than in the other. */
+  private boolean ordersPairs(PlanNode.Join join, ColumnReference column) {
+    return Expressions.splitConjuncts(join.condition()).stream()
+        .anyMatch(
+            conjunct ->
+                conjunct instanceof Call call
+                    && (call.function() == ScalarFunction.LESS || call.function() == ScalarFunction.GREATER)
+                    && join.getInputs().stream().allMatch(input -> readsColumn(call, input, column)));
+  }
+
+  private boolean readsColumn(Call call, PlanNode input, ColumnReference column) {
+    return input.getOutputs().stream()
+        .filter(call.arguments()::contains)
+        .map(properties.getProperties(input)::findSourceColumn)
+        .anyMatch(Optional.of(column)::equals);
+  }
+
+  /** The sum of k different integers is at least k(k + 1)/2 if all are positive, and k less with 0. */
+  private double sumSquaredCounts(ColumnReference numbering, PartitionSummary summary, Extent extent) {
+    ColumnStatistics column = summary.getColumn(numbering.tableId(), numbering.columnIndex());
+    if (column.min() < 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return 2 * (extent == Extent.TOTAL ? column.sum() : column.maxFamilyAbsoluteSum())
+        + (column.min() < 1 ? getTableRowCount(numbering.tableId(), summary, extent) : 0);
   }
 
   /**
@@ -265,39 +310,40 @@ record RowCountBounds(
     return rows.isUnique(keys) ? 1 : getMaxRowsPerKey(node, keys, summary, extent);
   }
 
-  /** The rows of one table differ in the rest of their primary key, such as a line number. */
+  
   private double getMaxRowsPerKey(
       PlanNode input, List<Variable> keys, PartitionSummary summary, Extent extent) {
-    double matchCount = getMaxRowCount(input, summary, extent);
-    Set<Variable> fixed = properties.getProperties(input).getDependentVariables(keys);
-    for (PlanNode node :
-        Traverser.<PlanNode>forTree(
-                parent -> parent instanceof PlanNode.Broadcast ? List.of() : parent.getInputs())
-            .breadthFirst(input)) {
-      if (node instanceof PlanNode.Scan scan
-          && isPartitioned(scan)
-          && properties.getProperties(input).isUnique(scan.outputs())) {
-        matchCount = Math.min(matchCount, countFreeKeyValues(scan, fixed, summary));
-      }
-    }
-    return Math.max(1, matchCount);
+    double numberCount =
+        findNumberingColumn(input, keys)
+            .map(column -> summary.getColumn(column.tableId(), column.columnIndex()))
+            .map(column -> column.max() - column.min() + 1)
+            .orElse(Double.POSITIVE_INFINITY);
+    return Math.max(1, Math.min(numberCount, getMaxRowCount(input, summary, extent)));
   }
 
-  /** Bounds the rows of {@code scan} that agree on {@code fixed} by the rest of its primary key. */
-  private double countFreeKeyValues(
-      PlanNode.Scan scan, Set<Variable> fixed, PartitionSummary summary) {
-    Table table = catalog.getTable(scan.tableId());
-    List<Integer> freeColumns = new ArrayList<>(table.primaryKey());
-    scan.outputs().stream()
-        .filter(fixed::contains)
-        .map(output -> PlanFacts.getColumnIndex(scan, output))
-        .forEach(freeColumns::remove);
-    if (freeColumns.size() != 1
-        || !table.columns().get(freeColumns.getFirst()).type().kind().isInteger()) {
-      return Double.POSITIVE_INFINITY;
+  /**
+   * Returns an integer column, such as a line number, in which the rows of {@code input} that agree
+   * on {@code keys} differ, because it is the rest of a primary key.
+   */
+  private Optional<ColumnReference> findNumberingColumn(PlanNode input, List<Variable> keys) {
+    PlanProperties rows = properties.getProperties(input);
+    Set<Variable> fixed = rows.getDependentVariables(keys);
+    for (PlanNode node :
+        Traverser.<PlanNode>forTree(parent -> parent instanceof PlanNode.Broadcast ? List.of() : parent.getInputs())
+            .breadthFirst(input)) {
+      if (node instanceof PlanNode.Scan scan && isPartitioned(scan) && rows.isUnique(scan.outputs())) {
+        Table table = catalog.getTable(scan.tableId());
+        List<Integer> freeColumns = new ArrayList<>(table.primaryKey());
+        scan.outputs().stream()
+            .filter(fixed::contains)
+            .map(output -> PlanFacts.getColumnIndex(scan, output))
+            .forEach(freeColumns::remove);
+        if (freeColumns.size() == 1 && table.columns().get(freeColumns.getFirst()).type().kind().isInteger()) {
+          return Optional.of(new ColumnReference(table.id(), freeColumns.getFirst()));
+        }
+      }
     }
-    ColumnStatistics column = summary.getColumn(table.id(), freeColumns.getFirst());
-    return column.max() - column.min() + 1;
+    return Optional.empty();
   }
 
   /** The rows with one value of a split key are many families. */

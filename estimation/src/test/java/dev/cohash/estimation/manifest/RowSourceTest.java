@@ -1,5 +1,6 @@
 package dev.cohash.estimation.manifest;
 
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,9 +58,12 @@ final class RowSourceTest {
           List.of(0),
           List.of(PARENT_KEY),
           new Distribution.Colocated(PARENT_KEY));
-  private static final PartitionStatistics STATISTICS =
-      new PartitionStatistics(
-          Map.of(
+  private static final ForeignKey ORDER_KEY = new ForeignKey(List.of(0), 1);
+  private static final Table LINES =
+      new Table(2, "lines", List.of(new Column("order", DataType.BIGINT, false), new Column("line", DataType.BIGINT, false)),
+          List.of(0, 1), List.of(ORDER_KEY), new Distribution.Colocated(ORDER_KEY));
+  private static final PartitionStatistics STATISTICS = new PartitionStatistics( Map.of(
+      2, new TableStatistics(1099, 149, List.of(new ColumnStatistics(0, 1, 1000, 550_000, 80_000), new ColumnStatistics(0, 1, 100, 5050 + 999, 5050 + 49))),
               0, new TableStatistics(100, 1, List.of(new ColumnStatistics(0, 1, 100, 5050, 100))),
               1,
                   new TableStatistics(
@@ -124,6 +128,17 @@ final class RowSourceTest {
             countFamilyRows(
                 new PlanNode.Filter(window, isEqual(position, Expressions.createBigint(1)))))
         .isEqualTo(1);
+  }
+
+  /** One order of the largest customer has 100 lines, and every other order has one. */
+  @Test
+  void lineNumbersBoundThePairsOfLines() {
+    PlanNode.Scan left = createScan(LINES);
+    PlanNode.Scan right = createScan(LINES);
+    JoinKey key = new JoinKey(left.outputs().getFirst(), right.outputs().getFirst(), false);
+    assertThat(countFamilyRows(new PlanNode.Join(JoinType.INNER, left, right, List.of(key), Literal.TRUE))).isBetween(100.0 * 100 + 49, 10_200.0);
+    Expression isEarlier = isLess(left.outputs().getLast(), right.outputs().getLast());
+    assertThat(countFamilyRows(new PlanNode.Join(JoinType.INNER, left, right, List.of(key), isEarlier))).isBetween(100.0 * 99 / 2, 5100.0);
   }
 
   @Test
@@ -194,7 +209,7 @@ final class RowSourceTest {
   private static RowSource createSource(PlanNode plan) {
     return new RowSource(
         plan,
-        new Catalog(1, List.of(CUSTOMERS, ORDERS), List.of()),
+        new Catalog(1, List.of(CUSTOMERS, ORDERS, LINES), List.of()),
         new Manifest(1, List.of(new PartitionEntry(1, STATISTICS)), PartitionEntry.EMPTY),
         Map.of());
   }
