@@ -19,7 +19,7 @@ The [range merge](range-merge.md) already holds large results on the nodes and p
 a merge plan. The coordinator receives one row per range and group. A node's traffic is proportional to its own rows of split keys, so it does not grow with the cluster.
 
 The owners start as soon as the rows are complete, beside the fragment of the regular keys, and not in the quarter of the deadline that is kept for the final plan.
-If they do not finish, the answer treats all those rows as unseen instead of failing.
+If they do not finish, or a range exceeds a size limit, the answer treats all those rows as unseen instead of failing.
 
 ## Measurements
 
@@ -36,4 +36,5 @@ Two nodes with 4 cores each on a shared host (load average 40 to 55), 50 million
 ## Limits
 
 - With any bucket missing, a row's predecessor is unknown. The coordinator then bounds a uniform sample as before, which is useless for a `lag` of a price.
+- One window partition has one owner. On thousands of full nodes the most popular product would exceed the size of a range, so the answer would be useless again.
 - A window by the customer alone has one window partition per split key, so it still runs on the coordinator.

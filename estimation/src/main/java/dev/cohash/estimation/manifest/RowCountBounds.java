@@ -1,17 +1,17 @@
 package dev.cohash.estimation.manifest;
 
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.plan.ColumnReference;
 import com.google.common.graph.Traverser;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
+import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.ManifestTotals;
+import dev.cohash.common.plan.ColumnReference;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Locality;
@@ -244,8 +244,10 @@ record RowCountBounds(
     if (!isPartitioned(join.left())) {
       return rightCount == 0 ? 0 : leftCount * rightCount;
     }
-    double pairCount = getMaxPairCount(join, summary, extent) + (join.type() == JoinType.INNER ? 0 : leftCount);
-    return Math.min(pairCount, leftCount * getMaxMatches(join, false, summary)) + unmatchedRightCount;
+    double pairCount =
+        getMaxPairCount(join, summary, extent) + (join.type() == JoinType.INNER ? 0 : leftCount);
+    return Math.min(pairCount, leftCount * getMaxMatches(join, false, summary))
+        + unmatchedRightCount;
   }
 
   /** With a and b rows per key, the matches Σab are at most √(Σa²·Σb²). */
@@ -254,22 +256,33 @@ record RowCountBounds(
     List<Variable> rightKeys = join.keys().stream().map(JoinKey::right).toList();
     Optional<ColumnReference> left = findNumberingColumn(join.left(), leftKeys);
     Optional<ColumnReference> right = findNumberingColumn(join.right(), rightKeys);
-    if (left.isEmpty() || right.isEmpty() || getMatchExtent(join.right(), rightKeys) == Extent.TOTAL) {
+    if (left.isEmpty()
+        || right.isEmpty()
+        || getMatchExtent(join.right(), rightKeys) == Extent.TOTAL) {
       return Double.POSITIVE_INFINITY;
     }
-    double count = Math.sqrt(sumSquaredCounts(left.get(), summary, extent) * sumSquaredCounts(right.get(), summary, extent));
+    double count =
+        Math.sqrt(
+            sumSquaredCounts(left.get(), summary, extent)
+                * sumSquaredCounts(right.get(), summary, extent));
     boolean isOrdered = left.equals(right) && ordersPairs(join, left.get());
-    return Double.isNaN(count) ? Double.POSITIVE_INFINITY : Math.ceil(isOrdered ? count / 2 : count);
+    return Double.isNaN(count)
+        ? Double.POSITIVE_INFINITY
+        : Math.ceil(isOrdered ? count / 2 : count);
   }
 
-  /** Returns whether {@code join} requires {@code column} to be less in one input than in the other. */
+  /**
+   * Returns whether {@code join} requires {@code column} to be less in one input than in the other.
+   */
   private boolean ordersPairs(PlanNode.Join join, ColumnReference column) {
     return Expressions.splitConjuncts(join.condition()).stream()
         .anyMatch(
             conjunct ->
                 conjunct instanceof Call call
-                    && (call.function() == ScalarFunction.LESS || call.function() == ScalarFunction.GREATER)
-                    && join.getInputs().stream().allMatch(input -> readsColumn(call, input, column)));
+                    && (call.function() == ScalarFunction.LESS
+                        || call.function() == ScalarFunction.GREATER)
+                    && join.getInputs().stream()
+                        .allMatch(input -> readsColumn(call, input, column)));
   }
 
   private boolean readsColumn(Call call, PlanNode input, ColumnReference column) {
@@ -279,8 +292,11 @@ record RowCountBounds(
         .anyMatch(Optional.of(column)::equals);
   }
 
-  /** The sum of k different integers is at least k(k + 1)/2 if all are positive, and k less with 0. */
-  private double sumSquaredCounts(ColumnReference numbering, PartitionSummary summary, Extent extent) {
+  /**
+   * The sum of k different integers is at least k(k + 1)/2 if all are positive, and k less with 0.
+   */
+  private double sumSquaredCounts(
+      ColumnReference numbering, PartitionSummary summary, Extent extent) {
     ColumnStatistics column = summary.getColumn(numbering.tableId(), numbering.columnIndex());
     if (column.min() < 0) {
       return Double.POSITIVE_INFINITY;
@@ -310,7 +326,6 @@ record RowCountBounds(
     return rows.isUnique(keys) ? 1 : getMaxRowsPerKey(node, keys, summary, extent);
   }
 
-  
   private double getMaxRowsPerKey(
       PlanNode input, List<Variable> keys, PartitionSummary summary, Extent extent) {
     double numberCount =
@@ -329,16 +344,20 @@ record RowCountBounds(
     PlanProperties rows = properties.getProperties(input);
     Set<Variable> fixed = rows.getDependentVariables(keys);
     for (PlanNode node :
-        Traverser.<PlanNode>forTree(parent -> parent instanceof PlanNode.Broadcast ? List.of() : parent.getInputs())
+        Traverser.<PlanNode>forTree(
+                parent -> parent instanceof PlanNode.Broadcast ? List.of() : parent.getInputs())
             .breadthFirst(input)) {
-      if (node instanceof PlanNode.Scan scan && isPartitioned(scan) && rows.isUnique(scan.outputs())) {
+      if (node instanceof PlanNode.Scan scan
+          && isPartitioned(scan)
+          && rows.isUnique(scan.outputs())) {
         Table table = catalog.getTable(scan.tableId());
         List<Integer> freeColumns = new ArrayList<>(table.primaryKey());
         scan.outputs().stream()
             .filter(fixed::contains)
             .map(output -> PlanFacts.getColumnIndex(scan, output))
             .forEach(freeColumns::remove);
-        if (freeColumns.size() == 1 && table.columns().get(freeColumns.getFirst()).type().kind().isInteger()) {
+        if (freeColumns.size() == 1
+            && table.columns().get(freeColumns.getFirst()).type().kind().isInteger()) {
           return Optional.of(new ColumnReference(table.id(), freeColumns.getFirst()));
         }
       }

@@ -287,16 +287,23 @@ public final class RoundScheduler {
     }
   }
 
-  /** Returns empty if the answer may be approximate and {@code plan} does not finish in time. */
+  /** Returns empty if the answer may be approximate, and {@code plan} is too slow or too large. */
   private Optional<Batch> executeInTime(PlanNode plan, long endNanos) {
-    CompletableFuture<Optional<Batch>> rows =
-        CompletableFuture.supplyAsync(
-            () -> Optional.of(executor.executePlan(plan)), VIRTUAL_THREADS);
-    return awaitResult(
-        scope.needsEstimates()
-            ? rows.completeOnTimeout(
-                Optional.empty(), endNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
-            : rows);
+    if (!scope.needsEstimates()) {
+      return Optional.of(executor.executePlan(plan));
+    }
+    try {
+      return awaitResult(
+          CompletableFuture.supplyAsync(
+                  () -> Optional.of(executor.executePlan(plan)), VIRTUAL_THREADS)
+              .completeOnTimeout(
+                  Optional.empty(), endNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+    } catch (SqlException error) {
+      if (error.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw error;
+      }
+      return Optional.empty();
+    }
   }
 
   /** May run a round of its own, which counts the rows. */

@@ -1,8 +1,8 @@
 package dev.cohash.estimation.manifest;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.Catalog;
@@ -60,22 +60,38 @@ final class RowSourceTest {
           new Distribution.Colocated(PARENT_KEY));
   private static final ForeignKey ORDER_KEY = new ForeignKey(List.of(0), 1);
   private static final Table LINES =
-      new Table(2, "lines", List.of(new Column("order", DataType.BIGINT, false), new Column("line", DataType.BIGINT, false)),
-          List.of(0, 1), List.of(ORDER_KEY), new Distribution.Colocated(ORDER_KEY));
-  private static final PartitionStatistics STATISTICS = new PartitionStatistics( Map.of(
-      2, new TableStatistics(1099, 149, List.of(new ColumnStatistics(0, 1, 1000, 550_000, 80_000), new ColumnStatistics(0, 1, 100, 5050 + 999, 5050 + 49))),
-              0, new TableStatistics(100, 1, List.of(new ColumnStatistics(0, 1, 100, 5050, 100))),
+      new Table(
+          2,
+          "lines",
+          List.of(
+              new Column("order", DataType.BIGINT, false),
+              new Column("line", DataType.BIGINT, false)),
+          List.of(0, 1),
+          List.of(ORDER_KEY),
+          new Distribution.Colocated(ORDER_KEY));
+  private static final PartitionStatistics STATISTICS =
+      new PartitionStatistics(
+          Map.of(
+              2,
+              new TableStatistics(
+                  1099,
+                  149,
+                  List.of(
+                      new ColumnStatistics(0, 1, 1000, 550_000, 80_000),
+                      new ColumnStatistics(0, 1, 100, 5050 + 999, 5050 + 49))),
+              0,
+              new TableStatistics(100, 1, List.of(new ColumnStatistics(0, 1, 100, 5050, 100))),
               1,
-                  new TableStatistics(
-                      1000,
-                      50,
-                      List.of(
-                          new ColumnStatistics(0, 1, 1000, 500_500, 30_000),
-                          new ColumnStatistics(0, 1, 100, 50_000, 5000),
-                          new ColumnStatistics(0, 0, 365, 180_000, 10_000),
-                          new ColumnStatistics(0, 1, 100, 20_000, 1000),
-                          new ColumnStatistics(0, 1, 100, 25_000, 1250),
-                          new ColumnStatistics(0, -1, 1, 900, 50)))));
+              new TableStatistics(
+                  1000,
+                  50,
+                  List.of(
+                      new ColumnStatistics(0, 1, 1000, 500_500, 30_000),
+                      new ColumnStatistics(0, 1, 100, 50_000, 5000),
+                      new ColumnStatistics(0, 0, 365, 180_000, 10_000),
+                      new ColumnStatistics(0, 1, 100, 20_000, 1000),
+                      new ColumnStatistics(0, 1, 100, 25_000, 1250),
+                      new ColumnStatistics(0, -1, 1, 900, 50)))));
 
   private final VariableAllocator variables = new VariableAllocator();
   private final PlanNode.Scan customers = createScan(CUSTOMERS);
@@ -136,9 +152,15 @@ final class RowSourceTest {
     PlanNode.Scan left = createScan(LINES);
     PlanNode.Scan right = createScan(LINES);
     JoinKey key = new JoinKey(left.outputs().getFirst(), right.outputs().getFirst(), false);
-    assertThat(countFamilyRows(new PlanNode.Join(JoinType.INNER, left, right, List.of(key), Literal.TRUE))).isBetween(100.0 * 100 + 49, 10_200.0);
+    assertThat(
+            countFamilyRows(
+                new PlanNode.Join(JoinType.INNER, left, right, List.of(key), Literal.TRUE)))
+        .isBetween(100.0 * 100 + 49, 10_200.0);
     Expression isEarlier = isLess(left.outputs().getLast(), right.outputs().getLast());
-    assertThat(countFamilyRows(new PlanNode.Join(JoinType.INNER, left, right, List.of(key), isEarlier))).isBetween(100.0 * 99 / 2, 5100.0);
+    assertThat(
+            countFamilyRows(
+                new PlanNode.Join(JoinType.INNER, left, right, List.of(key), isEarlier)))
+        .isBetween(100.0 * 99 / 2, 5100.0);
   }
 
   @Test

@@ -44,6 +44,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RoundSchedulerTest {
   private static final Table TABLE =
@@ -102,8 +104,9 @@ final class RoundSchedulerTest {
     pending.completeExceptionally(failure);
   }
 
-  @Test
-  void windowThatTheNodesDoNotFinishHasOnlyUnseenRows() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void windowThatTheNodesDoNotFinishHasOnlyUnseenRows(boolean exceedsLimit) {
     PlanNode rows = new PlanNode.Gather(createScan());
     Variable position = variables.createVariable("position", DataType.BIGINT);
     Variable total = variables.createVariable("total", DataType.BIGINT);
@@ -130,7 +133,7 @@ final class RoundSchedulerTest {
             Map.of(),
             1,
             0,
-            new StalledRows());
+            new UnfinishedRows(exceedsLimit));
 
     Stage stage =
         new RoundScheduler(
@@ -138,7 +141,7 @@ final class RoundSchedulerTest {
                     plan, variables, new Catalog(1, List.of(TABLE), List.of()), manifest, true),
                 (_, _) -> CompletableFuture.completedFuture(result),
                 ExecutionContext.createSerial(() -> false, 1 << 24),
-                System.nanoTime())
+                System.nanoTime() + (exceedsLimit ? BUDGET_NANOS : 0))
             .runRounds();
 
     BoundedPlan counts = stage.computeEstimates();
@@ -153,7 +156,7 @@ final class RoundSchedulerTest {
         .isEqualTo(1);
   }
 
-  private static final class StalledRows implements HeldRows {
+  private record UnfinishedRows(boolean exceedsLimit) implements HeldRows {
     @Override
     public int getRangeCount() {
       return 1;
@@ -166,7 +169,10 @@ final class RoundSchedulerTest {
 
     @Override
     public CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int rangeCount) {
-      return new CompletableFuture<>();
+      return exceedsLimit
+          ? CompletableFuture.failedFuture(
+              new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the range is too large"))
+          : new CompletableFuture<>();
     }
 
     @Override
