@@ -2,7 +2,7 @@ package dev.cohash.cli;
 
 import dev.cohash.coordinator.Coordinator;
 import dev.cohash.coordinator.CoordinatorConfig;
-import dev.cohash.metadata.MetadataConfig;
+import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.rpc.ChannelSecurity;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.cohash.coordinator;
 
 import dev.cohash.common.catalog.Role;
-import dev.cohash.metadata.MetadataConfig;
+import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.rpc.ChannelSecurity;
 import java.net.InetSocketAddress;
 import javax.net.ssl.SSLContext;

@@ -6,7 +6,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.rewrite.ColumnPruner;
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.List;
 import java.util.Map;
 

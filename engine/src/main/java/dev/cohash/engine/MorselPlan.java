@@ -9,7 +9,7 @@ import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.engine.scan.VirtualColumns;
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

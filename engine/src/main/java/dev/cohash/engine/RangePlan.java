@@ -17,7 +17,7 @@ import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.rewrite.ColumnPruner;
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -9,6 +9,8 @@ import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.load.spool.RowChunk;
+import dev.cohash.load.spool.RowGroups;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;

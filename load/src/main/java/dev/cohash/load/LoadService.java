@@ -2,6 +2,9 @@ package dev.cohash.load;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.context.NodeSuspicions;
+import dev.cohash.load.staging.DeltaBuilder;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;
@@ -22,7 +25,6 @@ import org.slf4j.LoggerFactory;
 
 /** Opens load batches on one coordinator, and bounds the threads and memory that they share. */
 public final class LoadService implements AutoCloseable {
-  static final int MAX_TRANSFER_KIBIBYTES = 64 << 10;
 
   /** Longer than a node takes to restart. */
   private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(60);
@@ -45,7 +47,8 @@ public final class LoadService implements AutoCloseable {
   private final Path spoolDirectory;
   private final int parallelism;
   private final ExecutorService cpuExecutor;
-  private final Semaphore transferKibibytes = new Semaphore(MAX_TRANSFER_KIBIBYTES, true);
+  private final Semaphore transferKibibytes =
+      new Semaphore(LoadContext.MAX_TRANSFER_KIBIBYTES, true);
   private final ScheduledExecutorService warmUpExecutor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("load-warm-up").daemon().factory());

@@ -2,8 +2,10 @@ package dev.cohash.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.metadata.MetadataConfig;
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.context.NodeSuspicions;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;

@@ -5,7 +5,9 @@ import static dev.cohash.metadata.InProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.error.SqlState;
-import dev.cohash.metadata.CommitResult.Committed;
+import dev.cohash.metadata.cluster.StateRead;
+import dev.cohash.metadata.commit.BatchCommit;
+import dev.cohash.metadata.commit.CommitResult.Committed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

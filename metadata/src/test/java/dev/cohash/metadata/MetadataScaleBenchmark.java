@@ -3,6 +3,7 @@ package dev.cohash.metadata;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.rpc.Credentials;
 import dev.cohash.rpc.EventLoop;
 import java.io.IOException;

@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
-import dev.cohash.metadata.CommitResult.Committed;
+import dev.cohash.metadata.cluster.StateRead;
+import dev.cohash.metadata.commit.BatchCommit;
+import dev.cohash.metadata.commit.CommitResult;
+import dev.cohash.metadata.commit.CommitResult.Committed;
+import dev.cohash.metadata.commit.CommittedBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.metadata.cluster.StateRead;
+import dev.cohash.metadata.commit.CommitResult;
+import dev.cohash.metadata.commit.CommittedBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

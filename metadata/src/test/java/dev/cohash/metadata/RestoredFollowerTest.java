@@ -4,6 +4,7 @@ import static dev.cohash.metadata.InProcessCluster.TIMEOUT;
 import static dev.cohash.metadata.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.metadata.raft.RatisConsensus;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;

@@ -1,6 +1,7 @@
 package dev.cohash.sql;
 
 import dev.cohash.sql.parser.ScriptParser;
+import dev.cohash.sql.syntax.ParsedStatement;
 import java.util.List;
 
 /** Parses PostgreSQL text. Thread-safe. */

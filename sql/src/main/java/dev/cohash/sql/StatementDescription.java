@@ -1,6 +1,7 @@
 package dev.cohash.sql;
 
 import dev.cohash.common.type.DataType;
+import dev.cohash.sql.statement.Statement;
 import java.util.List;
 
 /**

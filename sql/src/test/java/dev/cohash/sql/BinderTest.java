@@ -12,6 +12,7 @@ import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.type.DataType;
+import dev.cohash.sql.statement.Statement;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;

@@ -2,9 +2,16 @@ package dev.cohash.storage;
 
 import com.google.common.base.Throwables;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.storage.delta.DeltaApplier;
+import dev.cohash.storage.delta.DeltaSet;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionVersion;
+import dev.cohash.storage.partition.ReplicaState;
+import dev.cohash.storage.replica.ReplicaSet;
+import dev.cohash.storage.staging.StagingArea;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

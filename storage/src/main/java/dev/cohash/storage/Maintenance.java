@@ -1,5 +1,8 @@
 package dev.cohash.storage;
 
+import dev.cohash.storage.compaction.Compactor;
+import dev.cohash.storage.replica.ReplicaSet;
+import dev.cohash.storage.replica.Scrubber;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

@@ -3,6 +3,8 @@ package dev.cohash.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.delta.DeltaEncoder;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

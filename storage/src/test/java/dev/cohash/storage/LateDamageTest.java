@@ -9,6 +9,8 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.Disk;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.table.TableSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;

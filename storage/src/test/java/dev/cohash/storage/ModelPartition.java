@@ -12,6 +12,8 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.delta.DeltaEncoder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;

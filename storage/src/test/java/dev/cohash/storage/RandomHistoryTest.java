@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.type.DataType;
+import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.partition.BucketPolicy;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.replica.PartitionImport;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

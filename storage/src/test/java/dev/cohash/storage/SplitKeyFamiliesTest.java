@@ -10,6 +10,8 @@ import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.delta.DeltaEncoder;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.LocalDate;

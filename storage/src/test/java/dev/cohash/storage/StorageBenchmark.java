@@ -5,12 +5,17 @@ import static dev.cohash.storage.RetailRows.CUSTOMERS;
 import static dev.cohash.storage.RetailRows.LINES;
 import static dev.cohash.storage.RetailRows.MONEY;
 import static dev.cohash.storage.RetailRows.ORDERS;
-import static dev.cohash.storage.TableSnapshot.BLOCK_ROW_COUNT;
+import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import com.google.common.io.MoreFiles;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.file.Disk;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.table.ColumnReader;
+import dev.cohash.storage.table.ParentReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

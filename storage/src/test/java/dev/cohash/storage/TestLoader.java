@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.staging.StagingWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -10,7 +10,7 @@ import dev.cohash.coordinator.CoordinatorConfig;
 import dev.cohash.launcher.ClusterStatus;
 import dev.cohash.launcher.FreePorts;
 import dev.cohash.launcher.SqlUrl;
-import dev.cohash.metadata.MetadataConfig;
+import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.node.DataNode;
 import dev.cohash.node.NodeConfig;
 import dev.cohash.rpc.Address;

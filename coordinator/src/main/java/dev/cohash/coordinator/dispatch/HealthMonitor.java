@@ -3,7 +3,7 @@ package dev.cohash.coordinator.dispatch;
 import static dev.cohash.rpc.membership.FailureDetector.NO_TIMEOUT;
 
 import dev.cohash.coordinator.dispatch.Topology.Cell;
-import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;

@@ -1,6 +1,6 @@
 package dev.cohash.coordinator.dispatch;
 
-import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.query.Requester;
 import java.util.Set;

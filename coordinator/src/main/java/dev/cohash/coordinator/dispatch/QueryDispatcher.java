@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.QueryBudget;
-import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.query.Requester;
 import java.security.SecureRandom;

@@ -4,7 +4,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.coordinator.dispatch.Dispatch.Outcome;
-import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.Placement;

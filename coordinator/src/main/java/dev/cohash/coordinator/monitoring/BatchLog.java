@@ -9,7 +9,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadResult;
 import dev.cohash.metadata.MetadataService;
-import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.context.SystemTable;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package dev.cohash.coordinator.monitoring;
 
 import com.google.common.base.Suppliers;
-import dev.cohash.metadata.ClusterHealth;
-import dev.cohash.metadata.ClusterHealth.NodeStatus;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.cluster.ClusterHealth;
+import dev.cohash.metadata.cluster.ClusterHealth.NodeStatus;
 import dev.cohash.rpc.cluster.NodeMetrics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;

@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableList;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.MessageTraffic;
 import dev.cohash.rpc.Transport;
-import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.context.SystemTable;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;

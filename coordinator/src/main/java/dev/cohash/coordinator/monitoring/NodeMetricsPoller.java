@@ -4,12 +4,12 @@ import static dev.cohash.coordinator.monitoring.ViewRows.createColumn;
 
 import com.google.common.base.Suppliers;
 import dev.cohash.common.type.DataType;
-import dev.cohash.metadata.ClusterState;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeMetrics;
-import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.context.SystemTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

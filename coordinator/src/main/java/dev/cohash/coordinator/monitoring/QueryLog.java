@@ -7,7 +7,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.Answer;
-import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.context.SystemTable;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package dev.cohash.coordinator.monitoring;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.type.DataType;
-import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.context.SystemTable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.pgwire.ScramVerifier;
-import dev.cohash.sql.RoleStatement;
+import dev.cohash.sql.statement.RoleStatement;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;

@@ -5,7 +5,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.coordinator.monitoring.QueryLog;
 import dev.cohash.pgwire.Client;
 import dev.cohash.pgwire.ClientSession.TransactionStatus;
-import dev.cohash.sql.SessionSignal;
+import dev.cohash.sql.statement.SessionSignal;
 
 /** What a session is doing, as its own thread publishes it, and the signals that others send it. */
 final class SessionActivity implements SessionRegistry.Member {

@@ -3,7 +3,7 @@ package dev.cohash.coordinator.session;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TimeZones;
-import dev.cohash.sql.BindContext;
+import dev.cohash.sql.context.BindContext;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.UnaryOperator;

@@ -10,7 +10,7 @@ import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
-import dev.cohash.sql.Statement;
+import dev.cohash.sql.statement.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -12,7 +12,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.StatementResult;
-import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.system.SystemCatalog;
 import java.io.FilterInputStream;
 import java.io.IOException;

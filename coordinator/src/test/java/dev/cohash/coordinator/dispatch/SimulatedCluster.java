@@ -11,7 +11,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.metadata.ClusterState;
+import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.node.query.QueryService;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.NodeInfo;

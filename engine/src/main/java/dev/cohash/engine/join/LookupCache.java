@@ -10,7 +10,7 @@ import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.scan.BucketCursor;
 import dev.cohash.engine.scan.IndexScan;
-import dev.cohash.storage.TableSnapshot;
+import dev.cohash.storage.table.TableSnapshot;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package dev.cohash.engine.operator;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import org.jspecify.annotations.Nullable;
 
 /** The unit that the operators below one {@link PartitionLoopOperator} read. */

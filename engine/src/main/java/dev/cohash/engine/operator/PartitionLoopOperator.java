@@ -5,7 +5,7 @@ import dev.cohash.common.plan.PartitionAttribute;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.GatherBuffer;
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -2,7 +2,7 @@ package dev.cohash.engine.operator;
 
 import com.google.common.hash.Hashing;
 import dev.cohash.common.catalog.Buckets;
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 
 /**
  * One sampling unit. It takes buckets from its source only when a loop needs them, and gives every

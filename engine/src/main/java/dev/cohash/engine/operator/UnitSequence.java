@@ -1,6 +1,6 @@
 package dev.cohash.engine.operator;
 
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

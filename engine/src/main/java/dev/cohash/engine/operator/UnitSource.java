@@ -1,7 +1,7 @@
 package dev.cohash.engine.operator;
 
 import dev.cohash.common.catalog.Buckets;
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package dev.cohash.engine.scan;
 
-import dev.cohash.storage.ColumnReader;
-import dev.cohash.storage.ParentReader;
-import dev.cohash.storage.PartitionSnapshot;
-import dev.cohash.storage.TableSnapshot;
-import dev.cohash.storage.ValueBounds;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.table.ColumnReader;
+import dev.cohash.storage.table.ParentReader;
+import dev.cohash.storage.table.TableSnapshot;
+import dev.cohash.storage.table.ValueBounds;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package dev.cohash.engine.scan;
 import dev.cohash.engine.operator.PartitionCursor;
 import dev.cohash.engine.operator.Unit;
 import dev.cohash.engine.operator.UnitSource;
-import dev.cohash.storage.TableSnapshot;
+import dev.cohash.storage.table.TableSnapshot;
 
 /** The bucket that scans read: one range of ordinals in each segment. At first, all buckets. */
 public final class BucketCursor implements LoopCursor {

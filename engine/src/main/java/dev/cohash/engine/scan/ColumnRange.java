@@ -1,6 +1,6 @@
 package dev.cohash.engine.scan;
 
-import dev.cohash.storage.ValueBounds;
+import dev.cohash.storage.table.ValueBounds;
 
 /**
  * Accepts the rows whose long-encoded value is not NULL and lies in {@code [min, max]}.

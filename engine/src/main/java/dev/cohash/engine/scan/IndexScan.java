@@ -1,7 +1,7 @@
 package dev.cohash.engine.scan;
 
-import dev.cohash.storage.PartitionSnapshot;
-import dev.cohash.storage.TableSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.table.TableSnapshot;
 import java.util.function.Supplier;
 
 /** Returns one chunk after each seek, with the rows that an index join refers to. */

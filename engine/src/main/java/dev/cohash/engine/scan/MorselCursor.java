@@ -2,7 +2,7 @@ package dev.cohash.engine.scan;
 
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.operator.PartitionCursor;
-import dev.cohash.storage.TableSnapshot;
+import dev.cohash.storage.table.TableSnapshot;
 import java.util.Set;
 
 /**

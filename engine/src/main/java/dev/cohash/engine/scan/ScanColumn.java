@@ -6,9 +6,9 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.kernel.Kernels;
-import dev.cohash.storage.ColumnReader;
-import dev.cohash.storage.TableSnapshot;
-import dev.cohash.storage.ValueBounds;
+import dev.cohash.storage.table.ColumnReader;
+import dev.cohash.storage.table.TableSnapshot;
+import dev.cohash.storage.table.ValueBounds;
 
 /** Reads one stored or {@linkplain VirtualColumns virtual} column into reused arrays. */
 sealed interface ScanColumn {

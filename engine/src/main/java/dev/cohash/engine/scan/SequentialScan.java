@@ -1,11 +1,11 @@
 package dev.cohash.engine.scan;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
-import static dev.cohash.storage.TableSnapshot.BLOCK_ROW_COUNT;
+import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import dev.cohash.engine.column.ExecutionLimits;
-import dev.cohash.storage.ParentReader;
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.table.ParentReader;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -4,8 +4,8 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.operator.Operator;
-import dev.cohash.storage.PartitionSnapshot;
-import dev.cohash.storage.TableSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.table.TableSnapshot;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package dev.cohash.engine.operator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

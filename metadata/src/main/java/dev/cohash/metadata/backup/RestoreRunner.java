@@ -2,7 +2,7 @@ package dev.cohash.metadata.backup;
 
 import com.google.common.collect.Maps;
 import dev.cohash.common.error.SqlException;
-import dev.cohash.metadata.ClusterHealth;
+import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.repair.ReplicaCensus;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommitCodec;

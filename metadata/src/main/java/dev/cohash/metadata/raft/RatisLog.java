@@ -3,7 +3,6 @@ package dev.cohash.metadata.raft;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.metadata.MetadataConfig;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;

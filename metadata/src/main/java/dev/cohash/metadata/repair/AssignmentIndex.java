@@ -8,7 +8,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.metadata.PartitionLoss;
+import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;

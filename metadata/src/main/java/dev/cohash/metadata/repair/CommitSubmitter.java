@@ -1,8 +1,8 @@
 package dev.cohash.metadata.repair;
 
-import dev.cohash.metadata.BatchCommit;
-import dev.cohash.metadata.CommitResult;
-import dev.cohash.metadata.PartitionDelta;
+import dev.cohash.metadata.commit.BatchCommit;
+import dev.cohash.metadata.commit.CommitResult;
+import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.CommitCodec;

@@ -5,7 +5,7 @@ import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.metadata.PartitionLoss;
+import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.PartitionPlacement;

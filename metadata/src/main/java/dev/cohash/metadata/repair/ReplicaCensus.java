@@ -2,7 +2,7 @@ package dev.cohash.metadata.repair;
 
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
-import dev.cohash.metadata.ClusterHealth;
+import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.NodeReport;

@@ -3,7 +3,7 @@ package dev.cohash.metadata.state;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.metadata.PartitionDelta;
+import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.FamilyBounds;

@@ -1,7 +1,7 @@
 package dev.cohash.metadata.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.cohash.metadata.CommitResult;
+import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.rpc.RemoteError;
 import java.util.List;
 

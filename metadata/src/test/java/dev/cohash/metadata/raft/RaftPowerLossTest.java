@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import dev.cohash.metadata.Fixtures;
-import dev.cohash.metadata.MetadataConfig;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.MetadataStore;
 import dev.cohash.rpc.Address;

@@ -7,7 +7,7 @@ import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.MemoryReplicaStorage.Replica;
-import dev.cohash.metadata.PartitionLoss;
+import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.PendingDelta;

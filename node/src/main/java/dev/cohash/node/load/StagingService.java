@@ -14,7 +14,7 @@ import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.StageDeltas;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.storage.ReplicaStore;
-import dev.cohash.storage.StagingWriter;
+import dev.cohash.storage.staging.StagingWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

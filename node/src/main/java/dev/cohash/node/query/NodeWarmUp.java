@@ -23,7 +23,7 @@ import dev.cohash.rpc.query.Task;
 import dev.cohash.rpc.query.WarmUpRequest;
 import dev.cohash.rpc.query.WarmUpRequest.Workload;
 import dev.cohash.storage.ReplicaStore;
-import dev.cohash.storage.StagingWriter;
+import dev.cohash.storage.staging.StagingWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.cohash.node.query;
 import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.node.scheduler.Step;
 import dev.cohash.node.scheduler.Worker;
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.sql.Statement;
+import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Limits;
 import java.util.List;

@@ -13,7 +13,7 @@ import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.load.CopyOptions.Format;
 import dev.cohash.common.load.CopyOptions.Header;
 import dev.cohash.common.plan.QueryPlan;
-import dev.cohash.sql.Statement;
+import dev.cohash.sql.statement.Statement;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;

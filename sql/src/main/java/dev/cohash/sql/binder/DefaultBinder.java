@@ -10,11 +10,11 @@ import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.engine.expression.ConstantEvaluator;
-import dev.cohash.sql.ParsedStatement;
-import dev.cohash.sql.SqlParser;
+import dev.cohash.sql.parser.ScriptParser;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.syntax.ParsedStatement;
 import dev.cohash.sql.type.Coercer;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ record DefaultBinder(StatementContext context) {
       return Expressions.createNull(column.type());
     }
     ParsedStatement statement =
-        SqlParser.parseStatements("VALUES (%s)".formatted(definition.expressionSql())).getFirst();
+        ScriptParser.parseScript("VALUES (%s)".formatted(definition.expressionSql())).getFirst();
     if (statement.parameterCount() > 0) {
       throw createUnsupportedError(
           "a parameter in a DEFAULT expression", "Write the value in the statement.");

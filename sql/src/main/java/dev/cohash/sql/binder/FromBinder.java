@@ -19,9 +19,9 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
-import dev.cohash.sql.SqlParser;
-import dev.cohash.sql.SystemTable;
+import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.function.SetFunction;
+import dev.cohash.sql.parser.ScriptParser;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.ParsedExpression;
@@ -170,7 +170,7 @@ final class FromBinder {
   }
 
   private Source bindView(View view, int columnCount, boolean isTemporary) {
-    Command command = SqlParser.parseStatements(view.querySql()).getFirst().command();
+    Command command = ScriptParser.parseScript(view.querySql()).getFirst().command();
     BoundQuery query =
         context
             .getCoercer()

@@ -4,7 +4,7 @@ import com.google.common.base.Ascii;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.type.DataType;
-import dev.cohash.sql.Statement;
+import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.ParsedQuery.Select;

@@ -19,7 +19,7 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.sql.Statement;
+import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.system.Definitions;

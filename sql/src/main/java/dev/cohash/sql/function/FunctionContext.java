@@ -1,6 +1,6 @@
 package dev.cohash.sql.function;
 
-import dev.cohash.sql.BindContext;
+import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.system.SystemCatalog;
 import dev.cohash.sql.type.Coercer;
 

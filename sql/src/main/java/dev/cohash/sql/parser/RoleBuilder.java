@@ -5,7 +5,7 @@ import static dev.cohash.sql.syntax.Errors.createError;
 
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.sql.RoleStatement;
+import dev.cohash.sql.statement.RoleStatement;
 import java.util.Arrays;
 
 /** Builds the statements about roles. */

@@ -4,8 +4,8 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlState;
-import dev.cohash.sql.ParsedStatement;
 import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.ParsedStatement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.cohash.sql.parser;
 
-import dev.cohash.sql.SessionSignal;
+import dev.cohash.sql.statement.SessionSignal;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedQuery;

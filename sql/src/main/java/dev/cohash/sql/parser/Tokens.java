@@ -8,7 +8,7 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.sql.BindContext;
+import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.syntax.TypeName;

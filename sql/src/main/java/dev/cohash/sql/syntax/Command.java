@@ -1,8 +1,8 @@
 package dev.cohash.sql.syntax;
 
 import dev.cohash.common.catalog.DeleteAction;
-import dev.cohash.sql.SessionSignal;
-import dev.cohash.sql.Statement;
+import dev.cohash.sql.statement.SessionSignal;
+import dev.cohash.sql.statement.Statement;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

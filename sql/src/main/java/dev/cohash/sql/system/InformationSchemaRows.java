@@ -6,7 +6,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.sql.BindContext;
+import dev.cohash.sql.context.BindContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;

@@ -8,7 +8,7 @@ import dev.cohash.common.catalog.View;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.sql.BindContext;
+import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.parser.Tokens;
 import java.util.Arrays;
 import java.util.Collections;

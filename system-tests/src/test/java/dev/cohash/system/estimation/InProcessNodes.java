@@ -17,7 +17,7 @@ import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.engine.PreparedFragment;
 import dev.cohash.engine.operator.UnitSource;
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

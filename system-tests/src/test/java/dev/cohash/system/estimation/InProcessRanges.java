@@ -8,7 +8,7 @@ import dev.cohash.common.vector.HashRange;
 import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.RangePlan;
-import dev.cohash.storage.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,0 +1,16 @@
+package dev.cohash.load.key;
+
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.vector.Batch;
+import java.security.SecureRandom;
+
+/** Two independent hashes of each row of a batch of keys. For one integer column they are exact. */
+public record KeyFingerprints(long[] first, long[] second) {
+  private static final long FIRST_SEED = new SecureRandom().nextLong();
+  private static final long SECOND_SEED = new SecureRandom().nextLong();
+
+  public static KeyFingerprints hashKeys(Batch keys) {
+    return new KeyFingerprints(
+        PartitionHash.hashRows(keys, FIRST_SEED), PartitionHash.hashRows(keys, SECOND_SEED));
+  }
+}

@@ -1,0 +1,118 @@
+package dev.cohash.load.request;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.rpc.Request;
+import dev.cohash.rpc.load.FindKeys;
+import dev.cohash.rpc.load.PartitionContent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** One search for the stored rows that have certain keys, at one load version. */
+public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys.PartitionResult> {
+  /** The most rows that a node returns for a key that is not unique, over all its partitions. */
+  static final int MAX_MATCH_COUNT = 1 << 16;
+
+  /**
+   * What to search for.
+   *
+   * @param outputs as in {@link FindKeys}
+   */
+  public record Query(
+      Table table, List<Integer> keyColumns, Batch keys, List<FindKeys.Output> outputs) {}
+
+  private final ClusterState state;
+  private final Query query;
+  private final Predicate<FindKeys.PartitionResult> resultConsumer;
+  private final Map<Integer, int[]> keyIndexesByPartition = new TreeMap<>();
+  private final IdentityHashMap<int[], Batch> keyBatches = new IdentityHashMap<>();
+
+  /**
+   * @param resultConsumer receives results whose key indexes refer to {@code query.keys()}, and
+   *     returns whether the search must continue
+   */
+  public KeySearch(
+      LoadContext context,
+      ClusterState state,
+      Query query,
+      Predicate<FindKeys.PartitionResult> resultConsumer) {
+    super(context);
+    this.state = state;
+    this.query = query;
+    this.resultConsumer = resultConsumer;
+  }
+
+  /** Partitions that are given the same array share one copy of its keys in a request. */
+  public void addPartition(int partitionIndex, int[] keyIndexes) {
+    keyIndexesByPartition.put(partitionIndex, keyIndexes);
+  }
+
+  public void searchPartitions() {
+    askPartitions(
+        keyIndexesByPartition.keySet(),
+        "the keys of table \"%s\" cannot be checked".formatted(query.table().name()));
+  }
+
+  @Override
+  Request<FindKeys.Response> createRequest(List<Integer> partitionIndexes) {
+    boolean isUnique = query.keyColumns().equals(query.table().primaryKey());
+    int maxMatchCount =
+        isUnique ? Integer.MAX_VALUE : Math.ceilDiv(MAX_MATCH_COUNT, partitionIndexes.size());
+    IdentityHashMap<int[], FindKeys.Probe> probes = new IdentityHashMap<>();
+    for (int partitionIndex : partitionIndexes) {
+      probes
+          .computeIfAbsent(
+              requireNonNull(keyIndexesByPartition.get(partitionIndex)),
+              keyIndexes ->
+                  new FindKeys.Probe(
+                      keyBatches.computeIfAbsent(keyIndexes, query.keys()::selectRows),
+                      new ArrayList<>(),
+                      maxMatchCount))
+          .partitions()
+          .add(
+              new PartitionContent(
+                  partitionIndex, state.manifest().getEntry(partitionIndex).contentId()));
+    }
+    return new FindKeys(
+        query.table().id(),
+        query.keyColumns(),
+        query.outputs(),
+        state.getLoadVersion(),
+        List.copyOf(probes.values()));
+  }
+
+  @Override
+  int countKeys(List<Integer> partitionIndexes) {
+    // Arrays are distinct by identity.
+    return partitionIndexes.stream()
+        .map(partitionIndex -> requireNonNull(keyIndexesByPartition.get(partitionIndex)))
+        .distinct()
+        .mapToInt(keyIndexes -> keyIndexes.length)
+        .sum();
+  }
+
+  @Override
+  Map<Integer, FindKeys.PartitionResult> getAnswers(FindKeys.Response response) {
+    return Maps.uniqueIndex(response.results(), FindKeys.PartitionResult::partitionIndex);
+  }
+
+  @Override
+  boolean acceptAnswer(int partitionIndex, FindKeys.PartitionResult result) {
+    int[] probedIndexes = requireNonNull(keyIndexesByPartition.get(partitionIndex));
+    int[] keyIndexes =
+        Arrays.stream(result.keyIndexes()).map(probeIndex -> probedIndexes[probeIndex]).toArray();
+    return resultConsumer.test(
+        new FindKeys.PartitionResult(
+            partitionIndex, keyIndexes, result.outputs(), result.truncated()));
+  }
+}

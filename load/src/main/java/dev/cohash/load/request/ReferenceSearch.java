@@ -1,0 +1,100 @@
+package dev.cohash.load.request;
+
+import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.rpc.load.FindKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the stored rows of {@code table} whose {@code foreignKey} has certain values. A node
+ * returns a bounded number of rows, so a partition that has more is asked again, for fewer keys at
+ * a time.
+ */
+public record ReferenceSearch(
+    LoadContext context,
+    ClusterState state,
+    Table table,
+    ForeignKey foreignKey,
+    List<FindKeys.Output> outputs) {
+  /** Passes each matching row of any partition to {@code consumer} once. */
+  public void findRows(Batch keys, Consumer<FindKeys.PartitionResult> consumer) {
+    int[] keyIndexes = IntStream.range(0, keys.rowCount()).toArray();
+    findRows(
+        keys,
+        Maps.toMap(
+            IntStream.range(REPLICATED_PARTITION_INDEX, state.catalog().partitionCount())
+                .boxed()
+                .toList(),
+            _ -> keyIndexes),
+        consumer);
+  }
+
+  /** Searches each partition only for its own indexes of {@code keys}. */
+  public void findRows(
+      Batch keys,
+      Map<Integer, int[]> keyIndexesByPartition,
+      Consumer<FindKeys.PartitionResult> consumer) {
+    List<Integer> truncatedIndexes = new ArrayList<>();
+    KeySearch search =
+        new KeySearch(
+            context,
+            state,
+            new KeySearch.Query(table, foreignKey.columnIndexes(), keys, outputs),
+            result -> {
+              if (result.truncated()) {
+                truncatedIndexes.add(result.partitionIndex());
+              } else {
+                consumer.accept(result);
+              }
+              return true;
+            });
+    keyIndexesByPartition.forEach(
+        (partitionIndex, keyIndexes) -> {
+          if (keyIndexes.length > 0
+              && state
+                      .manifest()
+                      .getEntry(partitionIndex)
+                      .statistics()
+                      .getTable(table.id())
+                      .rowCount()
+                  > 0) {
+            search.addPartition(partitionIndex, keyIndexes);
+          }
+        });
+    search.searchPartitions();
+    for (int partitionIndex : truncatedIndexes) {
+      int[] keyIndexes = requireNonNull(keyIndexesByPartition.get(partitionIndex));
+      if (keyIndexesByPartition.size() > 1) {
+        findRows(keys, Map.of(partitionIndex, keyIndexes), consumer);
+        continue;
+      }
+      if (keyIndexes.length == 1) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "more than %d rows of table \"%s\" in one partition reference key %s, too many to move them or to check their foreign keys"
+                .formatted(KeySearch.MAX_MATCH_COUNT, table.name(), keys.getRow(keyIndexes[0])),
+            "Delete or change the rows of that table in an earlier transaction.");
+      }
+      int middle = keyIndexes.length / 2;
+      findRows(keys, Map.of(partitionIndex, Arrays.copyOf(keyIndexes, middle)), consumer);
+      findRows(
+          keys,
+          Map.of(partitionIndex, Arrays.copyOfRange(keyIndexes, middle, keyIndexes.length)),
+          consumer);
+    }
+  }
+}

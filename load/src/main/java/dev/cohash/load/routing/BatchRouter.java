@@ -1,0 +1,200 @@
+package dev.cohash.load.routing;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.load.batch.BatchContents;
+import dev.cohash.load.batch.DeletedKeys;
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.key.KeyIndex;
+import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.metadata.commit.TableWrite;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Assigns each row of a batch to a partition and enforces its keys, against the batch itself and
+ * one load version. The deletions take effect first; then come the tables, parents first.
+ */
+public final class BatchRouter implements AutoCloseable {
+  /**
+   * The outcome of routing.
+   *
+   * @param routeDigest equal in two runs only if every row has the same partition in both
+   * @param splitRows as in {@link dev.cohash.metadata.commit.BatchCommit}
+   */
+  public record Routing(
+      List<TableWrite> tableWrites, long routeDigest, Map<Integer, Batch> splitRows) {}
+
+  /** Receives checked rows, or keys to delete, and the partition of each; concurrently. */
+  public interface RowSink {
+    void addRows(int tableId, RowRole role, Batch rows, int[] partitions);
+
+    /** Receives the root rows of all keys of a table that are split after the batch. */
+    default void setSplitRows(int tableId, Batch rows) {}
+  }
+
+  private final LoadContext context;
+  private final ClusterState clusterState;
+  private final BatchContents contents;
+  private final RowSink sink;
+  private final RoutingState state;
+  private final RowMover mover;
+  private final Map<Integer, Batch> splitRows = new HashMap<>();
+
+  public BatchRouter(
+      LoadContext context, ClusterState clusterState, BatchContents contents, RowSink sink) {
+    this.context = context;
+    this.clusterState = clusterState;
+    this.contents = contents;
+    this.sink = sink;
+    this.state = new RoutingState(context, clusterState, contents.truncatedTableIds());
+    this.mover = new RowMover(context, clusterState, state, sink);
+  }
+
+  /** {@code countsStoredRows} is as in {@link KeySplitter#detectKeys}. */
+  public Routing routeBatch(boolean countsStoredRows) {
+    Set<Integer> skippingTableIds = checkSkippedKeys();
+    state.getCatalog().tables().forEach(this::routeTruncation);
+    routeDeletions();
+    DeletedKeys deletedKeys = state.getDeletedKeys();
+    List<TableWrite> tableWrites = new ArrayList<>();
+    for (Table table : state.getCatalog().tables()) {
+      List<SpooledChunk> carried = mover.readCarriedRows(table, contents.chunks());
+      TableRows rows = new TableRows(context, table, Iterables.concat(carried, contents.chunks()));
+      KeySplitter splitter = state.findSplitter(table);
+      if (splitter == null) {
+        routeRows(rows, sink);
+      } else {
+        splitter.detectKeys(contents.chunks(), countsStoredRows);
+        routeRows(rows, splitter.captureRows(sink));
+        copySplitRows(table, splitter);
+      }
+      if (deletedKeys.deletesUnlistedKeys(table)) {
+        state.addKeyRanges(table, context.metadata().getWrittenKeys(table.id()));
+      }
+      if (rows.getRowCount() > 0
+          || skippingTableIds.contains(table.id())
+          || deletedKeys.affectsTable(table)
+          || splitRows.containsKey(table.id())) {
+        tableWrites.add(
+            new TableWrite(
+                table.id(),
+                state.getKeyRanges(table),
+                deletedKeys.affectsTable(table),
+                contents.readVersions().getOrDefault(table.id(), TableWrite.NO_READ_VERSION)));
+      }
+    }
+    return new Routing(tableWrites, state.getRouteDigest(), splitRows);
+  }
+
+  @Override
+  public void close() {
+    mover.close();
+    state.close();
+  }
+
+  /**
+   * Checks that the rows for which ON CONFLICT DO NOTHING skipped others still exist, before the
+   * batch's own deletions. Returns their tables, in which a concurrent deletion must conflict.
+   */
+  private Set<Integer> checkSkippedKeys() {
+    Set<Integer> tableIds = new HashSet<>();
+    for (DeletedKeys.Chunk chunk : contents.skippedKeys()) {
+      LoadContext.checkTableUnchanged(chunk.table(), state.getCatalog());
+      if (Ints.contains(
+          state.getLocator().locateKeys(chunk.table(), chunk.readKeys()), KeyIndex.ABSENT)) {
+        throw LoadContext.createRetryableError(
+            "could not serialize access: a concurrent batch deleted a row of table \"%s\" after ON CONFLICT DO NOTHING had skipped its key"
+                .formatted(chunk.table().name()));
+      }
+      tableIds.add(chunk.table().id());
+    }
+    return tableIds;
+  }
+
+  private void routeRows(TableRows rows, RowSink tableSink) {
+    if (rows.getRowCount() > 0) {
+      new TableRouter(state, rows, mover).routeRows(tableSink);
+      mover.finishTable(rows.getTable());
+    }
+  }
+
+  private void copySplitRows(Table root, KeySplitter splitter) {
+    splitter.writeCopies(state.getRole(root), sink);
+    // A delta names the split keys of its rows, so it is valid only while those stay split.
+    Batch rows = splitter.getSplitRows();
+    sink.setSplitRows(root.id(), rows);
+    Arrays.stream(PartitionHash.hashKeys(rows.selectColumns(root.primaryKey())))
+        .forEach(state::extendRouteDigest);
+    if (splitter.hasChanges()) {
+      splitRows.put(root.id(), rows);
+      state.addKeyRanges(root, splitter.getChangedKeys());
+      state.extendRouteDigest(splitter.hashChanges());
+    }
+  }
+
+  private void routeTruncation(Table table) {
+    if (!state.getDeletedKeys().isTruncated(table)) {
+      if (table.referencesAny(contents.truncatedTableIds())) {
+        throw LoadContext.createRetryableError(
+            "table \"%s\", which references a truncated table, was created during the load"
+                .formatted(table.name()));
+      }
+      return;
+    }
+    int[] partitions =
+        IntStream.range(
+                PartitionEntry.REPLICATED_PARTITION_INDEX, state.getCatalog().partitionCount())
+            .filter(
+                index ->
+                    clusterState
+                            .manifest()
+                            .getEntry(index)
+                            .statistics()
+                            .getTable(table.id())
+                            .rowCount()
+                        > 0)
+            .toArray();
+    state.extendRouteDigest(RoutingState.hashRoutes(partitions));
+    sink.addRows(
+        table.id(),
+        RowRole.TRUNCATION,
+        new Batch(List.of(), List.of(), partitions.length),
+        partitions);
+    KeySplitter splitter = state.findSplitter(table);
+    if (splitter != null) {
+      splitter.deleteCopies(splitter.getSplitRows().selectColumns(table.primaryKey()), sink);
+    }
+  }
+
+  private void routeDeletions() {
+    List<DeletedKeys.Chunk> deletions = contents.deletions();
+    for (DeletedKeys.Chunk chunk : deletions) {
+      Table table = chunk.table();
+      Batch keys = chunk.readKeys();
+      int[] partitions = state.getLocator().locateKeys(table, keys);
+      state.extendRouteDigest(RoutingState.hashRoutes(partitions));
+      state.addKeyRanges(table, KeyLocator.coverKeys(keys));
+      sink.addRows(table.id(), RowRole.DELETED_KEY, keys, partitions);
+      KeySplitter splitter = state.findSplitter(table);
+      if (splitter != null) {
+        splitter.deleteCopies(keys, sink);
+      }
+    }
+    deletions.forEach(
+        chunk -> state.getDeletedKeys().addDeletedKeys(chunk.table(), chunk.readKeys()));
+    ReferenceCheck check = new ReferenceCheck(context, clusterState, state.getDeletedKeys());
+    deletions.forEach(chunk -> check.checkReferences(chunk.table(), chunk.readKeys()));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.cohash.load.routing;
+
+import com.google.common.primitives.Booleans;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.load.batch.DeletedKeys;
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.request.ReferenceSearch;
+import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.rpc.load.FindKeys;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Rejects a deletion that would leave a foreign key dangling. It cascades along the parent keys
+ * that declare ON DELETE CASCADE; every other foreign key restricts it, unless the referencing row
+ * is deleted too.
+ */
+record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys deletedKeys) {
+  /**
+   * Checks the references to the rows of {@code table} with {@code keys}, and to those deleted with
+   * them.
+   */
+  void checkReferences(Table table, Batch keys) {
+    for (Table other : state.catalog().tables()) {
+      for (ForeignKey foreignKey : other.foreignKeys()) {
+        if (foreignKey.referencedTableId() != table.id() || deletedKeys.isTruncated(other)) {
+          continue;
+        }
+        ReferenceSearch search =
+            new ReferenceSearch(
+                context, state, other, foreignKey, deletedKeys.listKeyOutputs(other));
+        if (!other.cascadesDeletes(foreignKey)) {
+          search.findRows(keys, result -> checkRowsDeleted(table, keys, other, result));
+        } else if (isRestricted(other)) {
+          List<Batch> childKeys = new ArrayList<>();
+          search.findRows(keys, result -> childKeys.add(result.outputs().getFirst()));
+          if (!childKeys.isEmpty()) {
+            checkReferences(
+                other, Batch.concatenateBatches(childKeys.getFirst().types(), childKeys));
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether a restricting key references {@code table}, or a table to which it cascades.
+   */
+  private boolean isRestricted(Table table) {
+    return state.catalog().tables().stream()
+        .anyMatch(
+            other ->
+                other.foreignKeys().stream()
+                    .anyMatch(
+                        key ->
+                            key.referencedTableId() == table.id()
+                                && (!other.cascadesDeletes(key) || isRestricted(other))));
+  }
+
+  private void checkRowsDeleted(
+      Table table, Batch keys, Table referencing, FindKeys.PartitionResult result) {
+    int rowIndex =
+        Booleans.indexOf(deletedKeys.markRemovedRows(referencing, result.outputs()), false);
+    if (rowIndex >= 0) {
+      throw new SqlException(
+          SqlState.FOREIGN_KEY_VIOLATION,
+          "delete on table \"%s\" violates a foreign key constraint: key %s is still referenced from table \"%s\""
+              .formatted(
+                  table.name(), keys.getRow(result.keyIndexes()[rowIndex]), referencing.name()),
+          "Delete the referencing rows first. To change a row, update it: it keeps the rows that reference it.");
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.cohash.load.routing;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.load.batch.BatchRows;
+import dev.cohash.load.batch.DeletedKeys;
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.key.KeyFingerprintSet;
+import dev.cohash.load.request.ReferenceSearch;
+import dev.cohash.load.spool.RowChunk;
+import dev.cohash.load.spool.RowGroups;
+import dev.cohash.load.spool.SpoolFile;
+import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.rpc.load.FindKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/**
+ * Moves the rows whose upserts change their parent key, with all their descendants. A moved row is
+ * deleted from its partition, which removes its descendants there, and is routed like a new row.
+ * The descendants are read from that partition and join the batch, so they follow it. For each
+ * table, parents first, the calls are {@link #readCarriedRows}, {@link #addMovedRows} and {@link
+ * #finishTable}.
+ */
+final class RowMover implements AutoCloseable {
+  /** The primary keys of stored rows that leave their {@code partitions}. */
+  private record LeavingRows(DeletedKeys.Chunk keys, int[] partitions) {}
+
+  private final LoadContext context;
+  private final ClusterState clusterState;
+  private final RoutingState state;
+  private final BatchRouter.RowSink sink;
+  private final SpoolFile spool;
+  private final ListMultimap<Integer, LeavingRows> leavingRowsByTableId =
+      ArrayListMultimap.create();
+  private final Queue<LeavingRows> movedRows = new ConcurrentLinkedQueue<>();
+
+  RowMover(
+      LoadContext context,
+      ClusterState clusterState,
+      RoutingState state,
+      BatchRouter.RowSink sink) {
+    this.context = context;
+    this.clusterState = clusterState;
+    this.state = state;
+    this.sink = sink;
+    spool = new SpoolFile(context.spoolDirectory());
+  }
+
+  /**
+   * Returns the stored rows of {@code table} whose parents leave their partitions, except those
+   * that the batch deletes or that its {@code chunks} replace.
+   */
+  List<SpooledChunk> readCarriedRows(Table table, List<SpooledChunk> chunks) {
+    ForeignKey parentKey = table.findParentKey().orElse(null);
+    if (parentKey == null
+        || state.getDeletedKeys().isTruncated(table)
+        || !leavingRowsByTableId.containsKey(parentKey.referencedTableId())) {
+      return List.of();
+    }
+    KeyFingerprintSet replacedKeys = new KeyFingerprintSet(state.getMemory());
+    chunks.stream()
+        .filter(
+            chunk ->
+                chunk.getTable().id() == table.id()
+                    && chunk.getOnConflict() == ConflictAction.REPLACE)
+        .forEach(chunk -> replacedKeys.addKeys(chunk.readColumns(table.primaryKey())));
+    ReferenceSearch search =
+        new ReferenceSearch(
+            context,
+            clusterState,
+            table,
+            parentKey,
+            List.of(
+                DeletedKeys.createOutput(
+                    table, IntStream.range(0, table.columns().size()).boxed().toList())));
+    List<SpooledChunk> carried = new ArrayList<>();
+    for (LeavingRows parents :
+        List.copyOf(leavingRowsByTableId.get(parentKey.referencedTableId()))) {
+      RowGroups groups =
+          RowGroups.groupRows(parents.partitions(), state.getCatalog().partitionCount());
+      Map<Integer, int[]> keyIndexesByPartition = new HashMap<>();
+      Arrays.stream(parents.partitions())
+          .forEach(index -> keyIndexesByPartition.computeIfAbsent(index, groups::getGroup));
+      List<FindKeys.PartitionResult> results = new ArrayList<>();
+      int[] rowCount = {0};
+      search.findRows(
+          parents.keys().readKeys(),
+          keyIndexesByPartition,
+          result -> {
+            results.add(result);
+            rowCount[0] += result.keyIndexes().length;
+            if (rowCount[0] >= BatchRows.CHUNK_ROW_COUNT) {
+              carried.addAll(carryRows(table, results, replacedKeys));
+              results.clear();
+              rowCount[0] = 0;
+            }
+          });
+      carried.addAll(carryRows(table, results, replacedKeys));
+    }
+    return List.copyOf(carried);
+  }
+
+  /** Records that the stored rows with {@code keys} leave their {@code partitions}. Thread-safe. */
+  void addMovedRows(Table table, Batch keys, int[] partitions) {
+    if (partitions.length > 0) {
+      sink.addRows(table.id(), RowRole.DELETED_KEY, keys, partitions);
+      movedRows.add(new LeavingRows(DeletedKeys.Chunk.spoolKeys(table, keys, spool), partitions));
+    }
+  }
+
+  void finishTable(Table table) {
+    long digest = 0;
+    for (LeavingRows rows : movedRows) {
+      Batch keys = rows.keys().readKeys();
+      state.getDeletedKeys().addMovedKeys(table, keys);
+      leavingRowsByTableId.put(table.id(), rows);
+      long[] hashes = PartitionHash.hashRows(keys, 0);
+      for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
+        digest += hashes[rowIndex] * (2L * rows.partitions()[rowIndex] + 1);
+      }
+    }
+    movedRows.clear();
+    state.extendRouteDigest(digest);
+  }
+
+  @Override
+  public void close() {
+    spool.close();
+  }
+
+  /** Returns at most one chunk. A replaced row is not carried, but its descendants are. */
+  private List<SpooledChunk> carryRows(
+      Table table, List<FindKeys.PartitionResult> results, KeyFingerprintSet replacedKeys) {
+    Batch rows =
+        Batch.concatenateBatches(
+            table.getColumnTypes(),
+            results.stream().map(result -> result.outputs().getFirst()).toList());
+    int[] partitions =
+        results.stream()
+            .flatMapToInt(
+                result -> Arrays.stream(result.keyIndexes()).map(_ -> result.partitionIndex()))
+            .toArray();
+    Batch keys = rows.selectColumns(table.primaryKey());
+    boolean[] isDeleted = state.getDeletedKeys().markDeletedKeys(table, keys);
+    int[] liveIndexes =
+        IntStream.range(0, rows.rowCount()).filter(index -> !isDeleted[index]).toArray();
+    if (liveIndexes.length > 0 && !table.primaryKey().isEmpty()) {
+      leavingRowsByTableId.put(
+          table.id(),
+          new LeavingRows(
+              DeletedKeys.Chunk.spoolKeys(table, keys.selectRows(liveIndexes), spool),
+              Arrays.stream(liveIndexes).map(index -> partitions[index]).toArray()));
+    }
+    boolean[] isReplaced = replacedKeys.markKeys(keys);
+    Batch carried =
+        rows.selectRows(Arrays.stream(liveIndexes).filter(index -> !isReplaced[index]).toArray());
+    // The staged copies are stale if a concurrent batch has changed any of these rows.
+    state.extendRouteDigest(Arrays.stream(PartitionHash.hashRows(carried, 0)).sum());
+    return carried.rowCount() == 0
+        ? List.of()
+        : List.of(
+            new SpooledChunk(RowChunk.numberRows(table, ConflictAction.ERROR, carried), spool));
+  }
+}

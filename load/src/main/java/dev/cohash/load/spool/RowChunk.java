@@ -1,0 +1,90 @@
+package dev.cohash.load.spool;
+
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.ColumnDefaults;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.load.copy.RowLocation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Rows with all columns of {@code table}, and the input line of each. */
+public record RowChunk(Table table, ConflictAction onConflict, Batch rows, long[] lineNumbers) {
+  /** Returns a chunk in which row n is line n. */
+  public static RowChunk numberRows(Table table, ConflictAction onConflict, Batch rows) {
+    return new RowChunk(
+        table, onConflict, rows, LongStream.rangeClosed(1, rows.rowCount()).toArray());
+  }
+
+  public RowChunk fillDefaults(ColumnDefaults defaults) {
+    return new RowChunk(table, onConflict, defaults.fillRows(rows), lineNumbers);
+  }
+
+  public Batch getKeys() {
+    return rows.selectColumns(table.primaryKey());
+  }
+
+  public RowChunk selectRows(int[] rowIndexes) {
+    return new RowChunk(
+        table,
+        onConflict,
+        rows.selectRows(rowIndexes),
+        Arrays.stream(rowIndexes).mapToLong(index -> lineNumbers[index]).toArray());
+  }
+
+  public void checkNotNullConstraints() {
+    for (int columnIndex = 0; columnIndex < table.columns().size(); columnIndex++) {
+      boolean[] nulls = rows.columns().get(columnIndex).nulls();
+      for (int rowIndex = 0;
+          nulls != null
+              && !table.columns().get(columnIndex).nullable()
+              && rowIndex < rows.rowCount();
+          rowIndex++) {
+        if (nulls[rowIndex]) {
+          throw createViolation(
+              SqlState.NOT_NULL_VIOLATION,
+              rowIndex,
+              List.of(columnIndex),
+              "null value violates not-null constraint");
+        }
+      }
+    }
+  }
+
+  /** Returns the error for a row whose primary key is taken, for {@code reason}. */
+  public SqlException createKeyConflict(int rowIndex, String reason) {
+    return switch (onConflict) {
+      case REPLACE ->
+          createViolation(
+              SqlState.CARDINALITY_VIOLATION,
+              rowIndex,
+              table.primaryKey(),
+              "the batch cannot update this row a second time: " + reason);
+      case ERROR ->
+          createViolation(
+              SqlState.UNIQUE_VIOLATION,
+              rowIndex,
+              table.primaryKey(),
+              "duplicate key value violates unique constraint \"%s_pkey\": %s"
+                  .formatted(table.name(), reason));
+      case IGNORE ->
+          createViolation(
+              SqlState.SERIALIZATION_FAILURE,
+              rowIndex,
+              table.primaryKey(),
+              "could not serialize access: a concurrent batch inserted the key after ON CONFLICT DO NOTHING had counted the row; nothing was loaded");
+    };
+  }
+
+  public SqlException createViolation(
+      SqlState sqlState, int rowIndex, List<Integer> columnIndexes, String problem) {
+    return new SqlException(
+        sqlState,
+        RowLocation.describeRow(table, lineNumbers[rowIndex], columnIndexes, rows, rowIndex)
+            + ": "
+            + problem);
+  }
+}

@@ -1,0 +1,307 @@
+package dev.cohash.load.staging;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.request.StragglerDetector;
+import dev.cohash.load.spool.SpoolFile;
+import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.metadata.commit.PartitionDelta;
+import dev.cohash.rpc.cluster.Placement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+
+/**
+ * Puts every delta of a batch on the stable storage of at least two nodes. Each replica that is up
+ * receives its deltas; where fewer than two respond in time, substitutes take the missing copies.
+ */
+public final class DeltaStager {
+  private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MIN_TRANSFER_BYTES = 8 << 20;
+  private static final int MAX_TRANSFERS_PER_NODE = 4;
+
+  /**
+   * Fewer bytes of replicated tables, over all nodes, are sent faster than a relay adds its hop.
+   */
+  private static final long MIN_RELAYED_BYTES = 16 << 20;
+
+  private final LoadContext context;
+  private final long stagingId;
+  private final SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
+  private final SpoolFile spool;
+  private final Map<Integer, List<Integer>> holdersByPartition = new HashMap<>();
+  private final Set<DeltaTransfer> transfers = new HashSet<>();
+  private final Map<Integer, Long> retryNanosByNode = new HashMap<>();
+  private final BlockingQueue<DeltaTransfer> completions = new LinkedBlockingQueue<>();
+  private final StragglerDetector stragglers = new StragglerDetector();
+  private ClusterState state;
+  private long stagedRevision;
+  private String lastFailure = "too few nodes are up";
+
+  public DeltaStager(
+      LoadContext context,
+      long stagingId,
+      SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas,
+      SpoolFile spool) {
+    this.context = context;
+    this.state = context.metadata().getLastKnownState();
+    this.stagingId = stagingId;
+    this.deltas = deltas;
+    this.spool = spool;
+    deltas
+        .keySet()
+        .forEach(partitionIndex -> holdersByPartition.put(partitionIndex, new ArrayList<>()));
+  }
+
+  /** Returns the revision that proves the latest result of {@link #stageDeltas} at the commit. */
+  public long getStagedRevision() {
+    return stagedRevision;
+  }
+
+  /**
+   * Returns the statistics and the holders of each partition's deltas. A further call replaces the
+   * copies on nodes that have restarted or gone down since.
+   */
+  public List<PartitionDelta> stageDeltas() {
+    // The revision is read first, so that the commit notices whatever the loop below misses.
+    long revision = context.metadata().getRevision();
+    state = context.metadata().getLastKnownState();
+    Map<Integer, List<Integer>> replicas = new HashMap<>();
+    holdersByPartition.forEach(
+        (partitionIndex, holders) -> {
+          boolean hasLostHolder =
+              holders.removeIf(
+                  nodeId ->
+                      !context.metadata().isNodeIntactSince(nodeId, stagedRevision)
+                          || !context.nodes().isUp(nodeId));
+          if (hasLostHolder || holders.isEmpty()) {
+            replicas.put(
+                partitionIndex,
+                getReplicas(partitionIndex)
+                    .filter(nodeId -> context.nodes().isUp(nodeId) && !holders.contains(nodeId))
+                    .toList());
+          }
+        });
+    stagedRevision = revision;
+    try {
+      startTransfers(replicas);
+      awaitCopies();
+    } finally {
+      transfers.forEach(DeltaTransfer::abandonTransfer);
+      transfers.clear();
+    }
+    return deltas.entrySet().stream()
+        .map(
+            entry ->
+                new PartitionDelta(
+                    entry.getKey(),
+                    entry.getValue().statistics(),
+                    List.copyOf(getHolders(entry.getKey()))))
+        .toList();
+  }
+
+  private void awaitCopies() {
+    int requiredCount = state.placement().getRequiredCopyCount();
+    long timeoutNanos = context.availabilityTimeout().toNanos();
+    long progressNanos = System.nanoTime();
+    while (true) {
+      Set<DeltaTransfer> timely =
+          transfers.stream().filter(transfer -> !transfer.isSlow(stragglers)).collect(toSet());
+      List<Integer> incomplete =
+          deltas.keySet().stream()
+              .filter(partitionIndex -> getHolders(partitionIndex).size() < requiredCount)
+              .toList();
+      if (incomplete.isEmpty() && timely.isEmpty()) {
+        return;
+      }
+      if (timely.stream()
+          .anyMatch(transfer -> !retryNanosByNode.containsKey(transfer.getNodeId()))) {
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > timeoutNanos) {
+        throw LoadContext.createRetryableError(
+            "%d partitions could not be stored on %d nodes within %d s: %s"
+                .formatted(
+                    incomplete.size(),
+                    requiredCount,
+                    context.availabilityTimeout().toSeconds(),
+                    lastFailure));
+      }
+      startTransfers(chooseSubstitutes(incomplete, timely, requiredCount));
+      context.awaitCompletions(completions).forEach(this::consumeCompletion);
+    }
+  }
+
+  private Map<Integer, List<Integer>> chooseSubstitutes(
+      List<Integer> incomplete, Set<DeltaTransfer> timely, int requiredCount) {
+    Map<Integer, List<Integer>> expectedHolders = new HashMap<>();
+    incomplete.forEach(
+        partitionIndex ->
+            expectedHolders.put(partitionIndex, new ArrayList<>(getHolders(partitionIndex))));
+    Set<Integer> slowNodeIds = new HashSet<>();
+    for (DeltaTransfer transfer : transfers) {
+      if (!timely.contains(transfer)) {
+        slowNodeIds.add(transfer.getNodeId());
+        continue;
+      }
+      for (int partitionIndex : transfer.getPartitionIndexes()) {
+        Optional.ofNullable(expectedHolders.get(partitionIndex))
+            .ifPresent(nodeIds -> nodeIds.add(transfer.getNodeId()));
+      }
+    }
+    Map<Integer, List<Integer>> substitutes = new HashMap<>();
+    expectedHolders.forEach(
+        (partitionIndex, nodeIds) -> {
+          if (nodeIds.size() < requiredCount) {
+            findSubstitute(partitionIndex, nodeIds, slowNodeIds)
+                .ifPresent(nodeId -> substitutes.put(partitionIndex, List.of(nodeId)));
+          }
+        });
+    return substitutes;
+  }
+
+  /** Prefers another host, then a replica, then the partition's cell. */
+  private Optional<Integer> findSubstitute(
+      int partitionIndex, List<Integer> holders, Set<Integer> slowNodeIds) {
+    Placement placement = state.placement();
+    List<Integer> replicas = getReplicas(partitionIndex).toList();
+    List<Integer> cell =
+        new ArrayList<>(placement.cells().get(placement.findCellIndex(replicas.getFirst())));
+    Collections.rotate(cell, Long.hashCode(stagingId) % cell.size());
+    long nowNanos = System.nanoTime();
+    List<String> hosts = holders.stream().map(nodeId -> state.getNode(nodeId).host()).toList();
+    return Stream.of(replicas, cell, placement.getNodeIds())
+        .flatMap(List::stream)
+        .filter(
+            nodeId ->
+                !holders.contains(nodeId)
+                    && !slowNodeIds.contains(nodeId)
+                    && context.nodes().isUp(nodeId))
+        .filter(nodeId -> nowNanos - retryNanosByNode.getOrDefault(nodeId, nowNanos) >= 0)
+        .min(
+            Comparator.comparing((Integer nodeId) -> retryNanosByNode.containsKey(nodeId))
+                .thenComparing(nodeId -> !context.nodes().isResponsive(nodeId))
+                .thenComparing(nodeId -> hosts.contains(state.getNode(nodeId).host())));
+  }
+
+  private void startTransfers(Map<Integer, List<Integer>> nodesByPartition) {
+    Map<Integer, Map<Integer, DeltaBuilder.PartitionDeltas>> deltasByNode = new HashMap<>();
+    nodesByPartition.forEach(
+        (partitionIndex, nodeIds) ->
+            nodeIds.forEach(
+                nodeId ->
+                    deltasByNode
+                        .computeIfAbsent(nodeId, _ -> new TreeMap<>())
+                        .put(partitionIndex, deltas.get(partitionIndex))));
+    Map<Integer, Integer> relayGroups =
+        findRelayGroups(
+            nodesByPartition.getOrDefault(PartitionEntry.REPLICATED_PARTITION_INDEX, List.of()));
+    Map<Integer, DeltaTransfer> relaysByGroup = new HashMap<>();
+    deltasByNode.forEach(
+        (nodeId, nodeDeltas) -> {
+          for (List<Integer> partitionIndexes : dividePartitions(nodeDeltas)) {
+            Integer group =
+                partitionIndexes.contains(PartitionEntry.REPLICATED_PARTITION_INDEX)
+                    ? relayGroups.get(nodeId)
+                    : null;
+            DeltaTransfer transfer =
+                new DeltaTransfer(
+                    context,
+                    stagingId,
+                    nodeId,
+                    Maps.toMap(partitionIndexes, index -> requireNonNull(nodeDeltas.get(index))),
+                    spool,
+                    relaysByGroup.get(group));
+            if (group != null) {
+              relaysByGroup.putIfAbsent(group, transfer);
+            }
+            var _ = transfer.getCompletion().whenComplete((_, _) -> completions.add(transfer));
+            transfers.add(transfer);
+            stragglers.recordRequest();
+          }
+        });
+  }
+
+  /**
+   * Returns, by node id, the id of a group of nodes in one cell, of which only one is sent the
+   * replicated tables. Empty if sending them to all of {@code nodeIds} is cheap.
+   */
+  private Map<Integer, Integer> findRelayGroups(List<Integer> nodeIds) {
+    DeltaBuilder.PartitionDeltas replicated = deltas.get(PartitionEntry.REPLICATED_PARTITION_INDEX);
+    Map<Integer, Integer> groups = new HashMap<>();
+    if (replicated != null
+        && nodeIds.size() > 2
+        && nodeIds.size() * replicated.extents().stream().mapToLong(SpoolFile.Extent::length).sum()
+            >= MIN_RELAYED_BYTES) {
+      for (List<Integer> cell : state.placement().cells()) {
+        for (List<Integer> group : Lists.partition(cell, DeltaTransfer.RELAY_GROUP_SIZE)) {
+          group.forEach(nodeId -> groups.put(nodeId, group.getFirst()));
+        }
+      }
+    }
+    return groups;
+  }
+
+  /** A transfer waits for each piece, so several are needed to keep a node and its link busy. */
+  private static List<List<Integer>> dividePartitions(
+      Map<Integer, DeltaBuilder.PartitionDeltas> nodeDeltas) {
+    long byteCount =
+        nodeDeltas.values().stream()
+            .flatMap(partition -> partition.extents().stream())
+            .mapToLong(SpoolFile.Extent::length)
+            .sum();
+    int transferCount = Math.clamp(byteCount / MIN_TRANSFER_BYTES, 1, MAX_TRANSFERS_PER_NODE);
+    return Lists.partition(
+        List.copyOf(nodeDeltas.keySet()), Math.ceilDiv(nodeDeltas.size(), transferCount));
+  }
+
+  private void consumeCompletion(DeltaTransfer transfer) {
+    if (!transfers.remove(transfer)) {
+      return; // An earlier call abandoned it, before stagedRevision.
+    }
+    if (transfer.getCompletion().isCompletedExceptionally()) {
+      lastFailure =
+          "node %d: %s"
+              .formatted(
+                  transfer.getNodeId(), transfer.getCompletion().exceptionNow().getMessage());
+      retryNanosByNode.put(transfer.getNodeId(), System.nanoTime() + RETRY_DELAY_NANOS);
+      return;
+    }
+    stragglers.recordResponse(transfer.getElapsedNanos());
+    for (int partitionIndex : transfer.getPartitionIndexes()) {
+      if (!getHolders(partitionIndex).contains(transfer.getNodeId())) {
+        getHolders(partitionIndex).add(transfer.getNodeId());
+      }
+    }
+  }
+
+  /** Returns the nodes that serve a partition or are about to. */
+  private Stream<Integer> getReplicas(int partitionIndex) {
+    Stream<Integer> targets =
+        partitionIndex < 0
+            ? Stream.empty()
+            : state.placement().partitions().get(partitionIndex).targetNodeIds().stream();
+    return Stream.concat(state.placement().getReplicaNodeIds(partitionIndex).stream(), targets)
+        .distinct();
+  }
+
+  private List<Integer> getHolders(int partitionIndex) {
+    return requireNonNull(holdersByPartition.get(partitionIndex));
+  }
+}

@@ -1,0 +1,28 @@
+package dev.cohash.metadata.commit;
+
+import dev.cohash.common.vector.Batch;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to commit a staged batch.
+ *
+ * @param stagingId from {@code MetadataService.beginBatch}
+ * @param identity null if the client gave no batch id
+ * @param checkedVersion the load version at which the batch's keys were checked
+ * @param tableWrites one for each table that the batch changes
+ * @param deltas one for each partition that the batch changes
+ * @param stagedRevision a revision of the metadata: each holder stored its deltas after it, or was
+ *     intact until it. See {@code Membership.Incarnation}.
+ * @param splitRows the new {@code Manifest.splitRows} of each table for which the batch changes
+ *     them
+ */
+public record BatchCommit(
+    long stagingId,
+    @Nullable BatchIdentity identity,
+    long checkedVersion,
+    List<TableWrite> tableWrites,
+    List<PartitionDelta> deltas,
+    long stagedRevision,
+    Map<Integer, Batch> splitRows) {}

@@ -1,0 +1,50 @@
+package dev.cohash.sql.context;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.format.InputSettings;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The session state that a statement is bound against.
+ *
+ * @param transactionTime the value of {@code now()}
+ * @param processId the value of {@code pg_backend_pid()}
+ * @param settings current values by lower-case name, for {@code current_setting} and {@code
+ *     pg_settings}
+ * @param systemTables tables that the server adds to pg_catalog and information_schema, which the
+ *     binder derives from {@code catalog}
+ */
+public record BindContext(
+    Catalog catalog,
+    ZoneId timeZone,
+    Instant transactionTime,
+    String userName,
+    int processId,
+    Map<String, String> settings,
+    List<SystemTable> systemTables) {
+  /** The name of the only database. */
+  public static final String DATABASE_NAME = "cohash";
+
+  /** The PostgreSQL release whose dialect and catalog the binder follows. */
+  public static final String SERVER_VERSION = "15.0";
+
+  /** Creates the context of a statement that belongs to no client's session. */
+  public BindContext(
+      Catalog catalog,
+      ZoneId timeZone,
+      Instant transactionTime,
+      String userName,
+      Map<String, String> settings,
+      List<SystemTable> systemTables) {
+    this(catalog, timeZone, transactionTime, userName, 0, settings, systemTables);
+  }
+
+  public InputSettings getInputSettings() {
+    return new InputSettings(
+        timeZone, DateOrder.fromDateStyle(settings.getOrDefault("datestyle", "")));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.cohash.sql.context;
+
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.View;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read-only table whose rows the coordinator computes.
+ *
+ * @param rows returns rows of boxed values; called when a statement that names the table is bound
+ * @param view the query of a temporary view, which replaces {@code rows}
+ */
+public record SystemTable(
+    String schemaName,
+    String name,
+    List<Column> columns,
+    Supplier<? extends List<? extends List<?>>> rows,
+    @Nullable View view) {
+  public SystemTable(
+      String schemaName,
+      String name,
+      List<Column> columns,
+      Supplier<? extends List<? extends List<?>>> rows) {
+    this(schemaName, name, columns, rows, null);
+  }
+
+  /** Returns the name under which a temporary view depends on this table. */
+  public String getQualifiedName() {
+    return schemaName + "." + name;
+  }
+}

@@ -1,6 +1,0 @@
-package dev.cohash.storage;
-
-/** The ordinals {@code [start, end)} of one table. */
-record OrdinalRange(int start, int end) {
-  static final OrdinalRange EMPTY = new OrdinalRange(0, 0);
-}

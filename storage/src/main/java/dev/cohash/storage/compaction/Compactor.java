@@ -1,0 +1,160 @@
+package dev.cohash.storage.compaction;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.storage.file.CorruptDataException;
+import dev.cohash.storage.file.DataFile;
+import dev.cohash.storage.file.DataFileWriter;
+import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionVersion;
+import dev.cohash.storage.replica.ReplicaSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges runs and empties files as {@link CompactionPolicy} directs. Content ids do not change, and
+ * open snapshots keep reading the old files.
+ */
+public final class Compactor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
+
+  /** Partitions share an output file until it has this size, which also bounds scratch memory. */
+  private static final long TARGET_FILE_SIZE = 32 << 20;
+
+  private record Task(int partitionIndex, @Nullable RunMerger merger) {}
+
+  private final ReplicaSet replicas;
+  private final Supplier<Scratch> scratchFactory;
+
+  public Compactor(ReplicaSet replicas, Supplier<Scratch> scratchFactory) {
+    this.replicas = replicas;
+    this.scratchFactory = scratchFactory;
+  }
+
+  /** Makes one pass over all replicas; returns whether it changed any. */
+  public synchronized boolean compactReplicas() {
+    return rewriteReplicas(CompactionPolicy::chooseFirstRun, CompactionPolicy::chooseFilesToEmpty);
+  }
+
+  /** Rewrites replicas until none uses a file that had a deleted row or unused bytes. */
+  public synchronized void purgeReplicas() {
+    Set<DataFile> impureFiles = new HashSet<>();
+    do {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new SqlException(SqlState.QUERY_CANCELED, "the purge was interrupted");
+      }
+      impureFiles.clear();
+      replicas
+          .listCurrent()
+          .forEach(
+              snapshot ->
+                  snapshot.getVersion().runs().stream()
+                      .skip(CompactionPolicy.findFirstRunWithDeletions(snapshot))
+                      .map(Extent::file)
+                      .forEach(impureFiles::add));
+      rewriteReplicas(
+          CompactionPolicy::findFirstRunWithDeletions,
+          keptExtents -> {
+            impureFiles.addAll(CompactionPolicy.findFilesWithGarbage(keptExtents));
+            return impureFiles;
+          });
+    } while (replicas.listCurrent().stream()
+        .flatMap(snapshot -> snapshot.getVersion().listExtents().stream())
+        .map(Extent::file)
+        .anyMatch(impureFiles::contains));
+  }
+
+  private boolean rewriteReplicas(
+      ToIntFunction<PartitionSnapshot> firstRunChooser,
+      Function<List<Extent>, Set<DataFile>> fileChooser) {
+    Map<PartitionSnapshot, Integer> firstRunIndexes = new LinkedHashMap<>();
+    List<Extent> keptExtents = new ArrayList<>();
+    for (PartitionSnapshot snapshot : replicas.listCurrent()) {
+      firstRunIndexes.put(snapshot, firstRunChooser.applyAsInt(snapshot));
+    }
+    firstRunIndexes.forEach(
+        (snapshot, firstRunIndex) -> keptExtents.addAll(listKeptExtents(snapshot, firstRunIndex)));
+    Set<DataFile> filesToEmpty = fileChooser.apply(keptExtents);
+    Deque<Map.Entry<PartitionSnapshot, Integer>> pending =
+        new ArrayDeque<>(firstRunIndexes.entrySet());
+    pending.removeIf(
+        entry ->
+            entry.getValue() == entry.getKey().getRuns().size()
+                && entry.getKey().getVersion().listExtents().stream()
+                    .map(Extent::file)
+                    .noneMatch(filesToEmpty::contains));
+    boolean hasWork = !pending.isEmpty();
+    while (!pending.isEmpty() && !Thread.currentThread().isInterrupted()) {
+      writeFile(pending, filesToEmpty);
+      replicas.saveManifest();
+    }
+    return hasWork;
+  }
+
+  /** Compacts partitions from the head of {@code pending} into one new file. */
+  private void writeFile(
+      Deque<Map.Entry<PartitionSnapshot, Integer>> pending, Set<DataFile> filesToEmpty) {
+    try (DataFileWriter file = replicas.createFile();
+        Scratch scratch = scratchFactory.get()) {
+      List<Task> tasks = new ArrayList<>();
+      Map<Extent, Extent> copies = new HashMap<>();
+      while (!pending.isEmpty() && file.getByteCount() < TARGET_FILE_SIZE) {
+        PartitionSnapshot snapshot = pending.getFirst().getKey();
+        int firstRunIndex = pending.removeFirst().getValue();
+        for (Extent extent : listKeptExtents(snapshot, firstRunIndex)) {
+          if (filesToEmpty.contains(extent.file())) {
+            copies.put(extent, file.writeExtent(output -> output.writeMemory(extent.getMemory())));
+          }
+        }
+        try {
+          boolean needsMerge = firstRunIndex < snapshot.getRuns().size();
+          tasks.add(
+              new Task(
+                  snapshot.getPartitionIndex(),
+                  needsMerge ? new RunMerger(snapshot, firstRunIndex, file, scratch) : null));
+        } catch (CorruptDataException exception) {
+          LOGGER.error("Cannot compact partition {}", snapshot.getPartitionIndex(), exception);
+        }
+      }
+      file.syncFile();
+      replicas.updateReplicas(() -> publishTasks(tasks, copies, file));
+    }
+  }
+
+  private void publishTasks(List<Task> tasks, Map<Extent, Extent> copies, DataFileWriter file) {
+    Map<PartitionVersion, PartitionSnapshot> basesByVersion = new LinkedHashMap<>();
+    for (Task task : tasks) {
+      PartitionSnapshot latest = replicas.getCurrent(task.partitionIndex);
+      if (latest.getContentId() != 0 && (task.merger == null || task.merger.canRebase(latest))) {
+        PartitionVersion version =
+            task.merger == null ? latest.getVersion() : task.merger.rebaseVersion(latest);
+        basesByVersion.put(
+            version.replaceExtents(extent -> copies.getOrDefault(extent, extent)), latest);
+      }
+    }
+    if (!basesByVersion.isEmpty()) {
+      replicas.publishVersions(file, basesByVersion);
+    }
+  }
+
+  private static List<Extent> listKeptExtents(PartitionSnapshot snapshot, int firstRunIndex) {
+    List<Extent> extents = snapshot.getVersion().listExtents();
+    extents.subList(firstRunIndex, snapshot.getRuns().size()).clear();
+    return extents;
+  }
+}

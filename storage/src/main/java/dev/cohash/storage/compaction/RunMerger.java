@@ -1,0 +1,234 @@
+package dev.cohash.storage.compaction;
+
+import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
+
+import dev.cohash.storage.bucket.BucketAssigner;
+import dev.cohash.storage.bucket.OrdinalMap;
+import dev.cohash.storage.bucket.RootKeys;
+import dev.cohash.storage.bucket.SegmentSorter;
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.DataFileWriter;
+import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.file.IntArray;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.partition.BucketPolicy;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionVersion;
+import dev.cohash.storage.segment.Run;
+import dev.cohash.storage.segment.RunWriter;
+import dev.cohash.storage.segment.Segment;
+import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.ParentReader;
+import dev.cohash.storage.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the last runs of a partition into one, or into several of bounded size. Rows of earlier
+ * runs keep their ordinals, and no such row has its parent in a later run, so the earlier runs stay
+ * as they are.
+ *
+ * <p>The merge holds no lock. {@link #rebaseVersion} then carries over the batches applied
+ * meanwhile, by merging their runs too and translating their ordinals.
+ */
+final class RunMerger {
+  /** The translation of one table's ordinals so far. */
+  private static final class Renumbering {
+    private final int keptCount;
+    private final List<OrdinalMap> maps = new ArrayList<>();
+    private int newCount;
+
+    Renumbering(int keptCount) {
+      this.keptCount = keptCount;
+      this.newCount = keptCount;
+    }
+
+    int getOldCount() {
+      return maps.isEmpty() ? keptCount : maps.getLast().getEnd();
+    }
+
+    void translateOrdinals(int[] ordinals, int count) {
+      for (int index = 0; index < count; index++) {
+        ordinals[index] = translateOrdinal(ordinals[index]);
+      }
+    }
+
+    int translateOrdinal(int ordinal) {
+      for (int index = maps.size() - 1; index >= 0; index--) {
+        if (ordinal >= maps.get(index).getStart()) {
+          return maps.get(index).getTarget(ordinal);
+        }
+      }
+      return ordinal;
+    }
+  }
+
+  private final PartitionSnapshot base;
+  private final DataFileWriter file;
+  private final Scratch scratch;
+  private final List<Extent> runs;
+  private final Map<Integer, Renumbering> renumberings = new HashMap<>();
+
+  /** Null unless all of {@code runs} are in bucket order, and the next may be. */
+  private @Nullable BucketAssigner assigner;
+
+  /** Merges the runs of {@code base} from {@code firstRunIndex}; {@code scratch} must stay open. */
+  RunMerger(PartitionSnapshot base, int firstRunIndex, DataFileWriter file, Scratch scratch) {
+    this.base = base;
+    this.file = file;
+    this.scratch = scratch;
+    this.runs = new ArrayList<>(base.getVersion().runs().subList(0, firstRunIndex));
+    List<Run> keptRuns = base.getRuns().subList(0, firstRunIndex);
+    if (base.getBucketPolicy().isLarge(base, 0) && keptRuns.stream().allMatch(Run::isBucketed)) {
+      assigner = new BucketAssigner(keptRuns);
+    }
+    countOrdinals(keptRuns)
+        .forEach((tableId, count) -> renumberings.put(tableId, new Renumbering(count)));
+    mergeRuns(base, firstRunIndex);
+  }
+
+  /** Returns whether {@code latest} is the base with any further batches applied. */
+  boolean canRebase(PartitionSnapshot latest) {
+    List<Extent> baseRuns = base.getVersion().runs();
+    List<Extent> latestRuns = latest.getVersion().runs();
+    // After a failed sync, the replica returns to an earlier version.
+    return latest.getVersion().state().loadVersion() >= base.getVersion().state().loadVersion()
+        && latestRuns.size() >= baseRuns.size()
+        && latestRuns.subList(0, baseRuns.size()).equals(baseRuns);
+  }
+
+  /** Returns the content of {@code latest} in the merged runs. */
+  PartitionVersion rebaseVersion(PartitionSnapshot latest) {
+    mergeRuns(latest, base.getRuns().size());
+    PartitionVersion version = latest.getVersion();
+    Map<Integer, TableSnapshot> tables = latest.getTables();
+    Map<Integer, Extent> deletions = new TreeMap<>();
+    version
+        .deletions()
+        .forEach(
+            (tableId, extent) -> {
+              TableSnapshot table = tables.get(tableId);
+              if (table != null) {
+                translateDeletions(tableId, table.getDeletedRows(), extent, deletions);
+              }
+            });
+    return new PartitionVersion(
+        version.partitionIndex(),
+        version.state(),
+        runs,
+        deletions,
+        version.statistics(),
+        latest.getBucketPolicy().completeRootKeys(latest));
+  }
+
+  private void mergeRuns(PartitionSnapshot snapshot, int firstRunIndex) {
+    RootKeys rootKeys = snapshot.getBucketPolicy().completeRootKeys(snapshot);
+    for (int endRunIndex : CompactionPolicy.groupRuns(snapshot, firstRunIndex)) {
+      writeRun(snapshot, countOrdinals(snapshot.getRuns().subList(0, endRunIndex)), rootKeys);
+    }
+  }
+
+  /**
+   * Merges the rows of each table that are not yet merged and precede its ordinal in {@code ends}.
+   */
+  private void writeRun(PartitionSnapshot snapshot, Map<Integer, Integer> ends, RootKeys rootKeys) {
+    List<TableLayout> layouts =
+        snapshot.readLayouts().stream()
+            .filter(
+                layout ->
+                    ends.getOrDefault(layout.tableId(), 0)
+                        > getRenumbering(layout.tableId()).getOldCount())
+            .toList();
+    if (!BucketPolicy.hasAllRoots(rootKeys.keysByTableId().keySet(), layouts)) {
+      assigner = null;
+    }
+    Extent extent =
+        file.writeExtent(
+            output -> {
+              RunWriter run = new RunWriter(output);
+              for (TableLayout layout : layouts) {
+                mergeTable(
+                    layout,
+                    snapshot.getTable(layout.tableId()),
+                    ends.getOrDefault(layout.tableId(), 0),
+                    rootKeys,
+                    run);
+              }
+              if (!run.isEmpty()) {
+                run.finishRun();
+              }
+            });
+    if (extent.length() > 0) {
+      runs.add(extent);
+    }
+  }
+
+  private void mergeTable(
+      TableLayout layout, TableSnapshot table, int end, RootKeys rootKeys, RunWriter run) {
+    Renumbering renumbering = getRenumbering(layout.tableId());
+    int start = renumbering.getOldCount();
+    OrdinalMap map = new OrdinalMap(start, end, scratch);
+    try (Scratch tableScratch = scratch.openNested()) {
+      int liveCount = end - start - table.getDeletedRows().countBits(start, end);
+      IntArray ordinals = tableScratch.allocateInts(liveCount);
+      IntArray parents = tableScratch.allocateInts(layout.hasParent() ? liveCount : 0);
+      Renumbering parentRenumbering = getRenumbering(layout.parentTableId());
+      ParentReader reader = new ParentReader();
+      int[] block = new int[Math.min(end - start, BLOCK_ROW_COUNT)];
+      for (int first = start, offset = 0; first < end; first += block.length) {
+        int count = table.selectLiveRows(first, Math.min(block.length, end - first), block);
+        ordinals.copyFrom(block, offset, count);
+        if (layout.hasParent()) {
+          int[] oldParents = reader.gatherRows(table, block, count);
+          parentRenumbering.translateOrdinals(oldParents, count);
+          parents.copyFrom(oldParents, offset, count);
+        }
+        offset += count;
+      }
+      new SegmentSorter(layout, table, ordinals, parents)
+          .writeSegment(run, assigner, rootKeys, renumbering.newCount, map, tableScratch);
+      renumbering.maps.add(map);
+      renumbering.newCount += liveCount;
+    }
+  }
+
+  private void translateDeletions(
+      int tableId, Bitmap deletedRows, Extent extent, Map<Integer, Extent> deletions) {
+    Renumbering renumbering = getRenumbering(tableId);
+    if (deletedRows.findSetBit(renumbering.keptCount) < 0) {
+      deletions.put(tableId, extent);
+      return;
+    }
+    Bitmap translated = Bitmap.allocateBitmap(scratch, renumbering.newCount);
+    for (int ordinal = deletedRows.findSetBit(0);
+        ordinal >= 0;
+        ordinal = deletedRows.findSetBit(ordinal + 1)) {
+      int newOrdinal = renumbering.translateOrdinal(ordinal);
+      if (newOrdinal != OrdinalMap.UNMAPPED) {
+        translated.setBit(newOrdinal);
+      }
+    }
+    if (translated.findSetBit(0) >= 0) {
+      deletions.put(tableId, file.writeFrame(output -> output.writeMemory(translated.memory())));
+    }
+  }
+
+  /** Returns the rows of {@code runs} by table id. */
+  private static Map<Integer, Integer> countOrdinals(List<Run> runs) {
+    Map<Integer, Integer> counts = new HashMap<>();
+    for (Run run : runs) {
+      for (Segment segment : run.getSegments()) {
+        counts.merge(segment.getTableId(), segment.getRowCount(), Integer::sum);
+      }
+    }
+    return counts;
+  }
+
+  private Renumbering getRenumbering(int tableId) {
+    return renumberings.computeIfAbsent(tableId, _ -> new Renumbering(0));
+  }
+}

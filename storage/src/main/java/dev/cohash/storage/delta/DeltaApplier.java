@@ -1,0 +1,161 @@
+package dev.cohash.storage.delta;
+
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.storage.bucket.BucketAssigner;
+import dev.cohash.storage.bucket.OrdinalMap;
+import dev.cohash.storage.bucket.RootKeys;
+import dev.cohash.storage.bucket.SegmentSorter;
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.DataFileWriter;
+import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.file.IntArray;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.key.KeyJoin;
+import dev.cohash.storage.key.KeySet;
+import dev.cohash.storage.partition.BucketPolicy;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionVersion;
+import dev.cohash.storage.partition.ReplicaState;
+import dev.cohash.storage.partition.StatisticsCodec;
+import dev.cohash.storage.segment.RunWriter;
+import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Turns the deltas of one batch into the next version of one partition, which has one more run. */
+public final class DeltaApplier {
+  /** The deltas reference a parent that the replica lacks. */
+  public static final class MissingParentException extends RuntimeException {
+    MissingParentException(String message) {
+      super(message);
+    }
+  }
+
+  private final PartitionSnapshot base;
+  private final DeltaSet deltas;
+  private final Scratch scratch;
+  private final Map<Integer, Bitmap> deletedRows = new TreeMap<>();
+
+  /** The new rows of each table written so far, with their final ordinals. */
+  private final Map<Integer, KeyJoin.Target> writtenTables = new HashMap<>();
+
+  public DeltaApplier(PartitionSnapshot base, DeltaSet deltas, Scratch scratch) {
+    this.base = base;
+    this.deltas = deltas;
+    this.scratch = scratch;
+  }
+
+  public PartitionVersion writeVersion(ReplicaState state, DataFileWriter file) {
+    RootKeyUpdate keyUpdate = new RootKeyUpdate(base, deltas.getRootKeys());
+    RowRemoval removal =
+        new RowRemoval(base, deltas, keyUpdate.findNewlySplitRows(scratch), scratch);
+    RootKeys rootKeys = keyUpdate.computeKeys(removal);
+    PartitionStatistics statistics =
+        base.getStatistics().merge(deltas.getStatistics().merge(removal.computeStatistics()));
+    deletedRows.putAll(removal.computeDeletedRows());
+    if (removal.hasDisplacedRows()) {
+      deltas.addRun(scratch.writeTemporaryFile(removal::writeDisplacedRows), "a temporary file");
+    }
+    List<Extent> runs = new ArrayList<>(base.getVersion().runs());
+    List<TableLayout> layouts = chooseLayouts();
+    if (!layouts.isEmpty()) {
+      runs.add(file.writeExtent(output -> writeRun(layouts, rootKeys, output)));
+    }
+    Map<Integer, Extent> deletions = new TreeMap<>(base.getVersion().deletions());
+    deletedRows.forEach(
+        (tableId, rows) ->
+            deletions.put(tableId, file.writeFrame(output -> output.writeMemory(rows.memory()))));
+    Extent statisticsExtent =
+        file.writeFrame(output -> StatisticsCodec.writeStatistics(output, statistics));
+    return new PartitionVersion(
+        base.getPartitionIndex(), state, runs, deletions, statisticsExtent, rootKeys);
+  }
+
+  /**
+   * Returns the layouts of the tables with new rows, parents first. A stored sort order prevails.
+   */
+  private List<TableLayout> chooseLayouts() {
+    List<TableLayout> layouts = new ArrayList<>();
+    for (int tableId : deltas.getTableIds()) {
+      TableSnapshot newRows = selectNewRows(tableId);
+      if (newRows.getOrdinalCount() > 0 && !base.isTableDropped(tableId)) {
+        TableSnapshot stored = base.getTable(tableId);
+        layouts.add(
+            stored.getOrdinalCount() == 0
+                ? newRows.readLayout()
+                : stored.readLayout().addColumns(newRows.readLayout()));
+      }
+    }
+    layouts.sort(Comparator.comparingInt(TableLayout::depth));
+    return layouts;
+  }
+
+  private void writeRun(List<TableLayout> layouts, RootKeys rootKeys, ByteOutput output) {
+    long newRowCount =
+        layouts.stream()
+            .mapToLong(layout -> selectNewRows(layout.tableId()).getOrdinalCount())
+            .sum();
+    boolean isBucketed =
+        (base.isBucketed() || base.getRuns().isEmpty())
+            && base.getBucketPolicy().isLarge(base, newRowCount)
+            && BucketPolicy.hasAllRoots(rootKeys.keysByTableId().keySet(), layouts);
+    BucketAssigner assigner = isBucketed ? new BucketAssigner(base.getRuns()) : null;
+    RunWriter run = new RunWriter(output);
+    for (TableLayout layout : layouts) {
+      TableSnapshot newRows = selectNewRows(layout.tableId());
+      OrdinalMap map = new OrdinalMap(0, newRows.getOrdinalCount(), scratch);
+      try (Scratch tableScratch = scratch.openNested()) {
+        IntArray ordinals = tableScratch.allocateInts(newRows.getOrdinalCount());
+        ordinals.fillWithIndexes();
+        IntArray parents =
+            layout.hasParent()
+                ? resolveParents(layout, newRows, tableScratch)
+                : tableScratch.allocateInts(0);
+        new SegmentSorter(layout, newRows, ordinals, parents)
+            .writeSegment(
+                run,
+                assigner,
+                rootKeys,
+                base.getTable(layout.tableId()).getOrdinalCount(),
+                map,
+                tableScratch);
+      }
+      writtenTables.put(layout.tableId(), new KeyJoin.Target(newRows, map::getTarget));
+    }
+    run.finishRun();
+  }
+
+  private IntArray resolveParents(TableLayout layout, TableSnapshot newRows, Scratch tableScratch) {
+    List<KeyJoin.Target> targets = new ArrayList<>();
+    KeyJoin.Target newParents = writtenTables.get(layout.parentTableId());
+    if (newParents != null) {
+      targets.add(newParents);
+    }
+    TableSnapshot oldParents = base.getTable(layout.parentTableId());
+    Bitmap deletedParents =
+        deletedRows.getOrDefault(layout.parentTableId(), oldParents.getDeletedRows());
+    targets.add(
+        new KeyJoin.Target(oldParents.replaceDeletedRows(deletedParents), ordinal -> ordinal));
+    IntArray parents = KeyJoin.findOrdinals(newRows, layout.parentKey(), targets, tableScratch);
+    for (int ordinal = 0; ordinal < parents.getLength(); ordinal++) {
+      if (parents.getValue(ordinal) == KeySet.ABSENT) {
+        throw new MissingParentException(
+            "new row %d of table %d has no parent in table %d of partition %d"
+                .formatted(
+                    ordinal, layout.tableId(), layout.parentTableId(), base.getPartitionIndex()));
+      }
+    }
+    return parents;
+  }
+
+  private TableSnapshot selectNewRows(int tableId) {
+    return deltas.selectRows(tableId, SegmentKind.INSERTED, SegmentKind.UPSERTED);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.cohash.storage.delta;
+
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.storage.bucket.RootKeys;
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.Bytes;
+import dev.cohash.storage.file.FileFormat;
+import dev.cohash.storage.file.FrameKind;
+import dev.cohash.storage.partition.StatisticsCodec;
+import dev.cohash.storage.segment.Run;
+import dev.cohash.storage.segment.Segment;
+import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.storage.segment.SharedDictionaries;
+import dev.cohash.storage.table.TableSnapshot;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The verified deltas of one batch for one partition, readable as tables. */
+public final class DeltaSet {
+  private final SharedDictionaries dictionaries;
+  private final Map<Integer, List<Segment>> segmentsByTableId = new TreeMap<>();
+  private PartitionStatistics statistics = PartitionStatistics.EMPTY;
+  private RootKeys rootKeys = RootKeys.EMPTY;
+
+  public DeltaSet(SharedDictionaries dictionaries) {
+    this.dictionaries = dictionaries;
+  }
+
+  /** Verifies every checksum of a delta. Error messages name {@code source}. */
+  public static void verifyDelta(MemorySegment delta, Object source) {
+    new DeltaSet(new SharedDictionaries(0)).addDelta(delta, source);
+  }
+
+  /** Adds the output of {@link DeltaEncoder}. Error messages name {@code source}. */
+  public void addDelta(MemorySegment delta, Object source) {
+    int formatVersion = FileFormat.DELTA.checkHeader(delta, source);
+    MemorySegment body = delta.asSlice(FileFormat.HEADER_SIZE);
+    MemorySegment attributes = Bytes.readLastFrame(FrameKind.ATTRIBUTE, body, source);
+    addRun(
+        body.asSlice(0, body.byteSize() - attributes.byteSize() - ByteOutput.FRAME_TRAILER_SIZE),
+        source);
+    ByteBuffer input = Bytes.wrapMemory(attributes);
+    rootKeys = rootKeys.merge(RootKeys.readKeys(input, formatVersion));
+    statistics =
+        statistics.merge(StatisticsCodec.readStatistics(attributes.asSlice(input.position())));
+  }
+
+  /** Adds rows without counting them in the statistics. */
+  void addRun(MemorySegment memory, Object source) {
+    Run run = new Run(memory, source, dictionaries, _ -> {});
+    run.verifyChecksums();
+    for (Segment segment : run.getSegments()) {
+      segmentsByTableId.computeIfAbsent(segment.getTableId(), _ -> new ArrayList<>()).add(segment);
+    }
+  }
+
+  PartitionStatistics getStatistics() {
+    return statistics;
+  }
+
+  RootKeys getRootKeys() {
+    return rootKeys;
+  }
+
+  Set<Integer> getTableIds() {
+    return segmentsByTableId.keySet();
+  }
+
+  boolean removesRows() {
+    return segmentsByTableId.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(segment -> segment.getKind() != SegmentKind.INSERTED);
+  }
+
+  /** Returns the rows of one table in the segments of some kinds. */
+  TableSnapshot selectRows(int tableId, SegmentKind... kinds) {
+    List<Segment> segments = new ArrayList<>(segmentsByTableId.getOrDefault(tableId, List.of()));
+    segments.removeIf(segment -> !List.of(kinds).contains(segment.getKind()));
+    return new TableSnapshot(segments, Bitmap.EMPTY, null);
+  }
+}

@@ -1,0 +1,237 @@
+package dev.cohash.storage.delta;
+
+import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
+
+import com.google.common.collect.ImmutableMap;
+import dev.cohash.common.manifest.ColumnStatistics;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.IntArray;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.key.KeyJoin;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.segment.RunWriter;
+import dev.cohash.storage.segment.RunWriter.SegmentSource;
+import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.statistics.StatisticsCollector;
+import dev.cohash.storage.table.ColumnSources;
+import dev.cohash.storage.table.ParentReader;
+import dev.cohash.storage.table.TableSnapshot;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The rows of a snapshot that the deletions and upserts of a batch affect. A row that an upsert
+ * replaces gets a new ordinal, so its descendants are displaced: they are deleted and added again,
+ * which keeps every join index valid and sorted without any indirection for readers.
+ */
+public final class RowRemoval {
+  /** Disjoint sets of live rows of one table. */
+  private record TableRemoval(
+      TableLayout layout, TableSnapshot table, Bitmap deleted, Bitmap replaced, Bitmap displaced) {
+    SegmentSource gatherRows(IntArray ordinals) {
+      return index -> ColumnSources.gatherColumn(table, index, layout.types().get(index), ordinals);
+    }
+  }
+
+  private final Scratch scratch;
+  private final Map<Integer, TableStatistics> truncatedTables = new HashMap<>();
+  private final Map<Integer, TableRemoval> tables = new LinkedHashMap<>();
+
+  public RowRemoval(PartitionSnapshot base, DeltaSet deltas, Scratch scratch) {
+    this(base, deltas, Map.of(), scratch);
+  }
+
+  /** Also displaces {@code movedRowsByTableId}, unless the batch deletes or replaces them. */
+  RowRemoval(
+      PartitionSnapshot base,
+      DeltaSet deltas,
+      Map<Integer, Bitmap> movedRowsByTableId,
+      Scratch scratch) {
+    this.scratch = scratch;
+    if (deltas.removesRows() || !movedRowsByTableId.isEmpty()) {
+      for (TableLayout layout : base.readLayouts()) {
+        int tableId = layout.tableId();
+        if (deltas.selectRows(tableId, SegmentKind.TRUNCATION).getOrdinalCount() > 0) {
+          truncateTable(layout, base.getTable(tableId), base.getStatistics().getTable(tableId));
+        } else {
+          addTable(
+              layout,
+              base.getTable(tableId),
+              deltas,
+              movedRowsByTableId.getOrDefault(tableId, Bitmap.EMPTY));
+        }
+      }
+    }
+  }
+
+  /** Returns the rows of a table that the batch deletes, as opposed to replacing or displacing. */
+  Bitmap getDeletedRows(int tableId) {
+    TableRemoval removal = tables.get(tableId);
+    return removal == null ? Bitmap.EMPTY : removal.deleted;
+  }
+
+  /** Returns the negated counts and sums of the deleted and replaced rows. */
+  public PartitionStatistics computeStatistics() {
+    ImmutableMap.Builder<Integer, TableStatistics> statistics = ImmutableMap.builder();
+    tables.forEach(
+        (tableId, removal) -> {
+          TableStatistics truncated = truncatedTables.get(tableId);
+          if (truncated != null) {
+            statistics.put(tableId, negateStatistics(truncated));
+            return;
+          }
+          IntArray ordinals =
+              uniteBitmaps(removal.table, removal.deleted, removal.replaced).listBits(scratch);
+          StatisticsCollector collector =
+              new StatisticsCollector(
+                  scratch.allocateInts(ordinals.getLength()), scratch.allocateBytes(Double.BYTES));
+          statistics.put(
+              tableId,
+              negateStatistics(
+                  collector.collectStatistics(
+                      removal.layout.types(), removal.gatherRows(ordinals))));
+        });
+    return new PartitionStatistics(statistics.buildOrThrow());
+  }
+
+  /** Returns all deleted rows after the batch, for each table in which they change. */
+  Map<Integer, Bitmap> computeDeletedRows() {
+    Map<Integer, Bitmap> deletedRows = new LinkedHashMap<>();
+    tables.forEach(
+        (tableId, removal) ->
+            deletedRows.put(
+                tableId,
+                uniteBitmaps(
+                    removal.table,
+                    removal.table.getDeletedRows(),
+                    removal.deleted,
+                    removal.replaced,
+                    removal.displaced)));
+    return deletedRows;
+  }
+
+  boolean hasDisplacedRows() {
+    return tables.values().stream().anyMatch(removal -> removal.displaced.findSetBit(0) >= 0);
+  }
+
+  /** Writes the displaced rows as the run of a delta that inserts them. */
+  void writeDisplacedRows(ByteOutput output) {
+    RunWriter run = new RunWriter(output);
+    for (TableRemoval removal : tables.values()) {
+      IntArray ordinals = removal.displaced.listBits(scratch);
+      run.writeSegment(
+          SegmentKind.INSERTED, removal.layout, ordinals.getLength(), removal.gatherRows(ordinals));
+    }
+    run.finishRun();
+  }
+
+  private void truncateTable(TableLayout layout, TableSnapshot table, TableStatistics statistics) {
+    Bitmap liveRows = uniteBitmaps(table, table.getDeletedRows());
+    liveRows.flipBits(table.getOrdinalCount());
+    tables.put(
+        layout.tableId(), new TableRemoval(layout, table, liveRows, Bitmap.EMPTY, Bitmap.EMPTY));
+    truncatedTables.put(layout.tableId(), statistics);
+  }
+
+  private void addTable(
+      TableLayout layout, TableSnapshot table, DeltaSet deltas, Bitmap movedRows) {
+    TableSnapshot deletedKeys = deltas.selectRows(layout.tableId(), SegmentKind.DELETED_KEYS);
+    TableSnapshot upsertedRows = deltas.selectRows(layout.tableId(), SegmentKind.UPSERTED);
+    TableRemoval parent = tables.get(layout.parentTableId());
+    if (parent == null
+        && movedRows.findSetBit(0) < 0
+        && deletedKeys.getOrdinalCount() == 0
+        && upsertedRows.getOrdinalCount() == 0) {
+      return;
+    }
+    Bitmap deleted = uniteBitmaps(table);
+    Bitmap replaced = uniteBitmaps(table);
+    Bitmap displaced = uniteBitmaps(table);
+    markKeys(table, deletedKeys, Bitmap.EMPTY, deleted);
+    if (parent != null) {
+      markChildren(table, parent.deleted, Bitmap.EMPTY, deleted);
+    }
+    markKeys(table, upsertedRows, deleted, replaced);
+    for (int row = movedRows.findSetBit(0); row >= 0; row = movedRows.findSetBit(row + 1)) {
+      if (!deleted.isSet(row) && !replaced.isSet(row)) {
+        displaced.setBit(row);
+      }
+    }
+    if (parent != null) {
+      Bitmap movedParents = uniteBitmaps(parent.table, parent.replaced, parent.displaced);
+      markChildren(table, movedParents, uniteBitmaps(table, deleted, replaced), displaced);
+    }
+    if (deleted.findSetBit(0) >= 0 || replaced.findSetBit(0) >= 0 || displaced.findSetBit(0) >= 0) {
+      tables.put(layout.tableId(), new TableRemoval(layout, table, deleted, replaced, displaced));
+    }
+  }
+
+  /** Marks the live rows that have the primary key of a row of {@code source}, unless excluded. */
+  private void markKeys(TableSnapshot table, TableSnapshot source, Bitmap excluded, Bitmap marked) {
+    if (source.getOrdinalCount() == 0) {
+      return;
+    }
+    List<KeyJoin.Target> targets = List.of(new KeyJoin.Target(table, ordinal -> ordinal));
+    IntArray ordinals =
+        KeyJoin.findOrdinals(source, source.readLayout().primaryKey(), targets, scratch);
+    for (int index = 0; index < ordinals.getLength(); index++) {
+      int ordinal = ordinals.getValue(index);
+      if (ordinal >= 0 && !excluded.isSet(ordinal)) {
+        marked.setBit(ordinal);
+      }
+    }
+  }
+
+  /** Marks the live rows whose parent is in {@code parents}, unless excluded. */
+  private static void markChildren(
+      TableSnapshot table, Bitmap parents, Bitmap excluded, Bitmap marked) {
+    if (parents.findSetBit(0) < 0) {
+      return;
+    }
+    ParentReader reader = new ParentReader();
+    int[] children = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
+    for (int start = 0; start < table.getOrdinalCount(); start += BLOCK_ROW_COUNT) {
+      int count =
+          reader.selectChildren(
+              table,
+              parents,
+              start,
+              Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount() - start),
+              children);
+      for (int index = 0; index < count; index++) {
+        if (!excluded.isSet(children[index])) {
+          marked.setBit(children[index]);
+        }
+      }
+    }
+  }
+
+  private Bitmap uniteBitmaps(TableSnapshot table, Bitmap... bitmaps) {
+    Bitmap union = Bitmap.allocateBitmap(scratch, table.getOrdinalCount());
+    for (Bitmap bitmap : bitmaps) {
+      union.setBits(bitmap);
+    }
+    return union;
+  }
+
+  private static TableStatistics negateStatistics(TableStatistics table) {
+    List<ColumnStatistics> columns =
+        table.columns().stream()
+            .map(
+                column ->
+                    new ColumnStatistics(
+                        -column.nullCount(),
+                        Double.POSITIVE_INFINITY,
+                        Double.NEGATIVE_INFINITY,
+                        -column.sum(),
+                        0))
+            .toList();
+    return new TableStatistics(-table.rowCount(), 0, columns);
+  }
+}

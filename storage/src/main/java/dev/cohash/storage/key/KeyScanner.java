@@ -1,0 +1,148 @@
+package dev.cohash.storage.key;
+
+import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
+
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.storage.segment.RunWriter.ColumnSource;
+import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.ColumnReader;
+import dev.cohash.storage.table.TableSnapshot;
+import dev.cohash.storage.table.ValueBounds;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Finds the rows whose key is in a {@link KeySet}. A coarse bitmap over the first key column
+ * rejects whole blocks by their bounds, and most other rows before their key is compared. Where
+ * that column is no integer, a {@link HashSearch} finds the rows to compare.
+ */
+final class KeyScanner {
+  interface MatchConsumer {
+    void acceptMatch(int keyId, int ordinal);
+  }
+
+  private static final int BUCKETS_PER_KEY = 16;
+
+  private final KeySet keys;
+  private final HashSearch hashSearch;
+  private final BitSet buckets = new BitSet();
+  private final long min;
+  private final long max;
+  private final int bucketShift;
+
+  /** Requires that {@code keys} no longer changes. */
+  KeyScanner(KeySet keys) {
+    this.keys = keys;
+    this.hashSearch = new HashSearch(keys);
+    long[] values = keys.getLeadingValues();
+    long minValue = Long.MAX_VALUE;
+    long maxValue = Long.MIN_VALUE;
+    for (int id = 0; id < keys.getKeyCount(); id++) {
+      minValue = Math.min(minValue, values[id]);
+      maxValue = Math.max(maxValue, values[id]);
+    }
+    this.min = minValue;
+    this.max = maxValue;
+    long bucketCount = Math.clamp((long) keys.getKeyCount() * BUCKETS_PER_KEY, 1 << 10, 1 << 24);
+    this.bucketShift =
+        Math.max(0, Long.numberOfLeadingZeros(bucketCount) - Long.numberOfLeadingZeros(max - min));
+    for (int id = 0; id < keys.getKeyCount(); id++) {
+      buckets.set(getBucket(values[id]));
+    }
+  }
+
+  /** Reports each live row of {@code table} that has one of the keys in {@code keyColumns}. */
+  void scanTable(TableSnapshot table, List<Integer> keyColumns, MatchConsumer consumer) {
+    if (table.getOrdinalCount() == 0 || keys.getKeyCount() == 0) {
+      return;
+    }
+    TableLayout layout = table.readLayout();
+    KeyComparison comparison = new KeyComparison(table, layout, keyColumns, consumer);
+    if (HashSearch.isPreferred(layout, keyColumns)) {
+      hashSearch.findCandidates(table, keyColumns, comparison::addCandidate);
+      comparison.compareCandidates();
+      return;
+    }
+    int leadingColumn = keyColumns.getFirst();
+    ColumnReader leadingReader = new ColumnReader(leadingColumn, layout.types().get(leadingColumn));
+    long maxMatchCount =
+        keyColumns.equals(layout.primaryKey()) ? keys.getKeyCount() : Long.MAX_VALUE;
+    // Recent rows are referenced most, and the scan ends when every unique key is found.
+    for (int end = table.getOrdinalCount(); end > 0 && comparison.matchCount < maxMatchCount; ) {
+      int start = table.getBlockStart(end - 1);
+      comparison.candidateCount =
+          selectCandidates(table, leadingReader, start, end - start, comparison.candidates);
+      comparison.compareCandidates();
+      end = start;
+    }
+  }
+
+  /** Compares the whole keys of candidate rows, a block at a time. */
+  private final class KeyComparison {
+    private final int[] candidates;
+    private final List<ColumnSource> columns = new ArrayList<>();
+    private final KeyBlock block;
+    private final MatchConsumer consumer;
+    private int candidateCount;
+    private long matchCount;
+
+    KeyComparison(
+        TableSnapshot table, TableLayout layout, List<Integer> keyColumns, MatchConsumer consumer) {
+      this.consumer = consumer;
+      candidates = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
+      block = new KeyBlock(layout.getTypes(keyColumns));
+      for (int columnIndex : keyColumns) {
+        ColumnReader reader = new ColumnReader(columnIndex, layout.types().get(columnIndex));
+        columns.add((_, count) -> reader.gatherRows(table, candidates, count));
+      }
+    }
+
+    void addCandidate(int ordinal) {
+      candidates[candidateCount++] = ordinal;
+      if (candidateCount == candidates.length) {
+        compareCandidates();
+      }
+    }
+
+    void compareCandidates() {
+      if (candidateCount > 0) {
+        block.encodeKeys(columns, 0, candidateCount);
+      }
+      for (int index = 0; index < candidateCount; index++) {
+        int keyId = keys.findKey(block, index);
+        if (keyId >= 0) {
+          consumer.acceptMatch(keyId, candidates[index]);
+          matchCount++;
+        }
+      }
+      candidateCount = 0;
+    }
+  }
+
+  private int selectCandidates(
+      TableSnapshot table, ColumnReader reader, int start, int count, int[] ordinals) {
+    ValueBounds bounds = reader.readBounds(table, start, count);
+    long low = Math.max(min, bounds.min());
+    long high = Math.min(max, bounds.max());
+    if (low > high || buckets.nextSetBit(getBucket(low)) > getBucket(high)) {
+      return 0;
+    }
+    long[] values = ((LongVector) reader.readRange(table, start, count)).values();
+    int candidateCount = 0;
+    for (int index = 0; index < count; index++) {
+      long value = values[index];
+      if (value >= min
+          && value <= max
+          && buckets.get(getBucket(value))
+          && !table.isDeleted(start + index)) {
+        ordinals[candidateCount++] = start + index;
+      }
+    }
+    return candidateCount;
+  }
+
+  private int getBucket(long value) {
+    return (int) ((value - min) >>> bucketShift);
+  }
+}

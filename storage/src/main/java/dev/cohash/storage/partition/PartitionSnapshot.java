@@ -1,0 +1,246 @@
+package dev.cohash.storage.partition;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.storage.bucket.RootKeys;
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.CorruptDataException;
+import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.segment.Run;
+import dev.cohash.storage.segment.Segment;
+import dev.cohash.storage.segment.SharedDictionaries;
+import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.TableSnapshot;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition at one content id. Immutable and thread-safe. It needs no closing: its files stay
+ * mapped while it is reachable, whatever is applied, compacted or dropped meanwhile.
+ */
+public final class PartitionSnapshot {
+  private static final SnapshotContext EMPTY_CONTEXT =
+      new SnapshotContext(
+          new SharedDictionaries(0), Set.of(), (_, _, _) -> {}, new BucketPolicy(Long.MAX_VALUE));
+
+  private final PartitionVersion version;
+  private final SnapshotContext context;
+  private final List<Run> runs = new ArrayList<>();
+  private final Map<Integer, TableSnapshot> tables = new HashMap<>();
+  private volatile @Nullable PartitionStatistics statistics;
+  private volatile @Nullable CorruptDataException corruption;
+
+  /** Opens {@code version}, reusing the runs that {@code related} has already opened. */
+  public PartitionSnapshot(
+      PartitionVersion version, SnapshotContext context, @Nullable PartitionSnapshot related) {
+    this.version = version;
+    this.context = context;
+    Map<Integer, List<Segment>> segmentsByTableId = new HashMap<>();
+    for (Extent extent : version.runs()) {
+      int runIndex = runs.size();
+      boolean isOpen =
+          related != null
+              && runIndex < related.runs.size()
+              && related.version.runs().get(runIndex).equals(extent);
+      Run run =
+          related != null && isOpen
+              ? related.runs.get(runIndex)
+              : openRun(version.partitionIndex(), extent, context);
+      runs.add(run);
+      for (Segment segment : run.getSegments()) {
+        segmentsByTableId
+            .computeIfAbsent(segment.getTableId(), _ -> new ArrayList<>())
+            .add(segment);
+      }
+    }
+    segmentsByTableId.keySet().forEach(tableId -> openTable(tableId, segmentsByTableId));
+  }
+
+  /** Returns a partition without rows, whose content id is 0. */
+  public static PartitionSnapshot createEmpty(int partitionIndex) {
+    return createEmpty(partitionIndex, EMPTY_CONTEXT);
+  }
+
+  public static PartitionSnapshot createEmpty(int partitionIndex, SnapshotContext context) {
+    return new PartitionSnapshot(
+        new PartitionVersion(
+            partitionIndex, new ReplicaState(0, 0), List.of(), Map.of(), null, RootKeys.EMPTY),
+        context,
+        null);
+  }
+
+  public int getPartitionIndex() {
+    return version.partitionIndex();
+  }
+
+  public long getContentId() {
+    return version.state().contentId();
+  }
+
+  /** Returns the stored rows of all tables, deleted ones included. */
+  public long getRowCount() {
+    long rowCount = 0;
+    for (TableSnapshot table : tables.values()) {
+      rowCount += table.getOrdinalCount();
+    }
+    return rowCount;
+  }
+
+  /**
+   * Returns whether the partition has runs and all are in bucket order. All rows under a root key
+   * that is not split are then in the bucket of that key, and every row below the children of the
+   * root is in the bucket of its parent. Two replicas of one version may differ in this property.
+   */
+  public boolean isBucketed() {
+    return !runs.isEmpty() && runs.getLast().isBucketed();
+  }
+
+  public PartitionStatistics getStatistics() {
+    PartitionStatistics result = statistics;
+    if (result == null) {
+      Extent extent = version.statistics();
+      result =
+          extent == null
+              ? PartitionStatistics.EMPTY
+              : StatisticsCodec.readStatistics(readFrame(extent));
+      statistics = result;
+    }
+    // The next version's statistics derive from these, so a dropped table leaves them with the next
+    // batch.
+    return result.tables().keySet().stream().noneMatch(this::isTableDropped)
+        ? result
+        : new PartitionStatistics(
+            ImmutableMap.copyOf(Maps.filterKeys(result.tables(), id -> !isTableDropped(id))));
+  }
+
+  /** Returns a table, which is empty if this partition has none of its rows. */
+  public TableSnapshot getTable(int tableId) {
+    CorruptDataException knownCorruption = corruption;
+    if (knownCorruption != null) {
+      throw knownCorruption;
+    }
+    // Compaction removes such rows without changing the content id, so they must not read as
+    // absent.
+    if (isTableDropped(tableId)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE, "the table with id %d was dropped".formatted(tableId));
+    }
+    return tables.getOrDefault(tableId, TableSnapshot.EMPTY);
+  }
+
+  public boolean isTableDropped(int tableId) {
+    return context.droppedTableIds().contains(tableId);
+  }
+
+  /** Returns the tables that have rows and are not dropped, by id. */
+  public Map<Integer, TableSnapshot> getTables() {
+    Map<Integer, TableSnapshot> result = new TreeMap<>(tables);
+    result.keySet().removeIf(this::isTableDropped);
+    return result;
+  }
+
+  /** Returns the layouts of {@link #getTables}, parents first. */
+  public List<TableLayout> readLayouts() {
+    return getTables().values().stream()
+        .map(TableSnapshot::readLayout)
+        .sorted(Comparator.comparingInt(TableLayout::depth))
+        .toList();
+  }
+
+  public BucketPolicy getBucketPolicy() {
+    return context.bucketPolicy();
+  }
+
+  public PartitionVersion getVersion() {
+    return version;
+  }
+
+  public List<Run> getRuns() {
+    return runs;
+  }
+
+  /** Reads every byte, and throws {@link CorruptDataException} if any is damaged. */
+  public void verifyChecksums() {
+    verifyExtents(_ -> true);
+  }
+
+  /** Like {@link #verifyChecksums}, for the extents that {@code filter} accepts. */
+  public void verifyExtents(Predicate<Extent> filter) {
+    visitExtents(filter, Run::verifyChecksums, this::readFrame);
+  }
+
+  /** Among the extents that {@code filter} accepts, trusts no verified range that lost a page. */
+  public void expireEvictedPages(Predicate<Extent> filter, Predicate<MemorySegment> isResident) {
+    visitExtents(
+        filter,
+        run -> run.expireEvictedPages(isResident),
+        frame -> {
+          if (!isResident.test(frame.getMemory())) {
+            readFrame(frame);
+          }
+        });
+  }
+
+  /** Makes every later {@link #getTable} fail, for the readers that still hold this snapshot. */
+  public void markCorrupt(CorruptDataException exception) {
+    corruption = exception;
+  }
+
+  private void visitExtents(
+      Predicate<Extent> filter, Consumer<Run> runVisitor, Consumer<Extent> frameVisitor) {
+    List<Extent> extents = version.listExtents();
+    for (int index = 0; index < extents.size(); index++) {
+      if (!filter.test(extents.get(index))) {
+        continue;
+      }
+      if (index < runs.size()) {
+        runVisitor.accept(runs.get(index));
+      } else {
+        frameVisitor.accept(extents.get(index));
+      }
+    }
+  }
+
+  /** Static, so that the listener of a run does not keep its first snapshot reachable. */
+  private static Run openRun(int partitionIndex, Extent extent, SnapshotContext context) {
+    return new Run(
+        extent.getMemory(),
+        extent,
+        context.dictionaries(),
+        exception ->
+            context.corruptionListener().handleCorruption(partitionIndex, extent, exception));
+  }
+
+  private @Nullable TableSnapshot openTable(
+      int tableId, Map<Integer, List<Segment>> segmentsByTableId) {
+    List<Segment> segments = segmentsByTableId.get(tableId);
+    if (segments != null && !tables.containsKey(tableId)) {
+      Extent deletions = version.deletions().get(tableId);
+      Bitmap deletedRows = deletions == null ? Bitmap.EMPTY : new Bitmap(readFrame(deletions));
+      TableSnapshot parent = openTable(segments.getFirst().getParentTableId(), segmentsByTableId);
+      tables.put(tableId, new TableSnapshot(segments, deletedRows, parent));
+    }
+    return tables.get(tableId);
+  }
+
+  private MemorySegment readFrame(Extent extent) {
+    try {
+      return extent.readFrame();
+    } catch (CorruptDataException exception) {
+      context.corruptionListener().handleCorruption(version.partitionIndex(), extent, exception);
+      throw exception;
+    }
+  }
+}

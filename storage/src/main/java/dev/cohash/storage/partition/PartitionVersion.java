@@ -1,0 +1,104 @@
+package dev.cohash.storage.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import dev.cohash.storage.bucket.RootKeys;
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.DataFile;
+import dev.cohash.storage.file.Extent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one version of a partition is stored. It is small, so that many can be retained.
+ *
+ * <pre>
+ * version = partitionIndex:i32 contentId:i64 loadVersion:i64 runCount:i32 extent*
+ *           deletionCount:i32 (tableId:i32 extent)* statistics:extent
+ *           [from format version 2: rootKeys]
+ * extent  = fileId:i64 offset:i64 length:i64
+ * </pre>
+ *
+ * @param runs in ordinal order; a row's parent is in the same run or an earlier one
+ * @param deletions by table id, a frame that holds the bitmap of deleted ordinals
+ * @param statistics a frame; null only for the empty partition, which is never stored
+ */
+public record PartitionVersion(
+    int partitionIndex,
+    ReplicaState state,
+    List<Extent> runs,
+    Map<Integer, Extent> deletions,
+    @Nullable Extent statistics,
+    RootKeys rootKeys) {
+  public PartitionVersion {
+    runs = List.copyOf(runs);
+    deletions = ImmutableMap.copyOf(deletions);
+  }
+
+  public List<Extent> listExtents() {
+    List<Extent> extents = new ArrayList<>(runs);
+    extents.addAll(deletions.values());
+    if (statistics != null) {
+      extents.add(statistics);
+    }
+    return extents;
+  }
+
+  public PartitionVersion replaceExtents(UnaryOperator<Extent> replacement) {
+    Map<Integer, Extent> newDeletions = new TreeMap<>(deletions);
+    newDeletions.replaceAll((_, extent) -> replacement.apply(extent));
+    return new PartitionVersion(
+        partitionIndex,
+        state,
+        runs.stream().map(replacement).toList(),
+        newDeletions,
+        statistics == null ? null : replacement.apply(statistics),
+        rootKeys);
+  }
+
+  public void writeVersion(ByteOutput output) {
+    output.writeInt(partitionIndex).writeLong(state.contentId()).writeLong(state.loadVersion());
+    output.writeInt(runs.size());
+    runs.forEach(run -> writeExtent(output, run));
+    output.writeInt(deletions.size());
+    deletions.forEach((tableId, extent) -> writeExtent(output.writeInt(tableId), extent));
+    writeExtent(output, requireNonNull(statistics));
+    rootKeys.writeKeys(output);
+  }
+
+  public static PartitionVersion readVersion(
+      ByteBuffer input, int formatVersion, LongFunction<DataFile> files) {
+    int partitionIndex = input.getInt();
+    ReplicaState state = new ReplicaState(input.getLong(), input.getLong());
+    List<Extent> runs = new ArrayList<>();
+    for (int runCount = input.getInt(); runCount > 0; runCount--) {
+      runs.add(readExtent(input, files));
+    }
+    Map<Integer, Extent> deletions = new TreeMap<>();
+    for (int deletionCount = input.getInt(); deletionCount > 0; deletionCount--) {
+      deletions.put(input.getInt(), readExtent(input, files));
+    }
+    return new PartitionVersion(
+        partitionIndex,
+        state,
+        runs,
+        deletions,
+        readExtent(input, files),
+        RootKeys.readKeys(input, formatVersion));
+  }
+
+  private static void writeExtent(ByteOutput output, Extent extent) {
+    output.writeLong(extent.file().getId()).writeLong(extent.offset()).writeLong(extent.length());
+  }
+
+  private static Extent readExtent(ByteBuffer input, LongFunction<DataFile> files) {
+    return new Extent(files.apply(input.getLong()), input.getLong(), input.getLong());
+  }
+}

@@ -1,0 +1,70 @@
+package dev.cohash.storage.partition;
+
+import com.google.common.collect.ImmutableMap;
+import dev.cohash.common.manifest.ColumnStatistics;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.Bytes;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The stored form of {@link PartitionStatistics}.
+ *
+ * <pre>
+ * statistics = tableCount:i32 table*
+ * table      = tableId:i32 rowCount:i64 maxFamilyRowCount:i64 columnCount:i32 column*
+ * column     = nullCount:i64 min:f64 max:f64 sum:f64 maxFamilyAbsoluteSum:f64
+ * </pre>
+ */
+public final class StatisticsCodec {
+  private StatisticsCodec() {}
+
+  public static void writeStatistics(ByteOutput output, PartitionStatistics statistics) {
+    output.writeInt(statistics.tables().size());
+    statistics
+        .tables()
+        .forEach(
+            (tableId, table) -> {
+              output
+                  .writeInt(tableId)
+                  .writeLong(table.rowCount())
+                  .writeLong(table.maxFamilyRowCount());
+              output.writeInt(table.columns().size());
+              for (ColumnStatistics column : table.columns()) {
+                output
+                    .writeLong(column.nullCount())
+                    .writeDouble(column.min())
+                    .writeDouble(column.max());
+                output.writeDouble(column.sum()).writeDouble(column.maxFamilyAbsoluteSum());
+              }
+            });
+  }
+
+  public static PartitionStatistics readStatistics(MemorySegment memory) {
+    ByteBuffer input = Bytes.wrapMemory(memory);
+    ImmutableMap.Builder<Integer, TableStatistics> tables = ImmutableMap.builder();
+    for (int tableCount = input.getInt(); tableCount > 0; tableCount--) {
+      tables.put(
+          input.getInt(),
+          new TableStatistics(input.getLong(), input.getLong(), readColumns(input)));
+    }
+    return new PartitionStatistics(tables.buildOrThrow());
+  }
+
+  private static List<ColumnStatistics> readColumns(ByteBuffer input) {
+    ColumnStatistics[] columns = new ColumnStatistics[input.getInt()];
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      columns[columnIndex] =
+          new ColumnStatistics(
+              input.getLong(),
+              input.getDouble(),
+              input.getDouble(),
+              input.getDouble(),
+              input.getDouble());
+    }
+    return List.of(columns);
+  }
+}

@@ -1,0 +1,365 @@
+package dev.cohash.storage.replica;
+
+import com.google.common.collect.Maps;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.storage.file.CorruptDataException;
+import dev.cohash.storage.file.DataFile;
+import dev.cohash.storage.file.DataFileWriter;
+import dev.cohash.storage.file.Disk;
+import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.partition.BucketPolicy;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionVersion;
+import dev.cohash.storage.partition.ReplicaState;
+import dev.cohash.storage.partition.SnapshotContext;
+import dev.cohash.storage.segment.SharedDictionaries;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas of a store. A writer publishes new versions inside {@link #updateReplicas}, where
+ * queries see them at once, and then calls {@link #saveManifest}, which delays no other writer.
+ * Readers take no lock.
+ */
+public final class ReplicaSet {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
+
+  /** The shared dictionaries may use this fraction of the maximum heap. */
+  private static final int DICTIONARY_HEAP_DIVISOR = 32;
+
+  private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+  private final SnapshotContext context;
+  private final AtomicBoolean hasUnsavedChanges = new AtomicBoolean();
+  private final Object updateLock = new Object();
+  private final Object saveLock = new Object();
+  private final AtomicLong corruptionCount = new AtomicLong();
+  private final Disk disk;
+  private final DataDirectory directory;
+  private final DamageDetector damageDetector;
+  private final Quarantine quarantine;
+  private volatile List<PartitionVersion> durableVersions;
+
+  /** The files published since the manifest was saved; guarded by {@code updateLock}. */
+  private final Set<DataFile> newFiles = new HashSet<>();
+
+  public ReplicaSet(Disk disk, Path path, BucketPolicy bucketPolicy) {
+    this.context =
+        new SnapshotContext(
+            new SharedDictionaries(Runtime.getRuntime().maxMemory() / DICTIONARY_HEAP_DIVISOR),
+            ConcurrentHashMap.newKeySet(),
+            this::handleCorruption,
+            bucketPolicy);
+    this.disk = disk;
+    this.directory = new DataDirectory(disk, path);
+    this.quarantine = new Quarantine(disk, path.resolveSibling(""));
+    this.damageDetector =
+        new DamageDetector(
+            disk, () -> replicas.values().stream().flatMap(Replica::streamOpenSnapshots).toList());
+    StoreManifest manifest = directory.recoverManifest();
+    manifest.listFiles().forEach(damageDetector::trackFile);
+    durableVersions = manifest.versions();
+    context.droppedTableIds().addAll(manifest.droppedTableIds());
+    for (PartitionVersion version : manifest.versions()) {
+      try {
+        replicas.put(
+            version.partitionIndex(),
+            new Replica(new PartitionSnapshot(version, context, null), List.of()));
+      } catch (CorruptDataException exception) {
+        LOGGER.error("Dropping the replica of partition {}", version.partitionIndex(), exception);
+        quarantine.addVersion(version);
+      }
+    }
+  }
+
+  public SnapshotContext getContext() {
+    return context;
+  }
+
+  public DataFileWriter createFile() {
+    return directory.createFile();
+  }
+
+  public Optional<PartitionSnapshot> findSnapshot(int partitionIndex, long contentId) {
+    if (contentId == 0) {
+      return Optional.of(PartitionSnapshot.createEmpty(partitionIndex, context));
+    }
+    Replica replica = replicas.get(partitionIndex);
+    try {
+      return replica == null ? Optional.empty() : replica.findSnapshot(contentId, context);
+    } catch (CorruptDataException exception) {
+      LOGGER.error("An older version of partition {} is unreadable", partitionIndex, exception);
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the current snapshot of a partition, which is empty if there is no replica. */
+  public PartitionSnapshot getCurrent(int partitionIndex) {
+    Replica replica = replicas.get(partitionIndex);
+    return replica == null
+        ? PartitionSnapshot.createEmpty(partitionIndex, context)
+        : replica.current();
+  }
+
+  public List<PartitionSnapshot> listCurrent() {
+    return replicas.values().stream().map(Replica::current).toList();
+  }
+
+  public Map<Integer, ReplicaState> getDurableStates() {
+    Map<Integer, ReplicaState> states = new TreeMap<>();
+    for (PartitionVersion version : durableVersions) {
+      Replica replica = replicas.get(version.partitionIndex());
+      if (replica != null
+          && replica.current().getVersion().state().loadVersion()
+              >= version.state().loadVersion()) {
+        states.put(version.partitionIndex(), version.state());
+      }
+    }
+    return states;
+  }
+
+  /**
+   * Runs {@code reader}, and fails with {@code IO_ERROR} instead of returning or throwing what it
+   * may have derived from damaged bytes.
+   */
+  public <T> T readVerified(Supplier<T> reader) {
+    damageDetector.expireEvictedPages();
+    long initialCorruptionCount = corruptionCount.get();
+    try {
+      return reader.get();
+    } finally {
+      checkNoCorruptionSince(initialCorruptionCount);
+    }
+  }
+
+  /**
+   * Drops the replicas that were damaged after their verification, as far as that is cheap to see.
+   */
+  public void detectDamage() {
+    damageDetector.expireEvictedPages();
+    damageDetector.verifyChangedFiles();
+  }
+
+  /** Verifies every byte of a replica, both in the page cache and on the device. */
+  void scrubReplica(PartitionSnapshot snapshot) {
+    snapshot.verifyChecksums();
+    for (Extent extent : snapshot.getVersion().listExtents()) {
+      try {
+        disk.compareWithDevice(extent);
+      } catch (CorruptDataException exception) {
+        handleCorruption(snapshot.getPartitionIndex(), extent, exception);
+        throw exception;
+      }
+    }
+  }
+
+  /** Runs {@code update} while no other writer changes a replica. */
+  public void updateReplicas(Runnable update) {
+    synchronized (updateLock) {
+      update.run();
+    }
+  }
+
+  /**
+   * Finishes {@code file} and makes the versions that it completes current, except those whose base
+   * is corrupt. Call it inside {@link #updateReplicas}.
+   */
+  public void publishVersions(
+      DataFileWriter file, Map<PartitionVersion, PartitionSnapshot> basesByVersion) {
+    keepFile(file, file.finishFile());
+    damageDetector.verifyChangedFiles();
+    basesByVersion.forEach(
+        (version, base) -> {
+          if (!areSourcesIntact(version, base)) {
+            return;
+          }
+          PartitionSnapshot snapshot = new PartitionSnapshot(version, context, base);
+          if (base.getContentId() == 0) {
+            replicas.put(version.partitionIndex(), new Replica(snapshot, List.of()));
+          } else {
+            replicas.computeIfPresent(
+                version.partitionIndex(), (_, replica) -> replica.replaceCurrent(snapshot));
+          }
+        });
+  }
+
+  /** Makes {@code snapshot}, all of which is in {@code finishedFile}, current. */
+  void publishImport(DataFileWriter file, DataFile finishedFile, PartitionSnapshot snapshot) {
+    synchronized (updateLock) {
+      keepFile(file, finishedFile);
+      replicas.merge(
+          snapshot.getPartitionIndex(),
+          new Replica(snapshot, List.of()),
+          (replica, _) -> replica.replaceCurrent(snapshot));
+    }
+  }
+
+  public void dropPartitions(Set<Integer> partitionIndexes) {
+    synchronized (updateLock) {
+      if (replicas.keySet().removeAll(partitionIndexes)) {
+        hasUnsavedChanges.set(true);
+      }
+    }
+  }
+
+  public void dropTables(Set<Integer> tableIds) {
+    synchronized (updateLock) {
+      if (context.droppedTableIds().addAll(tableIds)) {
+        hasUnsavedChanges.set(true);
+      }
+    }
+  }
+
+  /** Returns when every change published before the call is durable. */
+  public void saveManifest() {
+    synchronized (saveLock) {
+      StoreManifest manifest;
+      Set<DataFile> files;
+      synchronized (updateLock) {
+        if (!hasUnsavedChanges.getAndSet(false)) {
+          return;
+        }
+        List<PartitionVersion> versions =
+            listCurrent().stream().map(PartitionSnapshot::getVersion).toList();
+        manifest = new StoreManifest(Set.copyOf(context.droppedTableIds()), versions);
+        files = Set.copyOf(newFiles);
+      }
+      try {
+        syncOrDiscardFiles(manifest);
+        quarantine.linkFiles();
+        directory.saveManifest(manifest, files, damageDetector::releaseFile);
+        durableVersions = manifest.versions();
+        quarantine.releasePartitions(durableVersions);
+      } catch (RuntimeException exception) {
+        hasUnsavedChanges.set(true);
+        throw exception;
+      }
+      synchronized (updateLock) {
+        newFiles.removeAll(files);
+      }
+    }
+  }
+
+  /**
+   * Forgets the versions superseded by {@code loadVersion}, and frees the space of deleted files.
+   */
+  public void purgeOldVersions(long loadVersion) {
+    replicas.replaceAll((_, replica) -> replica.removeVersionsSupersededBy(loadVersion));
+    saveManifest();
+    quarantine.deleteAllFiles();
+    disk.syncPath(directory.getPath());
+    System.gc();
+  }
+
+  /** Forgets expired versions, and frees the disk space of deleted files if it has grown large. */
+  public void releaseOldVersions() {
+    replicas.replaceAll((_, replica) -> replica.removeExpiredVersions());
+    boolean needsUnmapping;
+    synchronized (saveLock) {
+      needsUnmapping = directory.needsUnmapping();
+    }
+    if (needsUnmapping) {
+      System.gc();
+    }
+  }
+
+  /**
+   * Verifies the extents that {@code version} has rewritten, after they were read: from now on only
+   * the new checksums protect their content.
+   */
+  private static boolean areSourcesIntact(PartitionVersion version, PartitionSnapshot base) {
+    Set<Extent> keptExtents = Set.copyOf(version.listExtents());
+    try {
+      base.verifyExtents(extent -> !keptExtents.contains(extent));
+      return true;
+    } catch (CorruptDataException exception) {
+      LOGGER.error("Discarding a new version of partition {}", base.getPartitionIndex(), exception);
+      return false;
+    }
+  }
+
+  /** After a failed sync, returns to the durable versions; their later deltas are still staged. */
+  private void syncOrDiscardFiles(StoreManifest manifest) {
+    try {
+      directory.syncFiles(manifest);
+    } catch (RuntimeException exception) {
+      synchronized (updateLock) {
+        Map<Integer, PartitionVersion> versions =
+            Maps.uniqueIndex(durableVersions, PartitionVersion::partitionIndex);
+        for (PartitionSnapshot snapshot : listCurrent()) {
+          if (hasNewFile(snapshot.getVersion())) {
+            revertReplica(snapshot, versions.get(snapshot.getPartitionIndex()));
+          }
+        }
+      }
+      throw exception;
+    }
+  }
+
+  private void revertReplica(PartitionSnapshot current, @Nullable PartitionVersion durableVersion) {
+    int partitionIndex = current.getPartitionIndex();
+    if (durableVersion == null) {
+      replicas.remove(partitionIndex);
+      return;
+    }
+    try {
+      PartitionSnapshot durable = new PartitionSnapshot(durableVersion, context, current);
+      replicas.computeIfPresent(
+          partitionIndex,
+          (_, replica) -> replica.replaceCurrent(durable).removeVersions(this::hasNewFile));
+    } catch (CorruptDataException exception) {
+      LOGGER.error("Dropping the replica of partition {}", partitionIndex, exception);
+      replicas.remove(partitionIndex);
+    }
+  }
+
+  private boolean hasNewFile(PartitionVersion version) {
+    return version.listExtents().stream().map(Extent::file).anyMatch(newFiles::contains);
+  }
+
+  private void checkNoCorruptionSince(long initialCorruptionCount) {
+    damageDetector.verifyChangedFiles();
+    if (corruptionCount.get() != initialCorruptionCount) {
+      throw new SqlException(
+          SqlState.IO_ERROR, "a data file of this node was found corrupt during the read");
+    }
+  }
+
+  private void keepFile(DataFileWriter file, DataFile finishedFile) {
+    file.keepFile();
+    damageDetector.trackFile(finishedFile);
+    newFiles.add(finishedFile);
+    hasUnsavedChanges.set(true);
+  }
+
+  private void handleCorruption(int partitionIndex, Extent extent, CorruptDataException exception) {
+    replicas.computeIfPresent(
+        partitionIndex,
+        (_, replica) -> {
+          replica
+              .streamOpenSnapshots()
+              .filter(snapshot -> snapshot.getVersion().listExtents().contains(extent))
+              .forEach(snapshot -> snapshot.markCorrupt(exception));
+          corruptionCount.incrementAndGet();
+          if (!replica.current().getVersion().listExtents().contains(extent)) {
+            return replica.removeVersions(version -> version.listExtents().contains(extent));
+          }
+          LOGGER.error("Dropping the replica of partition {}", partitionIndex, exception);
+          quarantine.addVersion(replica.current().getVersion());
+          return null;
+        });
+    hasUnsavedChanges.set(true);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.cohash.storage.staging;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.cohash.storage.delta.DeltaSet;
+import dev.cohash.storage.file.Bytes;
+import dev.cohash.storage.file.CorruptDataException;
+import dev.cohash.storage.file.Disk;
+import dev.cohash.storage.partition.SnapshotContext;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory of staged deltas. The heap holds only the partition indexes of each file, and a
+ * file is mapped only while it is read. Thread-safe.
+ */
+public final class StagingArea {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StagingArea.class);
+  private static final String SUFFIX = ".deltas";
+
+  /** {@code partitionIndexes} has the partition of each usable delta of a file. */
+  private record Entry(Path path, Multiset<Integer> partitionIndexes, long byteCount) {}
+
+  private final Disk disk;
+  private final Path directory;
+  private final AtomicLong lastFileId = new AtomicLong();
+
+  /** By staging id, oldest file first; guarded by this. */
+  private final Map<Long, List<Entry>> entries = new TreeMap<>();
+
+  public StagingArea(Disk disk, Path directory) {
+    this.disk = disk;
+    this.directory = directory;
+    for (Path path : disk.openDirectory(directory)) {
+      String name = path.getFileName().toString();
+      try {
+        if (name.matches("[0-9a-f]{16}\\" + SUFFIX)) {
+          lastFileId.set(Long.parseLong(name, 0, 16, 16));
+          registerFile(path);
+          continue;
+        }
+      } catch (CorruptDataException exception) {
+        LOGGER.error("Deleting {}", path, exception);
+      }
+      disk.deleteFile(path);
+    }
+  }
+
+  public StagingWriter beginStaging(long stagingId) {
+    String name = "%016x".formatted(lastFileId.incrementAndGet());
+    Path temporaryPath = directory.resolve(name + ".tmp");
+    Path path = directory.resolve(name + SUFFIX);
+    return new StagingWriter(
+        disk,
+        temporaryPath,
+        stagingId,
+        () -> {
+          disk.publishFile(temporaryPath, path);
+          registerFile(path);
+        });
+  }
+
+  public synchronized List<Long> listStagingIds() {
+    return List.copyOf(entries.keySet());
+  }
+
+  public synchronized int getDeltaCount(long stagingId, int partitionIndex) {
+    return findEntry(stagingId, partitionIndex)
+        .map(entry -> entry.partitionIndexes.count(partitionIndex))
+        .orElse(0);
+  }
+
+  public synchronized long getByteCount(long stagingId) {
+    return entries.getOrDefault(stagingId, List.of()).stream().mapToLong(Entry::byteCount).sum();
+  }
+
+  public void dropBatch(long stagingId) {
+    List<Entry> files;
+    synchronized (this) {
+      files = entries.remove(stagingId);
+    }
+    if (files != null) {
+      files.forEach(file -> disk.deleteFile(file.path));
+    }
+  }
+
+  public BatchReader openBatch(long stagingId) {
+    return new BatchReader(stagingId);
+  }
+
+  /**
+   * Reads the deltas of one batch, which stay mapped until it is closed. Confined to one thread.
+   */
+  public final class BatchReader implements AutoCloseable {
+    private final long stagingId;
+    private final Arena arena = Arena.ofConfined();
+    private final Map<Path, StagedFile> openFiles = new HashMap<>();
+
+    private BatchReader(long stagingId) {
+      this.stagingId = stagingId;
+    }
+
+    /** Returns the unverified deltas of a partition: all of them, or none. */
+    private List<MemorySegment> getDeltas(int partitionIndex) {
+      try {
+        return findEntry(stagingId, partitionIndex)
+            .map(
+                entry ->
+                    openFiles
+                        .computeIfAbsent(entry.path, path -> StagedFile.openFile(path, arena))
+                        .getDeltas(partitionIndex))
+            .orElse(List.of());
+      } catch (CorruptDataException exception) {
+        discardDeltas(partitionIndex, exception);
+        return List.of();
+      }
+    }
+
+    /** Returns the verified deltas of a partition, unless they are absent or corrupt. */
+    public Optional<DeltaSet> readDeltas(int partitionIndex, SnapshotContext context) {
+      List<MemorySegment> deltas = getDeltas(partitionIndex);
+      DeltaSet deltaSet = new DeltaSet(context.dictionaries());
+      try {
+        deltas.forEach(delta -> deltaSet.addDelta(delta, "a staged delta"));
+      } catch (CorruptDataException exception) {
+        discardDeltas(partitionIndex, exception);
+        return Optional.empty();
+      }
+      return deltas.isEmpty() ? Optional.empty() : Optional.of(deltaSet);
+    }
+
+    /** Returns a verified copy of one delta, unless it is absent or corrupt. */
+    public Optional<byte[]> copyDelta(int partitionIndex, int deltaIndex) {
+      List<MemorySegment> deltas = getDeltas(partitionIndex);
+      if (deltaIndex >= deltas.size()) {
+        return Optional.empty();
+      }
+      try {
+        DeltaSet.verifyDelta(deltas.get(deltaIndex), "a staged delta");
+        return Optional.of(deltas.get(deltaIndex).toArray(Bytes.BYTE));
+      } catch (CorruptDataException exception) {
+        discardDeltas(partitionIndex, exception);
+        return Optional.empty();
+      }
+    }
+
+    @Override
+    public void close() {
+      arena.close();
+    }
+
+    private void discardDeltas(int partitionIndex, CorruptDataException exception) {
+      LOGGER.error(
+          "Discarding the deltas of batch {} for partition {}",
+          stagingId,
+          partitionIndex,
+          exception);
+      synchronized (StagingArea.this) {
+        findEntry(stagingId, partitionIndex)
+            .ifPresent(entry -> entry.partitionIndexes.setCount(partitionIndex, 0));
+      }
+    }
+  }
+
+  private synchronized Optional<Entry> findEntry(long stagingId, int partitionIndex) {
+    return entries.getOrDefault(stagingId, List.of()).reversed().stream()
+        .filter(entry -> entry.partitionIndexes.contains(partitionIndex))
+        .findFirst();
+  }
+
+  private void registerFile(Path path) {
+    try (Arena arena = Arena.ofConfined()) {
+      StagedFile file = StagedFile.openFile(path, arena);
+      Multiset<Integer> partitionIndexes = HashMultiset.create();
+      file.deltas()
+          .forEach((partitionIndex, deltas) -> partitionIndexes.add(partitionIndex, deltas.size()));
+      long byteCount =
+          file.deltas().values().stream()
+              .flatMap(List::stream)
+              .mapToLong(MemorySegment::byteSize)
+              .sum();
+      synchronized (this) {
+        entries
+            .computeIfAbsent(file.stagingId(), _ -> new ArrayList<>())
+            .add(new Entry(path, partitionIndexes, byteCount));
+      }
+    }
+  }
+}

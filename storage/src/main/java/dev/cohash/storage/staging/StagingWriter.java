@@ -1,0 +1,77 @@
+package dev.cohash.storage.staging;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.ImmutableIntArray;
+import dev.cohash.storage.delta.DeltaSet;
+import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.Disk;
+import dev.cohash.storage.file.FileFormat;
+import dev.cohash.storage.file.FrameKind;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+
+/**
+ * Writes deltas of one batch to one file. Not thread-safe.
+ *
+ * <pre>
+ * staged file = header delta* frame(index)
+ * index       = stagingId:i64  (partitionIndex:i32 length:i32) per delta
+ * </pre>
+ */
+public final class StagingWriter implements AutoCloseable {
+  private final Disk disk;
+  private final Path temporaryPath;
+  private final long stagingId;
+  private final Runnable publication;
+  private final ByteOutput output;
+  private final ImmutableIntArray.Builder index = ImmutableIntArray.builder();
+
+  /** False after a failed write, which may have left part of a delta in the file. */
+  private boolean isWritable = true;
+
+  StagingWriter(Disk disk, Path temporaryPath, long stagingId, Runnable publication) {
+    this.disk = disk;
+    this.temporaryPath = temporaryPath;
+    this.stagingId = stagingId;
+    this.publication = publication;
+    this.output = disk.createFile(temporaryPath);
+    FileFormat.STAGED_DELTAS.writeHeader(output);
+  }
+
+  /** Verifies and appends a delta. One writer must receive all deltas of a partition. */
+  public void appendDelta(int partitionIndex, byte[] delta) {
+    beginWrite();
+    DeltaSet.verifyDelta(
+        MemorySegment.ofArray(delta),
+        "a delta of batch %d for partition %d".formatted(stagingId, partitionIndex));
+    output.writeBytes(delta, 0, delta.length);
+    index.add(partitionIndex).add(delta.length);
+    isWritable = true;
+  }
+
+  /** Makes the deltas durable and available to {@code ReplicaStore.applyBatch}. */
+  public void finishStaging() {
+    beginWrite();
+    output.beginChecksum();
+    output.writeLong(stagingId);
+    index.build().forEach(output::writeInt);
+    output.finishFrame(FrameKind.DELTA_INDEX);
+    output.flushBuffer();
+    output.close();
+    publication.run();
+  }
+
+  /** Discards the deltas unless they were finished. */
+  @Override
+  public void close() {
+    isWritable = false;
+    output.close();
+    disk.deleteFile(temporaryPath);
+  }
+
+  private void beginWrite() {
+    checkState(isWritable, "staging of batch %s has failed or ended", stagingId);
+    isWritable = false;
+  }
+}

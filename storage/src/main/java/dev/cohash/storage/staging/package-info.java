@@ -1,0 +1,5 @@
+/** Keeps deltas on stable storage until their batch is applied or discarded. */
+@NullMarked
+package dev.cohash.storage.staging;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,66 @@
+package dev.cohash.storage.table;
+
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.kernel.RowPicker;
+import dev.cohash.storage.segment.TableLayout;
+
+/**
+ * Decodes the join index of a colocated table: for each row, the ordinal of its parent row in the
+ * same snapshot, or -1 if the parent key is NULL. A result is valid until the next call. Not
+ * thread-safe.
+ */
+public final class ParentReader {
+  private final ColumnDecoder decoder =
+      new ColumnDecoder(TableLayout.PARENT_COLUMN, ColumnDecoder.Output.INTS);
+
+  /** Returns the parent ordinals of rows {@code [start, start + count)}. */
+  public int[] readRange(TableSnapshot table, int start, int count) {
+    decoder.decodeRange(table, start, count);
+    return finishResult(count);
+  }
+
+  /** Returns the parent ordinals of the first {@code count} {@code ordinals}; -1 gives -1. */
+  public int[] gatherRows(TableSnapshot table, int[] ordinals, int count) {
+    decoder.decodeRows(table, ordinals, count);
+    return finishResult(count);
+  }
+
+  /** Returns bounds of the parent ordinals of a range; -1 counts as NULL. */
+  public ValueBounds readBounds(TableSnapshot table, int start, int count) {
+    return decoder.readBounds(table, start, count);
+  }
+
+  /**
+   * Writes the live rows of a range whose parent is in {@code parents} to {@code ordinals}; returns
+   * their count.
+   */
+  public int selectChildren(
+      TableSnapshot table, Bitmap parents, int start, int count, int[] ordinals) {
+    ValueBounds bounds = readBounds(table, start, count);
+    // Searching the bitmap pays only while it reads fewer words than the range has rows.
+    if (bounds.min() > bounds.max()
+        || (bounds.max() - bounds.min() < (long) count * Long.SIZE
+            && parents.findSetBit((int) bounds.min(), (int) bounds.max() + 1) < 0)) {
+      return 0;
+    }
+    int[] parentOrdinals = readRange(table, start, count);
+    int childCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (parentOrdinals[index] >= 0
+          && parents.isSet(parentOrdinals[index])
+          && !table.isDeleted(start + index)) {
+        ordinals[childCount++] = start + index;
+      }
+    }
+    return childCount;
+  }
+
+  private int[] finishResult(int count) {
+    int[] parents = decoder.getInts();
+    boolean[] nulls = decoder.getNulls();
+    if (nulls != null) {
+      RowPicker.clearNullOrdinals(parents, count, nulls);
+    }
+    return parents;
+  }
+}
