@@ -264,9 +264,8 @@ final class PlannerTest {
             "category = 'x'");
   }
 
-  @ParameterizedTest
-  @CsvSource({"1000, offers", "10, line_items"})
-  void broadcastsTheInputThatIsSmallerAfterItsFilter(int maxAmount, String expectedTable) {
+  /** Every column ranges from 1 to 1,000. */
+  private static Manifest createLargeManifest() {
     List<ColumnStatistics> columns = Collections.nCopies(4, new ColumnStatistics(0, 1, 1000, 0, 0));
     Map<Integer, TableStatistics> tables =
         Map.of(
@@ -274,15 +273,29 @@ final class PlannerTest {
             new TableStatistics(100_000_000, 1, columns),
             RETAIL.getCatalog().findTable("offers").orElseThrow().id(),
             new TableStatistics(5_000_000, 1, columns));
-    Manifest manifest =
-        new Manifest(
+ return new Manifest(
             1,
             List.of(new PartitionEntry(1, new PartitionStatistics(tables))),
             PartitionEntry.EMPTY);
 
-    assertThat(
-            RETAIL.formatPlan(
-                "SELECT amount / price FROM line_items JOIN offers USING (product_id) WHERE amount <= "
+    }
+
+  @ParameterizedTest
+  @CsvSource({"product_id, true", "seller, false"})
+  void groupsABroadcastOnlyIfThatIsKnownToReduceIt(String groupKey, boolean isGrouped) {
+    String plan =
+        RETAIL.formatPlan(
+            "SELECT sum(amount * price) FROM line_items JOIN offers USING (product_id) GROUP BY " + groupKey, createLargeManifest());
+
+    assertThat(plan.contains("partial := sum(price)")).as(plan).isEqualTo(isGrouped);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, offers", "10, line_items"})
+  void broadcastsTheInputThatIsSmallerAfterItsFilter(int maxAmount, String expectedTable) {
+    Manifest manifest = createLargeManifest();
+
+    assertThat( RETAIL.formatPlan( "SELECT amount / price FROM line_items JOIN offers USING (product_id) WHERE amount <= "
                     + maxAmount,
                 manifest))
         .containsSubsequence("Broadcast", "Scan " + expectedTable);

@@ -41,7 +41,7 @@ public final class BroadcastAggregation {
     boolean isBetterThanRows(double rowCount) {
       return rowCount > MAX_BROADCAST_ROW_COUNT
           ? groupCount < rowCount
-          : rowCount > BroadcastChooser.SMALL_ROW_COUNT && 2 * maxLocalGroupCount < rowCount;
+          : 2 * maxLocalGroupCount < rowCount;
     }
   }
 
@@ -74,7 +74,7 @@ public final class BroadcastAggregation {
     double rowCount =
         Math.min(estimator.estimateRowCount(join.left()), estimator.estimateRowCount(join.right()));
     return Stream.of(0, 1)
-        .filter(_ -> rowCount > MAX_BROADCAST_ROW_COUNT)
+        .filter(_ -> rowCount > BroadcastChooser.SMALL_ROW_COUNT)
         .flatMap(
             index ->
                 new BroadcastAggregation(join.getInputs().get(index), context)
