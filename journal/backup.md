@@ -38,3 +38,6 @@ With 100 million lines, a node was killed 140 MB into its file, and the backup f
 command gave the same count and sum as the source.
 
 `BackupTest` first bounded the bytes of an incremental backup after two batches, and failed once: a whole partition's worth was new, as happens when compaction merges the two runs between the backups. It now loads one run.
+
+With 100 million sales and 53 million other rows in one partition, and batches of 100,000 rows loading without a pause, a full backup took 3.9 s (964 MB) and the next 3.0 s (18 MB). No load failed.
+The restore onto 3 nodes took 5.3 s, and its counts and sums equaled those of the source at the backup's version.

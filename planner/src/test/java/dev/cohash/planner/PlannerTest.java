@@ -273,19 +273,18 @@ final class PlannerTest {
             new TableStatistics(100_000_000, 1, columns),
             RETAIL.getCatalog().findTable("offers").orElseThrow().id(),
             new TableStatistics(5_000_000, 1, columns));
- return new Manifest(
-            1,
-            List.of(new PartitionEntry(1, new PartitionStatistics(tables))),
-            PartitionEntry.EMPTY);
-
-    }
+    return new Manifest(
+        1, List.of(new PartitionEntry(1, new PartitionStatistics(tables))), PartitionEntry.EMPTY);
+  }
 
   @ParameterizedTest
   @CsvSource({"product_id, true", "seller, false"})
   void groupsABroadcastOnlyIfThatIsKnownToReduceIt(String groupKey, boolean isGrouped) {
     String plan =
         RETAIL.formatPlan(
-            "SELECT sum(amount * price) FROM line_items JOIN offers USING (product_id) GROUP BY " + groupKey, createLargeManifest());
+            "SELECT sum(amount * price) FROM line_items JOIN offers USING (product_id) GROUP BY "
+                + groupKey,
+            createLargeManifest());
 
     assertThat(plan.contains("partial := sum(price)")).as(plan).isEqualTo(isGrouped);
   }
@@ -295,7 +294,9 @@ final class PlannerTest {
   void broadcastsTheInputThatIsSmallerAfterItsFilter(int maxAmount, String expectedTable) {
     Manifest manifest = createLargeManifest();
 
-    assertThat( RETAIL.formatPlan( "SELECT amount / price FROM line_items JOIN offers USING (product_id) WHERE amount <= "
+    assertThat(
+            RETAIL.formatPlan(
+                "SELECT amount / price FROM line_items JOIN offers USING (product_id) WHERE amount <= "
                     + maxAmount,
                 manifest))
         .containsSubsequence("Broadcast", "Scan " + expectedTable);
