@@ -246,7 +246,7 @@ final class OperatorCompiler {
             ordinalColumnIndex,
             scan,
             compilePipeline(join.right(), filter, scan),
-            Layouts.getTypes(join.right().getOutputs()),
+            join,
             bucket,
             limits));
   }
@@ -260,7 +260,7 @@ final class OperatorCompiler {
             0,
             scan,
             compilePipeline(join.right(), filter, scan),
-            Layouts.getTypes(join.right().getOutputs()),
+            join,
             new BucketCursor(cursor),
             limits);
     return new LookupJoinOperator(join, left, new PrimaryKeyLookup(join, target, storedRows));

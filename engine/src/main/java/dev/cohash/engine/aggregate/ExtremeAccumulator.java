@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * serves both; text and boxed values take a slower path.
  */
 final class ExtremeAccumulator implements Accumulator {
+  /** After this many rows a group's extreme changes so rarely that a branch is predictable. */
+  private static final int MIN_ROWS_PER_STABLE_GROUP = 16;
+
   private final DataType type;
   private final boolean isMaximum;
   private final ExecutionLimits limits;
@@ -31,6 +34,7 @@ final class ExtremeAccumulator implements Accumulator {
   private final BoxedGroups boxedExtremes;
   private long[] extremes = {};
   private int initializedGroupCount;
+  private long seenRowCount;
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
   private long[] encodedDoubles = {};
@@ -121,6 +125,7 @@ final class ExtremeAccumulator implements Accumulator {
   @Override
   public void clearGroups(int groupCount) {
     initializedGroupCount = 0;
+    seenRowCount = 0;
     min = Long.MAX_VALUE;
     max = Long.MIN_VALUE;
     emptyGroups.clearGroups();
@@ -149,17 +154,11 @@ final class ExtremeAccumulator implements Accumulator {
     long[] values = input.values();
     boolean[] nulls = input.nulls();
     int rowCount = rows.rowCount();
-    if (rows.hasFewGroups()) {
-      // Most chunks cannot change any group, as their bounds show.
-      long weakestExtreme = Kernels.getCurrent().computeBounds(output, rows.groupCount()).min();
-      if (((isMaximum ? input.max() : input.min()) ^ complement) <= weakestExtreme) {
-        return;
-      }
-      // The values of NULL rows can only widen the tight bounds.
-      Kernels.Bounds bounds = Kernels.getCurrent().computeBounds(values, rowCount);
-      if (((isMaximum ? bounds.max() : bounds.min()) ^ complement) <= weakestExtreme) {
-        return;
-      }
+    if (rows.hasFewGroups() && !mayChangeExtreme(rows, input)) {
+      return;
+    }
+    seenRowCount += rowCount;
+    if (seenRowCount > (long) rows.groupCount() * MIN_ROWS_PER_STABLE_GROUP) {
       int[] groups = rows.getGroups();
       for (int row = 0; row < rowCount; row++) {
         long value = values[row] ^ complement;
@@ -174,5 +173,16 @@ final class ExtremeAccumulator implements Accumulator {
       long value = nulls != null && nulls[row] ? Long.MIN_VALUE : values[row] ^ complement;
       output[groups[row]] = Math.max(output[groups[row]], value);
     }
+  }
+
+  /** Most chunks cannot change any group, as their declared or their tight bounds show. */
+  private boolean mayChangeExtreme(GroupedRows rows, LongVector input) {
+    long weakestExtreme = Kernels.getCurrent().computeBounds(extremes, rows.groupCount()).min();
+    if ((isMaximum ? input.max() : ~input.min()) <= weakestExtreme) {
+      return false;
+    }
+    // The values of NULL rows can only widen these bounds.
+    Kernels.Bounds bounds = Kernels.getCurrent().computeBounds(input.values(), rows.rowCount());
+    return (isMaximum ? bounds.max() : ~bounds.min()) > weakestExtreme;
   }
 }

@@ -32,6 +32,8 @@ public final class GatheredColumns implements ColumnSource {
   private int[] rows = {};
   private int[] targetRows = {};
   private int[] optionalRows = {};
+  private boolean hasSparseRows;
+  private boolean hasOptionalRows;
   private int valueCount;
   private int start;
   private int rowCount;
@@ -77,6 +79,24 @@ public final class GatheredColumns implements ColumnSource {
     this.targetRows = targetRows;
     this.rows = rows;
     this.valueCount = valueCount;
+    hasSparseRows = true;
+    hasOptionalRows = false;
+  }
+
+  /**
+   * Returns the source row or {@link Chunks#NO_ROW} for each row, after binding optional or sparse
+   * rows.
+   */
+  public int[] getOptionalRows() {
+    if (!hasSparseRows) {
+      return rows;
+    }
+    if (!hasOptionalRows) {
+      optionalRows = optionalRows.length == 0 ? new int[Chunks.CHUNK_SIZE] : optionalRows;
+      Chunks.scatterMatches(targetRows, rows, valueCount, rowCount, optionalRows);
+      hasOptionalRows = true;
+    }
+    return optionalRows;
   }
 
   @Override
@@ -153,13 +173,12 @@ public final class GatheredColumns implements ColumnSource {
     if (column instanceof LongVector longs) {
       return buffer.scatterRows(longs, rows, targetRows, valueCount, rowCount);
     }
-    optionalRows = optionalRows.length == 0 ? new int[Chunks.CHUNK_SIZE] : optionalRows;
-    Chunks.scatterMatches(targetRows, rows, valueCount, rowCount, optionalRows);
-    return buffer.gatherOptionalRows(column, optionalRows, rowCount);
+    return buffer.gatherOptionalRows(column, getOptionalRows(), rowCount);
   }
 
   private void bindSource(Mode mode, ColumnSource source, int rowCount) {
     this.mode = mode;
+    hasSparseRows = false;
     this.source = source;
     this.rowCount = rowCount;
     Arrays.fill(columns, null);

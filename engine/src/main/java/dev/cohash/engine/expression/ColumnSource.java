@@ -1,6 +1,7 @@
 package dev.cohash.engine.expression;
 
 import dev.cohash.common.vector.Vector;
+import dev.cohash.storage.table.ValueBounds;
 import org.jspecify.annotations.Nullable;
 
 /** The input columns of one batch. A column is requested only if an expression needs it. */
@@ -16,6 +17,11 @@ public interface ColumnSource {
 
   /** Returns the same column as codes, or null unless it is computed from a table of results. */
   default @Nullable Codes findCodes(int columnIndex) {
+    return null;
+  }
+
+  /** Returns bounds of a long-encoded column, or null unless they are known without reading it. */
+  default @Nullable ValueBounds findBounds(int columnIndex) {
     return null;
   }
 

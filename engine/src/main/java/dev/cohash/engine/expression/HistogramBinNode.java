@@ -5,11 +5,13 @@ import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.scalar.HistogramBins;
+import dev.cohash.engine.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 
 /** HISTOGRAM_BIN of a primitive value. */
 final class HistogramBinNode extends CallNode {
   private final HistogramBins bins;
+  private final Buffers magnitudeBuffers = new Buffers();
 
   HistogramBinNode(NodeFactory factory, Call call, HistogramBins bins) {
     super(factory, call);
@@ -19,14 +21,15 @@ final class HistogramBinNode extends CallNode {
   @Override
   @Nullable Vector runKernel(int rowCount) {
     Vector input = evaluateArgument(0);
-    long[] result = buffers.getLongs(rowCount);
+    double[] distances = buffers.getDoubles(rowCount);
+    double origin = bins.origin();
     if (input instanceof LongVector longs) {
       long[] values = longs.values();
       for (int row = 0; row < rowCount; row++) {
-        result[row] = bins.findBin((double) values[row]);
+        distances[row] = (double) values[row] - origin;
       }
       return new LongVector(
-          result,
+          findBins(distances, rowCount),
           input.nulls(),
           bins.findBin((double) longs.min()),
           bins.findBin((double) longs.max()));
@@ -34,10 +37,26 @@ final class HistogramBinNode extends CallNode {
     if (input instanceof DoubleVector doubles) {
       double[] values = doubles.values();
       for (int row = 0; row < rowCount; row++) {
-        result[row] = bins.findBin(values[row]);
+        distances[row] = values[row] - origin;
       }
-      return LongKernels.tightenBounds(new LongVector(result, input.nulls()), rowCount);
+      return LongKernels.tightenBounds(
+          new LongVector(findBins(distances, rowCount), input.nulls()), rowCount);
     }
     return null;
+  }
+
+  /** Takes several passes, because the JIT vectorizes no loop that reads the bits of a double. */
+  private long[] findBins(double[] distances, int rowCount) {
+    long[] result = buffers.getLongs(rowCount);
+    long[] magnitudes = magnitudeBuffers.getLongs(rowCount);
+    Kernels.getCurrent().encodeDoubles(distances, 0.0, rowCount, result);
+    for (int row = 0; row < rowCount; row++) {
+      distances[row] = bins.stretchDistance(distances[row]);
+    }
+    Kernels.getCurrent().encodeDoubles(distances, 0.0, rowCount, magnitudes);
+    for (int row = 0; row < rowCount; row++) {
+      result[row] = bins.extractBin(result[row], magnitudes[row]);
+    }
+    return result;
   }
 }

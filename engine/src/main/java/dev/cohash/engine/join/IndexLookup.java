@@ -3,7 +3,7 @@ package dev.cohash.engine.join;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 import static dev.cohash.engine.column.Chunks.NO_ROW;
 
-import dev.cohash.common.type.DataType;
+import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
@@ -13,11 +13,12 @@ import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.kernel.Kernels;
+import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.scan.BucketCursor;
 import dev.cohash.engine.scan.IndexScan;
+import dev.cohash.storage.table.ValueBounds;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class IndexLookup implements RowLookup {
   private static final int MAX_RANGE_ROWS_PER_LEFT_ROW = 2;
 
   private final int ordinalColumnIndex;
+  private final boolean writesMatches;
   private final IndexScan scan;
   private final Operator right;
   private final LookupCache cache;
@@ -49,13 +51,15 @@ public final class IndexLookup implements RowLookup {
       int ordinalColumnIndex,
       IndexScan scan,
       Operator right,
-      List<DataType> rightTypes,
+      PlanNode.Join join,
       BucketCursor bucket,
       ExecutionLimits limits) {
     this.ordinalColumnIndex = ordinalColumnIndex;
     this.scan = scan;
     this.right = right;
-    cache = new LookupCache(scan, right, rightTypes, bucket, limits);
+    writesMatches = LookupJoinOperator.readsRightRows(join);
+    cache =
+        new LookupCache(scan, right, Layouts.getTypes(join.right().getOutputs()), bucket, limits);
     output = right;
   }
 
@@ -68,24 +72,24 @@ public final class IndexLookup implements RowLookup {
   public void selectMatches(
       ColumnSource left, int rowCount, RowSelection leftRows, int[] rightRows) {
     output = right;
-    Offsets offsets = left.findOffsets(ordinalColumnIndex);
-    if (offsets == null) {
-      LongVector column = (LongVector) left.getColumn(ordinalColumnIndex);
-      boolean isDense =
-          column.nulls() == null && isDenseRange(column.min(), column.max(), rowCount);
-      long min = isDense ? column.min() : 0;
-      long max = isDense ? column.max() : Integer.MAX_VALUE;
-      Kernels.getCurrent()
-          .computeOffsets(column.values(), column.nulls(), min, max, NO_ROW, rowCount, ordinals);
-      offsets = isDense ? new Offsets(ordinals, min, max) : null;
-    } else if (!isDenseRange(offsets.min(), offsets.max(), rowCount)) {
-      Chunks.addToInts(offsets.values(), (int) offsets.min(), rowCount, ordinals);
-      offsets = null;
+    ValueBounds bounds = left.findBounds(ordinalColumnIndex);
+    if (bounds != null
+        && !bounds.mayHaveNulls()
+        && isDenseRange(bounds.min(), bounds.max(), rowCount)) {
+      selectInRange(left, bounds.min(), bounds.max(), rowCount, leftRows, rightRows);
+      return;
     }
-    if (offsets == null) {
-      selectScattered(rowCount, leftRows, rightRows);
+    Offsets offsets = left.findOffsets(ordinalColumnIndex);
+    if (offsets != null && isDenseRange(offsets.min(), offsets.max(), rowCount)) {
+      selectInRange(left, offsets.min(), offsets.max(), rowCount, leftRows, rightRows);
+    } else if (offsets == null
+        && left.getColumn(ordinalColumnIndex) instanceof LongVector column
+        && column.nulls() == null
+        && isDenseRange(column.min(), column.max(), rowCount)) {
+      selectInRange(left, column.min(), column.max(), rowCount, leftRows, rightRows);
     } else {
-      selectInRange(offsets, rowCount, leftRows, rightRows);
+      readOrdinals(left, 0, rowCount, ordinals);
+      selectScattered(rowCount, leftRows, rightRows);
     }
   }
 
@@ -111,17 +115,33 @@ public final class IndexLookup implements RowLookup {
         && max - min < Math.min(CHUNK_SIZE, rowCount * MAX_RANGE_ROWS_PER_LEFT_ROW);
   }
 
+  /** Writes the ordinal of each row minus {@code base}, or {@code NO_ROW} for NULL. */
+  private void readOrdinals(ColumnSource left, long base, int rowCount, int[] target) {
+    Offsets offsets = left.findOffsets(ordinalColumnIndex);
+    if (offsets != null) {
+      Chunks.addToInts(offsets.values(), (int) (offsets.min() - base), rowCount, target);
+    } else {
+      LongVector column = (LongVector) left.getColumn(ordinalColumnIndex);
+      Kernels.getCurrent()
+          .computeOffsets(
+              column.values(), column.nulls(), base, Integer.MAX_VALUE, NO_ROW, rowCount, target);
+    }
+  }
+
+  /** The ordinals lie in {@code [min, max]}, and are read only if the result depends on them. */
   private void selectInRange(
-      Offsets offsets, int rowCount, RowSelection leftRows, int[] rightRows) {
-    int positionCount = (int) (offsets.max() - offsets.min()) + 1;
-    scan.seekRange((int) offsets.min(), positionCount);
+      ColumnSource left, long min, long max, int rowCount, RowSelection leftRows, int[] rightRows) {
+    int positionCount = (int) (max - min) + 1;
+    scan.seekRange((int) min, positionCount);
     int survivorCount = right.nextChunk();
     if (survivorCount == 0) {
       leftRows.setPositions(rowCount, 0);
       return;
     }
     if (survivorCount == positionCount) {
-      System.arraycopy(offsets.values(), 0, rightRows, 0, rowCount);
+      if (writesMatches) {
+        readOrdinals(left, min, rowCount, rightRows);
+      }
       leftRows.selectAll(rowCount);
       return;
     }
@@ -130,7 +150,13 @@ public final class IndexLookup implements RowLookup {
     for (int row = 0; row < survivorCount; row++) {
       outputRows[positions[row]] = row;
     }
-    Chunks.gatherInts(outputRows, offsets.values(), rowCount, rightRows);
+    Offsets offsets = left.findOffsets(ordinalColumnIndex);
+    if (offsets != null && offsets.min() == min) {
+      Chunks.gatherInts(outputRows, offsets.values(), rowCount, rightRows);
+    } else {
+      readOrdinals(left, min, rowCount, rightRows);
+      Chunks.gatherInts(outputRows, rightRows, rowCount, rightRows);
+    }
     leftRows.selectMatches(rightRows, rowCount);
   }
 

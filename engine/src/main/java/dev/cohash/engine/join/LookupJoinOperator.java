@@ -14,6 +14,7 @@ import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
+import dev.cohash.storage.table.ValueBounds;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +115,7 @@ public final class LookupJoinOperator implements Operator {
   public void retainRows(int[] selection, int rowCount) {
     left.retainRows(selection, rowCount);
     if (hasUnmatchedRows) {
-      Chunks.gatherInts(buffer, selection, rowCount, buffer);
+      Chunks.gatherInts(rightColumns.getOptionalRows(), selection, rowCount, buffer);
       rightColumns.bindOptionalRows(lookup, buffer, rowCount);
     } else if (type == JoinType.INNER || type == JoinType.LEFT) {
       Chunks.gatherInts(rightRows, selection, rowCount, rightRows);
@@ -140,6 +141,11 @@ public final class LookupJoinOperator implements Operator {
     return leftColumnIndexes[columnIndex] >= 0
         ? left.findCodes(leftColumnIndexes[columnIndex])
         : rightColumns.findCodes(columnIndex - leftColumnCount);
+  }
+
+  @Override
+  public @Nullable ValueBounds findBounds(int columnIndex) {
+    return columnIndex < leftColumnCount ? left.findBounds(columnIndex) : null;
   }
 
   /** Shrinks the left chunk to the rows that have a match, and returns their count. */
@@ -173,7 +179,6 @@ public final class LookupJoinOperator implements Operator {
     }
     hasUnmatchedRows = type == JoinType.LEFT && matchCount < rowCount;
     if (hasUnmatchedRows) {
-      Chunks.scatterMatches(positions, rightRows, matchCount, rowCount, buffer);
       rightColumns.bindSparseRows(lookup, positions, rightRows, matchCount, rowCount);
     } else if (type == JoinType.LEFT) {
       rightColumns.bindRows(lookup, rightRows, rowCount);

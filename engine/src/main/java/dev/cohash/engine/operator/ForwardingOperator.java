@@ -4,6 +4,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.Offsets;
+import dev.cohash.storage.table.ValueBounds;
 import org.jspecify.annotations.Nullable;
 
 /** An operator whose chunks are those of its input, or subsets of them. */
@@ -34,5 +35,10 @@ public abstract class ForwardingOperator implements Operator {
   @Override
   public final @Nullable Codes findCodes(int columnIndex) {
     return getDelegate().findCodes(columnIndex);
+  }
+
+  @Override
+  public final @Nullable ValueBounds findBounds(int columnIndex) {
+    return getDelegate().findBounds(columnIndex);
   }
 }

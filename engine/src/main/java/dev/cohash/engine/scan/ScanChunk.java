@@ -89,6 +89,12 @@ final class ScanChunk {
     return columns[columnIndex].findOffsets();
   }
 
+  @Nullable ValueBounds findBounds(int columnIndex) {
+    return ordinals == null && columns[columnIndex].reader instanceof ScanColumn.Stored stored
+        ? stored.readBounds(table, start, rows.getWholeRowCount())
+        : null;
+  }
+
   void retainRows(int[] selection, int retainedCount) {
     if (retainedCount < rows.getRowCount()) {
       rows.retainRows(selection, retainedCount);

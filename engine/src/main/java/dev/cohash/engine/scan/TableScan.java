@@ -6,6 +6,7 @@ import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.TableSnapshot;
+import dev.cohash.storage.table.ValueBounds;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,5 +51,10 @@ public abstract sealed class TableScan implements Operator permits SequentialSca
   @Override
   public final void retainRows(RowSelection rows) {
     chunk.retainRows(rows);
+  }
+
+  @Override
+  public final @Nullable ValueBounds findBounds(int columnIndex) {
+    return chunk.findBounds(columnIndex);
   }
 }

@@ -5,6 +5,7 @@ import static java.lang.Double.doubleToRawLongBits;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.LongEncoding;
+import dev.cohash.engine.kernel.Kernels;
 import java.math.BigDecimal;
 
 /**
@@ -30,24 +31,23 @@ public record HistogramBins(double origin, double linearLimit, int shift) {
         .findBin(encodeValue(type, arguments.getValue(0)));
   }
 
-  public long findBin(long encodedValue) {
-    return findBinAt((double) encodedValue - origin);
-  }
-
   /** NaN is in the last bin, and both zeros are in the same one. */
   public long findBin(double value) {
-    return findBinAt(Double.isNaN(value) ? Double.NaN : value - origin + 0.0);
+    double distance = value - origin;
+    return extractBin(
+        Kernels.encodeDouble(distance + 0.0), Kernels.encodeDouble(stretchDistance(distance)));
   }
 
-  /** Has no branch, so that a loop over it is vectorized. */
-  private long findBinAt(double distance) {
+  /** Returns the magnitude whose leading bits number the bins. */
+  public double stretchDistance(double distance) {
     double magnitude = Math.abs(distance);
-    long bits =
-        Math.max(
-            doubleToRawLongBits(magnitude + linearLimit),
-            doubleToRawLongBits(magnitude + magnitude));
-    return ((bits - doubleToRawLongBits(linearLimit)) >> shift)
-        ^ (doubleToRawLongBits(distance) >> (Long.SIZE - 1));
+    return magnitude + Math.max(linearLimit, magnitude);
+  }
+
+  /** Takes {@link Kernels#encodeDouble} of a distance and of its {@link #stretchDistance}. */
+  public long extractBin(long encodedDistance, long encodedMagnitude) {
+    return ((encodedMagnitude - doubleToRawLongBits(linearLimit)) >> shift)
+        ^ (encodedDistance >> (Long.SIZE - 1));
   }
 
   private static double encodeValue(DataType type, Object value) {
