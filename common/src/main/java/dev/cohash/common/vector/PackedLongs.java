@@ -27,7 +27,8 @@ final class PackedLongs {
   static void writeValues(long[] values, int count, ByteBuffer output) {
     int runCount = Math.min(count, 1);
     for (int index = 1; index < count; index++) {
-      runCount += values[index] == values[index - 1] ? 0 : 1;
+      long difference = values[index] ^ values[index - 1];
+      runCount += (int) ((difference | -difference) >>> 63);
     }
     if (count == 0 || runCount > count / MIN_MEAN_RUN_LENGTH) {
       packValues(values, count, output.putInt(0));
@@ -76,14 +77,18 @@ final class PackedLongs {
     int shift = Long.numberOfTrailingZeros(usedBits) % Long.SIZE;
     int width = Long.SIZE - Long.numberOfLeadingZeros(usedBits >>> shift);
     long[] words = createWords(count, width);
+    long word = 0;
+    long bitIndex = 0;
     for (int index = 0; index < count; index++) {
       long offset = (values[index] - min) >>> shift;
-      long bitIndex = (long) index * width;
-      int wordIndex = (int) (bitIndex >>> 6);
-      words[wordIndex] |= offset << bitIndex;
+      word |= offset << bitIndex;
+      words[(int) (bitIndex >>> 6)] = word;
+      long keptBits = ((bitIndex & 63) + width - Long.SIZE) >> 63;
       // Two shifts, because a shift by 64 is a shift by 0.
-      words[wordIndex + 1] |= offset >>> 1 >>> ~bitIndex;
+      word = (word & keptBits) | offset >>> 1 >>> ~bitIndex;
+      bitIndex += width;
     }
+    words[(int) (bitIndex >>> 6)] = word;
     output.putLong(min).put((byte) shift).put((byte) width);
     output.asLongBuffer().put(words, 0, countWords(count, width));
     output.position(output.position() + countWords(count, width) * Long.BYTES);

@@ -62,20 +62,8 @@ public final class SplitBatches {
   /** Returns a packed batch for each of {@code pieceCount} ranges. */
   public static List<byte[]> encodePieces(Batch rows, List<Integer> keyIndexes, int pieceCount) {
     int[] pieceIndexes = HashRange.findIndexes(rows.selectColumns(keyIndexes), pieceCount);
-    int[] starts = new int[pieceCount + 1];
-    for (int pieceIndex : pieceIndexes) {
-      starts[pieceIndex + 1]++;
-    }
-    Arrays.setAll(starts, index -> index == 0 ? 0 : starts[index - 1] + starts[index]);
-    int[] positions = starts.clone();
-    int[] rowIndexes = new int[rows.rowCount()];
-    for (int rowIndex = 0; rowIndex < rowIndexes.length; rowIndex++) {
-      rowIndexes[positions[pieceIndexes[rowIndex]]++] = rowIndex;
-    }
-    return IntStream.range(0, pieceCount)
-        .mapToObj(
-            index -> rows.selectRows(rowIndexes, starts[index], starts[index + 1]).toPackedBytes())
-        .toList();
+    return new RowPartitioner(pieceIndexes, pieceCount)
+        .partitionRows(rows).stream().map(Batch::toPackedBytes).toList();
   }
 
   /** Returns the rows in {@code range} of a result of {@link #encodeRows}, in either form. */

@@ -49,6 +49,9 @@ final class BitwiseNode extends CallNode {
       }
     }
     boolean[] nulls = buffers.mergeNulls(leftVector.nulls(), rightVector.nulls(), rowCount);
+    if (call.function() == ScalarFunction.SHIFT_LEFT) {
+      return new LongVector(result, nulls);
+    }
     return call.function() == ScalarFunction.SHIFT_RIGHT && rightVector.min() == rightVector.max()
         ? new LongVector(
             result,
