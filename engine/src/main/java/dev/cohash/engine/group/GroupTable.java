@@ -29,6 +29,9 @@ public final class GroupTable {
   /** The direct index of a key this wide fits the L2 cache, so paging would gain nothing. */
   private static final int MAX_UNPAGED_BIT_COUNT = 18;
 
+  /** Only the used parts of a bitmap are cached, so paging saves no more than its allocation. */
+  private static final int MAX_UNPAGED_SET_BIT_COUNT = 27;
+
   private final List<DataType> keyTypes;
   private final ExecutionLimits limits;
   private final KeyDictionary[] dictionaries;
@@ -39,6 +42,7 @@ public final class GroupTable {
   private final long[][] unpackedCodes;
   private final boolean[][] unpackedNulls;
   private final boolean allowsLookups;
+  private final int maxUnpagedBitCount;
   private final @Nullable KeyPages[] pages;
 
   /** By key column: its width when it last proved too dense for paging. */
@@ -68,6 +72,7 @@ public final class GroupTable {
       List<DataType> keyTypes, boolean assignsIds, boolean allowsLookups, ExecutionLimits limits) {
     this.keyTypes = keyTypes;
     this.allowsLookups = allowsLookups;
+    maxUnpagedBitCount = assignsIds ? MAX_UNPAGED_BIT_COUNT : MAX_UNPAGED_SET_BIT_COUNT;
     this.limits = limits;
     dictionaries =
         keyTypes.stream()
@@ -193,7 +198,7 @@ public final class GroupTable {
       return;
     }
     boolean mayPage =
-        !allowsLookups && pages.length > 1 && extended.getBitCount() > MAX_UNPAGED_BIT_COUNT;
+        !allowsLookups && pages.length > 1 && extended.getBitCount() > maxUnpagedBitCount;
     for (int keyIndex = 0; keyIndex < pages.length; keyIndex++) {
       KeyPages current = pages[keyIndex];
       int bitCount =
