@@ -94,6 +94,17 @@ public final class SplitDecimals implements UnboxedRows {
     return ((limb ^ sign) / BASE) ^ sign;
   }
 
+  /** Copies each of the first {@code count} rows to its target. The targets ascend. */
+  void scatterRows(int[] targets, int count) {
+    for (int row = count - 1; row >= 0; row--) {
+      int target = targets[row];
+      wholes[target] = wholes[row];
+      highs[target] = highs[row];
+      lows[target] = lows[row];
+      scales[target] = scales[row];
+    }
+  }
+
   void clearRow(int row) {
     wholes[row] = 0;
     highs[row] = 0;

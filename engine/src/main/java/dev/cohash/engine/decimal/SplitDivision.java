@@ -34,6 +34,7 @@ public final class SplitDivision {
   private final int dividendScale;
   private final int divisorScale;
 
+  private int[] retainedRows = {};
   private long[] signedDividends = {};
   private long[] signedDivisors = {};
   private double[] remainders = {};
@@ -64,10 +65,34 @@ public final class SplitDivision {
     }
     reserveRows(rowCount);
     results.reserveRows(rowCount);
-    double maxDividend =
-        convertOperands(dividends, dividendScale, 0, rowCount, signedDividends, remainders);
-    double maxDivisor =
-        convertOperands(divisors, divisorScale, 1, rowCount, signedDivisors, magnitudes);
+    Kernels kernels = Kernels.getCurrent();
+    kernels.packField(dividends.values(), dividends.nulls(), 0, 0, 0, 0, rowCount, signedDividends);
+    kernels.packField(divisors.values(), divisors.nulls(), 0, 0, 0, 0, rowCount, signedDivisors);
+    boolean[] nulls = divisors.nulls() == null ? dividends.nulls() : divisors.nulls();
+    if (nulls == null) {
+      return divideOperands(rowCount, results);
+    }
+    int count = removeNullRows(nulls, rowCount);
+    boolean fits = divideOperands(count, results);
+    results.scatterRows(retainedRows, count);
+    return fits;
+  }
+
+  /** Moves the other rows' operands to the front, and returns their count. */
+  private int removeNullRows(boolean[] nulls, int rowCount) {
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      retainedRows[count] = row;
+      signedDividends[count] = signedDividends[row];
+      signedDivisors[count] = signedDivisors[row];
+      count += nulls[row] ? 0 : 1;
+    }
+    return count;
+  }
+
+  private boolean divideOperands(int rowCount, SplitDecimals results) {
+    double maxDividend = convertOperands(signedDividends, dividendScale, 0, rowCount, remainders);
+    double maxDivisor = convertOperands(signedDivisors, divisorScale, 1, rowCount, magnitudes);
     if (Math.max(maxDividend, maxDivisor) >= MAX_OPERAND) {
       return false;
     }
@@ -81,6 +106,7 @@ public final class SplitDivision {
 
   private void reserveRows(int rowCount) {
     if (remainders.length < rowCount) {
+      retainedRows = new int[rowCount];
       signedDividends = new long[rowCount];
       signedDivisors = new long[rowCount];
       remainders = new double[rowCount];
@@ -96,14 +122,12 @@ public final class SplitDivision {
    * Writes the absolute values at the common scale, at least {@code minimum}; returns the greatest.
    */
   private double convertOperands(
-      LongVector input, int scale, double minimum, int rowCount, long[] signed, double[] output) {
-    Kernels kernels = Kernels.getCurrent();
-    kernels.packField(input.values(), input.nulls(), 0, 0, 0, 0, rowCount, signed);
+      long[] signed, int scale, double minimum, int rowCount, double[] output) {
     double factor = (double) POWERS_OF_TEN[commonScale - scale];
     for (int row = 0; row < rowCount; row++) {
       output[row] = Math.max(minimum, Math.abs((double) signed[row]) * factor);
     }
-    Kernels.Bounds bounds = kernels.computeBounds(signed, rowCount);
+    Kernels.Bounds bounds = Kernels.getCurrent().computeBounds(signed, rowCount);
     return Math.max(-(double) bounds.min(), (double) bounds.max()) * factor;
   }
 
