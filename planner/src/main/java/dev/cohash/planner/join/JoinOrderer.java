@@ -91,14 +91,10 @@ public final class JoinOrderer {
           Comparator.comparing((PlanNode lookup) -> !estimator.isLocal(lookup))
               .thenComparingDouble(estimator::estimateSelectivity));
       for (PlanNode lookup : lookups) {
-        // The filters that precede an aggregate of an earlier round can restrict it.
-        if (!estimator.isLocal(lookup) && context.getProperties(lookup).isPartitioned()) {
-          tree = joinSemiJoins(tree);
-        }
         tree = joinInner(tree, lookup);
       }
       if (lookups.isEmpty()) {
-        Optional<DependentJoin> dependent = findDependentJoin(tree, _ -> true);
+        Optional<DependentJoin> dependent = findDependentJoin(tree);
         if (dependent.isEmpty()) {
           return tree;
         }
@@ -134,17 +130,10 @@ public final class JoinOrderer {
         || Joins.isColocated(context.getProperties(tree), context.getProperties(relation), keys);
   }
 
-  private PlanNode joinSemiJoins(PlanNode tree) {
-    return findDependentJoin(tree, JoinType.SEMI::equals)
-        .map(dependent -> joinSemiJoins(joinDependent(tree, dependent)))
-        .orElse(tree);
-  }
-
-  private Optional<DependentJoin> findDependentJoin(
-      PlanNode tree, Predicate<JoinType> acceptsType) {
+  private Optional<DependentJoin> findDependentJoin(PlanNode tree) {
     Set<Variable> outputs = new HashSet<>(tree.getOutputs());
     for (DependentJoin dependent : graph.dependentJoins) {
-      if (!acceptsType.test(dependent.type()) || !outputs.containsAll(dependent.leftVariables())) {
+      if (!outputs.containsAll(dependent.leftVariables())) {
         continue;
       }
       PlanNode.Join join = createJoin(tree, dependent);

@@ -107,13 +107,7 @@ public final class SemiJoinReducer {
       return Optional.empty();
     }
     if (!context.getProperties(node).isPartitioned()) {
-      Optional<KeySource> smaller = findJoinedSource(node, variable);
-      if (smaller.isPresent()
-          && !Plans.containsMatch(node.getInputs().getFirst(), PlanNode.Filter.class::isInstance)) {
-        return smaller;
-      }
       // A copy of a limit or a window could break ties differently.
-
       return Plans.containsMatch(node, PlanNode.Filter.class::isInstance)
               && !Plans.containsMatch(
                   node, item -> item instanceof PlanNode.Limit || item instanceof PlanNode.Window)
@@ -123,23 +117,20 @@ public final class SemiJoinReducer {
     if (isSelectiveLookup(node, variable)) {
       return Optional.of(new KeySource(node, variable));
     }
-    return findJoinedSource(node, variable)
-        .or(
-            () ->
-                node.getInputs().stream()
-                    .flatMap(input -> findSource(input, variable).stream())
-                    .findFirst());
-  }
-
-  /** Returns a source in the right input of {@code node}, if that is a join on {@code variable}. */
-  private Optional<KeySource> findJoinedSource(PlanNode node, Variable variable) {
-    return node instanceof PlanNode.Join join
-            && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
-        ? join.keys().stream()
-            .filter(key -> key.left().equals(variable))
-            .flatMap(key -> findSource(join.right(), key.right()).stream())
-            .findFirst()
-        : Optional.empty();
+    if (node instanceof PlanNode.Join join
+        && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)) {
+      Optional<KeySource> joined =
+          join.keys().stream()
+              .filter(key -> key.left().equals(variable))
+              .flatMap(key -> findSource(join.right(), key.right()).stream())
+              .findFirst();
+      if (joined.isPresent()) {
+        return joined;
+      }
+    }
+    return node.getInputs().stream()
+        .flatMap(input -> findSource(input, variable).stream())
+        .findFirst();
   }
 
   /** Returns whether a child row can find its row of {@code node} by index, and most find none. */
