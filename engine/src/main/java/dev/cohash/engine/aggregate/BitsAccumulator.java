@@ -25,10 +25,13 @@ final class BitsAccumulator implements Accumulator {
     long[] output = limits.growArray(words, rows.groupCount());
     words = output;
     int[] groups = rows.getGroups();
-    for (int row = 0; row < rows.rowCount(); row++) {
-      long bits = input.isNull(row) ? 0 : input.values()[row];
-      long word = output[groups[row]];
-      output[groups[row]] = addsCounters ? addCounters(word, bits) : word | bits;
+    long[] values = input.values();
+    boolean[] nulls = input.nulls();
+    for (int row = 0, rowCount = rows.rowCount(); row < rowCount; row++) {
+      if (nulls == null || !nulls[row]) {
+        long word = output[groups[row]];
+        output[groups[row]] = addsCounters ? addCounters(word, values[row]) : word | values[row];
+      }
     }
   }
 

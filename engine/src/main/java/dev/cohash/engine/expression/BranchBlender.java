@@ -8,6 +8,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.decimal.SplitDecimals;
 import dev.cohash.engine.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,43 @@ final class BranchBlender {
     return true;
   }
 
+  /**
+   * Returns the only result that has values, with NULL in the other branches' rows, if there is
+   * one.
+   */
+  private @Nullable Vector maskOnlyResult(
+      @Nullable Vector[] results, long[] branches, int rowCount) {
+    boolean[] isNullBranch = new boolean[results.length];
+    LongVector onlyResult = null;
+    for (int branch = 0; branch < results.length; branch++) {
+      if (results[branch] instanceof LongVector result && !Chunks.areAllNull(result, rowCount)) {
+        if (onlyResult != null) {
+          return null;
+        }
+        onlyResult = result;
+      } else {
+        isNullBranch[branch] = true;
+      }
+    }
+    if (onlyResult == null) {
+      return null;
+    }
+    boolean[] nulls = buffers.getFlags(rowCount);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      nulls[rowIndex] = isNullBranch[(int) branches[rowIndex]];
+    }
+    return new LongVector(
+        onlyResult.values(),
+        buffers.mergeNulls(nulls, onlyResult.nulls(), rowCount),
+        onlyResult.min(),
+        onlyResult.max());
+  }
+
   private Vector blendLongs(@Nullable Vector[] results, long[] branches, int rowCount) {
+    Vector masked = maskOnlyResult(results, branches, rowCount);
+    if (masked != null) {
+      return masked;
+    }
     long[] values = buffers.getLongs(rowCount);
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;

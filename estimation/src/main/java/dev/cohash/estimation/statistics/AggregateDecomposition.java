@@ -9,6 +9,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
@@ -25,6 +26,7 @@ import dev.cohash.estimation.bounds.Reduction;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -437,6 +439,7 @@ public final class AggregateDecomposition {
     if (!valueSets.values().stream().allMatch(ValueSet::isPacked)) {
       calls.add(AggregateCall.createCall(valueWeight, AggregateFunction.COUNT));
     }
+    List<Assignment> sharedArguments = new ArrayList<>();
     List<Assignment> packing = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
     Map<Integer, Expression> binnedValues = new LinkedHashMap<>();
@@ -444,7 +447,11 @@ public final class AggregateDecomposition {
         new ArrayList<>(List.of(Expressions.createNull(DataType.BIGINT)));
     valueSets.forEach(
         (key, set) -> {
-          Expression argument = key.argument();
+          Expression argument =
+              key.argument() instanceof Call && set.isPacked()
+                  ? assignValue(key.argument(), sharedArguments)
+                  : key.argument();
+          Collections.replaceAll(arguments, key.argument(), argument);
           Histogram bins = set.histogram();
           if (bins != null) {
             binnedValues.put(values.size() + 1, argument);
@@ -491,7 +498,10 @@ public final class AggregateDecomposition {
     }
     return new PlanNode.Aggregate(
         new PlanNode.Expand(
-            Plans.appendAssignments(aggregate.input(), packing), outputs, projections),
+            Plans.appendAssignments(
+                Plans.appendAssignments(aggregate.input(), sharedArguments), packing),
+            outputs,
+            projections),
         keys,
         calls);
   }
