@@ -47,5 +47,6 @@ would. One line now takes 42 to 57 ms once warm, with integer or text keys, and 
 
 The first threshold was one probe for 32 rows. A join of 5 million lines then spent about 2 s on searches before it hashed the table,
 because a search decodes a whole block, and each chunk reads the bounds of all blocks. It is now one for 128, and a chunk counts as 16 probes.
+Integer keys hash far faster than text, and TPC-H q9 spent twice as long searching as hashing, so for them it is one for 1,024.
 
 Not done: a filter such as `sku = 'x'` still scans the text column, 200 to 350 ms for 5 million rows.

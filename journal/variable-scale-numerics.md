@@ -56,5 +56,6 @@ before any of these kernels.
 time on hashing and merging its product-month groups, and 10 to 14 s on its first run in new processes.
 
 ## Not done
-`sqrt`, `exp`, `log` and `power` of numerics, a quotient of quotients, and `CASE` over quotients are still boxed. So
+[operators.md](operators.md) has later changes to these kernels.
+`sqrt`, `exp`, `log` and `power` of numerics, and a quotient of quotients, are still boxed. So
 are the exact sums of floats over *estimated* rows: `category_elasticity` on a 50% sample takes 7.7 s.
