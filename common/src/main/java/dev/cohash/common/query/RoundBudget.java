@@ -13,6 +13,9 @@ public record RoundBudget(long startNanos, long endNanos) {
   /** A node merges, sends and merges again about 50 MB of decoded rows a second. */
   private static final long DELIVERY_NANOS_PER_BYTE = 20;
 
+  /** A coordinator computes the intervals of about 4 MB of distinct groups a second. */
+  private static final long ESTIMATION_NANOS_PER_BYTE = 250;
+
   /** A coordinator decodes, merges and estimates 100 MB a second on each core. */
   private static final double FINAL_PLAN_NANOS_PER_BYTE =
       10.0 / Runtime.getRuntime().availableProcessors();
@@ -59,9 +62,13 @@ public record RoundBudget(long startNanos, long endNanos) {
    * Returns when a node's last bucket must be finished for its result to arrive in time.
    *
    * @param finishNanos the time that the executions need after their last buckets
+   * @param groupBytes the size of the distinct groups that need intervals
    */
-  public long getStopNanos(long finishNanos, long resultBytes) {
-    long resultNanos = finishNanos + resultBytes * DELIVERY_NANOS_PER_BYTE;
+  public long getStopNanos(long finishNanos, long resultBytes, long groupBytes) {
+    long resultNanos =
+        finishNanos
+            + groupBytes * ESTIMATION_NANOS_PER_BYTE
+            + resultBytes * DELIVERY_NANOS_PER_BYTE;
     return endNanos - getDeliveryNanos() - Math.min(resultNanos, getTimeoutNanos() / 2);
   }
 

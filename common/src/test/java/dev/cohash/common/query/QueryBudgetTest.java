@@ -22,8 +22,8 @@ class QueryBudgetTest {
             List.of(
                 START_NANOS,
                 round.getProbeNanos(),
-                round.getStopNanos(Integer.MAX_VALUE, 1L << 40),
-                round.getStopNanos(0, 0) + round.getOverrunNanos(),
+                round.getStopNanos(Integer.MAX_VALUE, 1L << 40, 1L << 40),
+                round.getStopNanos(0, 0, 0) + round.getOverrunNanos(),
                 endNanos,
                 budget.getGraceEndNanos(endNanos),
                 budget.getExtendedEndNanos(),

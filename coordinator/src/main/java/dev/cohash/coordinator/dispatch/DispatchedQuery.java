@@ -159,11 +159,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           usage.hedgeCount());
     }
     MergeLayout layout = outcome.layout();
-    Goal goal = queryGoal;
-    if (layout != null
-        && layout.getByteCount() > MAX_PILOT_BYTES
-        && goal != null
-        && goal.maxShare() < 1) {
+    if (layout != null && layout.getByteCount() > MAX_PILOT_BYTES && Goal.PILOT.equals(queryGoal)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES, "the result is too large for a pilot run");
     }

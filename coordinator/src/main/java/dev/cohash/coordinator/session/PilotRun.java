@@ -21,12 +21,11 @@ final class PilotRun {
   private static final double USEFUL_ERROR = 0.05;
 
   private static final int PARTITION_COUNT = 8;
-  private static final Goal GOAL = new Goal(false, 1, 1.0 / 32);
 
   /** In a smaller partition, the fixed cost of a pilot exceeds that of its buckets. */
   private static final long MIN_PARTITION_ROW_COUNT = 1 << 24;
 
-  /** With more competing queries, the nodes have time only for first samples. */
+  /** With more competing queries, the nodes have time only for a sample of a pilot's size. */
   private static final int MAX_COMPETITOR_COUNT = 24;
 
   /** Executes the query on a fresh sample. */
@@ -38,16 +37,18 @@ final class PilotRun {
   private PilotRun() {}
 
   static boolean isWorthwhile(int competitorCount, long partitionRowCount) {
-    return competitorCount > 0
-        && competitorCount <= MAX_COMPETITOR_COUNT
-        && partitionRowCount >= MIN_PARTITION_ROW_COUNT;
+    return competitorCount > 0 && partitionRowCount >= MIN_PARTITION_ROW_COUNT;
   }
 
   /**
    * Returns the pilot's estimate only if the second execution has none, so the pilot biases
    * nothing.
    */
-  static Answer runQuery(int partitionCount, long deadlineNanos, Runner runner) {
+  static Answer runQuery(
+      int competitorCount, int partitionCount, long deadlineNanos, Runner runner) {
+    if (competitorCount > MAX_COMPETITOR_COUNT) {
+      return runner.runSample(100, new Goal(false, 0, Goal.PILOT.maxShare()), deadlineNanos);
+    }
     Answer pilot = runPilot(partitionCount, deadlineNanos, runner);
     if (pilot != null && requireNonNull(pilot.label()).isExact()) {
       return pilot;
@@ -66,7 +67,7 @@ final class PilotRun {
     try {
       return runner.runSample(
           Math.clamp(100.0 * PARTITION_COUNT / partitionCount, 2, 100),
-          GOAL,
+          Goal.PILOT,
           QueryBudget.fromDeadline(deadlineNanos).getPilotEndNanos());
     } catch (SqlException error) {
       // The second execution repeats any error that is not due to the small sample.

@@ -228,14 +228,15 @@ final class QueryRunner {
   private Answer executePlan(
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
     int partitionCount = read.state().catalog().partitionCount();
+    int competitorCount = services.dispatcher().getQueryCount();
     Supplier<Answer> execution =
         samplePercent == 100
                 && QueryExecutor.allowsApproximation(plan, mode)
                 && PilotRun.isWorthwhile(
-                    services.dispatcher().getQueryCount(),
-                    read.state().manifest().getEntry(0).statistics().countRows())
+                    competitorCount, read.state().manifest().getEntry(0).statistics().countRows())
             ? () ->
                 PilotRun.runQuery(
+                    competitorCount,
                     partitionCount,
                     deadlineNanos,
                     (percent, goal, endNanos) ->

@@ -22,6 +22,7 @@ class PilotRunTest {
   private static final int PARTITION_COUNT = 8;
 
   private final List<Goal> goals = new ArrayList<>();
+  private int competitorCount = 1;
 
   @ParameterizedTest
   @CsvSource({"0, 0, 0", "0.01, 0.001, 0.003", "0.2, 0.35, 0.5", "Infinity, 1, 1"})
@@ -51,6 +52,14 @@ class PilotRunTest {
   }
 
   @Test
+  void overloadRunsOnlyThePilot() {
+    competitorCount = 300;
+    Answer pilot = createAnswer(32, 1);
+
+    assertThat(runQuery(() -> pilot, () -> createAnswer(1024, 0))).isSameAs(pilot);
+  }
+
+  @Test
   void canceledPilotEndsTheQuery() {
     assertThatThrownBy(
             () -> runQuery(createFailure(SqlState.QUERY_CANCELED), () -> createAnswer(1024, 0)))
@@ -60,6 +69,7 @@ class PilotRunTest {
 
   private Answer runQuery(Supplier<Answer> pilot, Supplier<Answer> second) {
     return PilotRun.runQuery(
+        competitorCount,
         PARTITION_COUNT,
         System.nanoTime(),
         (_, goal, _) -> {

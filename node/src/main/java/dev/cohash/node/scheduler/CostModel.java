@@ -17,6 +17,7 @@ final class CostModel {
   private long finishNanos;
   private long resultBytes;
   private int resultStepCount;
+  private long maxResultBytes;
 
   /** The first step of an execution also compiles it, and may build or await the lookups. */
   void recordStep(long coreNanos, boolean isFirst) {
@@ -34,10 +35,16 @@ final class CostModel {
     resultStepCount += stepCount;
     finishNanos += coreNanos;
     resultBytes += byteCount;
+    maxResultBytes = Math.max(maxResultBytes, byteCount);
   }
 
   int getFinishedStepCount() {
     return firstStepCount + laterStepCount;
+  }
+
+  /** Returns the decoded size of the largest result, which has each of its groups about once. */
+  long getMaxResultBytes() {
+    return maxResultBytes;
   }
 
   boolean hasResult() {

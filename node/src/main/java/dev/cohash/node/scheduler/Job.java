@@ -96,7 +96,7 @@ public final class Job {
   void closeEarly() {
     if (!policy.goal().requiresExact() && !hasClosed && costs.getFinishedStepCount() > 0) {
       hasClosed = true;
-      abandonNanos = budget.getStopNanos(0, 0) + budget.getOverrunNanos();
+      abandonNanos = budget.getStopNanos(0, 0, 0) + budget.getOverrunNanos();
     }
   }
 
@@ -106,10 +106,12 @@ public final class Job {
     for (Worker worker : workers) {
       takenCount += worker.steps.size();
     }
+    long finishNanos = costs.predictFinishNanos() / coreCount;
     long stopNanos =
-        budget.getStopNanos(
-            costs.predictFinishNanos() / coreCount,
-            canFinish(countQueuedSteps(), nowNanos) ? 0 : costs.predictResultBytes(takenCount));
+        canFinish(countQueuedSteps(), nowNanos)
+            ? budget.getStopNanos(finishNanos, 0, 0)
+            : budget.getStopNanos(
+                finishNanos, costs.predictResultBytes(takenCount), costs.getMaxResultBytes());
     long stepNanos = costs.predictStepNanos();
     hasClosed = stopNanos - nowNanos <= stepNanos;
     abandonNanos = nowNanos + stepNanos + budget.getOverrunNanos();
@@ -202,7 +204,7 @@ public final class Job {
   }
 
   private boolean canFinish(int stepCount, long nowNanos) {
-    return predictRemainingNanos(stepCount) < budget.getStopNanos(0, 0) - nowNanos;
+    return predictRemainingNanos(stepCount) < budget.getStopNanos(0, 0, 0) - nowNanos;
   }
 
   /**

@@ -122,7 +122,7 @@ class CoreSchedulerTest {
   void pilotOvertakesAnOlderJobAndEndsAfterItsShare() {
     startScan(Goal.PREFER_EXACT, 40);
     simulation.runFor(ofSeconds(1));
-    Scan pilot = startScan(new Goal(false, 1, 1.0 / 32), 10);
+    Scan pilot = startScan(Goal.PILOT, 10);
     simulation.runFor(ofMillis(100));
 
     assertThat(pilot.getCountedBucketCount()).isEqualTo(4);

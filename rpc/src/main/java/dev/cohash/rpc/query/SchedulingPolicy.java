@@ -27,6 +27,9 @@ public record SchedulingPolicy(
     /** A sample gives only some of the rows, as for a listing or the top customers. */
     public static final Goal PREFER_EXACT = new Goal(false, 1, 1);
 
+    /** A few buckets show how many the query needs. */
+    public static final Goal PILOT = new Goal(false, 1, 1.0 / 32);
+
     public static final Goal REQUIRE_EXACT = new Goal(true, 1, 1);
   }
 
