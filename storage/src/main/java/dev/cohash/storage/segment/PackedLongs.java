@@ -95,12 +95,9 @@ public final class PackedLongs {
         getBitOffset(run.get(LONG, getHeaderOffset(start) + DESCRIPTOR_OFFSET), start) >>> 3;
     long end = getBitOffset(run.get(LONG, getHeaderOffset(last) + DESCRIPTOR_OFFSET), last) >>> 3;
     long bits = 0;
-    // Four streams keep more of the processor's prefetchers busy than one.
-    long stride = (end - first) / 4;
-    for (long offset = first; offset < first + stride; offset += CACHE_LINE_SIZE) {
-      bits += run.get(Bytes.BYTE, offset) + run.get(Bytes.BYTE, offset + stride);
-      bits += run.get(Bytes.BYTE, offset + 2 * stride) + run.get(Bytes.BYTE, offset + 3 * stride);
-    }
+    for (long offset = first; offset < end; offset += CACHE_LINE_SIZE) {
+bits += run.get(Bytes.BYTE, offset);
+}
     if (bits == Long.MIN_VALUE) {
       // Unreachable, but the compiler cannot tell, and so keeps the loads.
       throw new AssertionError(bits);
