@@ -7,6 +7,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.scan.BucketCursor;
 import dev.cohash.engine.scan.IndexScan;
@@ -44,10 +45,11 @@ final class LookupCache {
   private long lookupCost;
   private boolean paidInPreviousBucket;
 
-  /** By page: 1 plus its offset in {@link #rowsByPosition}, or 0. Page 0 ends with ordinal -1. */
+  /** By page: its offset in {@link #rowsByPosition}, or -1. Page 0 ends with ordinal -1. */
   private int[] pageOffsets = {};
 
   private int[] rowsByPosition = {};
+  private int[] positions = {};
   private int positionCount;
 
   LookupCache(
@@ -86,13 +88,18 @@ final class LookupCache {
     if (positionCount == 0) {
       pageOffsets =
           limits.growArray(pageOffsets, scan.getTable().getOrdinalCount() / PAGE_SIZE + 2L);
-      Arrays.fill(pageOffsets, 0);
+      Arrays.fill(pageOffsets, NO_ROW);
+      positions = limits.growArray(positions, CHUNK_SIZE);
       outputRows.clearRows();
     }
-    for (int row = translateOrdinals(ordinals, 0, rowCount); row < rowCount; ) {
-      loadPage(ordinals[row] >> PAGE_BIT_COUNT);
-      row = translateOrdinals(ordinals, row, rowCount);
+    Kernels kernels = Kernels.getCurrent();
+    computePages(ordinals, rowCount, positions);
+    kernels.gatherInts(pageOffsets, positions, rowCount, positions);
+    if (kernels.combineBits(positions, rowCount) < 0) {
+      loadMissingPages(ordinals, rowCount);
     }
+    addOffsetsInPage(ordinals, rowCount, positions);
+    kernels.gatherInts(rowsByPosition, positions, rowCount, ordinals);
     return outputRows.getBatch();
   }
 
@@ -100,24 +107,32 @@ final class LookupCache {
     return lookupCost > bucketRowCount + CHUNK_SIZE;
   }
 
-  /** Returns the first row whose page is not loaded, or {@code end}. */
-  private int translateOrdinals(int[] ordinals, int start, int end) {
-    int[] offsets = pageOffsets;
-    int[] rows = rowsByPosition;
-    for (int row = start; row < end; row++) {
-      int offset = offsets[(ordinals[row] >> PAGE_BIT_COUNT) + 1];
-      if (offset == 0) {
-        return row;
-      }
-      ordinals[row] = rows[offset - 1 + (ordinals[row] & (PAGE_SIZE - 1))];
+  private static void computePages(int[] ordinals, int rowCount, int[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = (ordinals[row] >> PAGE_BIT_COUNT) + 1;
     }
-    return end;
+  }
+
+  private static void addOffsetsInPage(int[] ordinals, int rowCount, int[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] += ordinals[row] & (PAGE_SIZE - 1);
+    }
+  }
+
+  private void loadMissingPages(int[] ordinals, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int pageIndex = ordinals[row] >> PAGE_BIT_COUNT;
+      if (pageOffsets[pageIndex + 1] == NO_ROW) {
+        loadPage(pageIndex);
+      }
+      positions[row] = pageOffsets[pageIndex + 1];
+    }
   }
 
   private void loadPage(int pageIndex) {
     int offset = positionCount;
     positionCount += PAGE_SIZE;
-    pageOffsets[pageIndex + 1] = offset + 1;
+    pageOffsets[pageIndex + 1] = offset;
     rowsByPosition = limits.growArray(rowsByPosition, positionCount);
     Arrays.fill(rowsByPosition, offset, positionCount, NO_ROW);
     if (pageIndex < 0) {

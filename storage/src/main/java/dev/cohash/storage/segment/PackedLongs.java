@@ -96,8 +96,8 @@ public final class PackedLongs {
     long end = getBitOffset(run.get(LONG, getHeaderOffset(last) + DESCRIPTOR_OFFSET), last) >>> 3;
     long bits = 0;
     for (long offset = first; offset < end; offset += CACHE_LINE_SIZE) {
-bits += run.get(Bytes.BYTE, offset);
-}
+      bits += run.get(Bytes.BYTE, offset);
+    }
     if (bits == Long.MIN_VALUE) {
       // Unreachable, but the compiler cannot tell, and so keeps the loads.
       throw new AssertionError(bits);
