@@ -71,6 +71,15 @@ A third search, of 26 queries, found three:
 |---|---:|---|---|---:|
 | Products with any rebate, as `count(sum(rebate))` | 10% | No replicate made a total NULL while its group remained | A sparse total loses its (Σy)²/Σy² contributors by itself | 95% |
 | Mean of each month's least daily count | 72% | Only an outermost extreme avoided replicates | Inner ones too | 100% |
-| Mean of `r / max(r) OVER ()` | 90% | A window had no allowance for a large customer in any group | It divides the whole error rate by G | 100% |
+| Mean of `r / max(r) OVER ()` | 90% | A window had no allowance for a large customer in any group | See below | 100% |
 
-Each search still found faults, so a further one probably would.
+That allowance was a variant of the replicate plan, so it was also absent wherever replicates do not apply: beside a `max` or a distinct count, through `UNION`,
+for the maximum of means and for an outer percentile. Each covered 50% at 50%. It is now part of each group's interval when the query selects an extreme, and they cover 96% or more.
+A fourth search, of 26 queries on the retail data, found nothing.
+
+The independent tester then found two more:
+
+| Query | Lowest coverage | Cause | Fix | After |
+|---|---:|---|---|---:|
+| Median spend per customer, with guests | 0% | The first phase counts each value; scaled by 4/3 and rounded, 1 stays 1 but 2 becomes 3 | Weights are doubles | 95.8% |
+| Median revenue per product | 51% | A missing customer was added as the fewest rows, which cannot move a median | A variant that spreads it over all groups | 100% |

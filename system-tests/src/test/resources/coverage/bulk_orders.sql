@@ -15,3 +15,4 @@ SELECT avg(mean) AS mean_of_means FROM days;
 SELECT sum(revenue * revenue) / (sum(revenue) * sum(revenue)) AS concentration FROM (SELECT sum(amount) AS revenue FROM sales GROUP BY product_id) t;
 SELECT count(total) AS rebated_products FROM (SELECT sum(rebate) AS total FROM sales GROUP BY product_id) t;
 SELECT avg(share) AS mean_share FROM (SELECT sum(amount) / max(sum(amount)) OVER () AS share FROM sales GROUP BY sold_on) t;
+SELECT max(mean) AS highest_mean, percentile_disc(0.999) WITHIN GROUP (ORDER BY mean) AS high_mean FROM days;

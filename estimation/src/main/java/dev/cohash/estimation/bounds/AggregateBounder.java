@@ -2,6 +2,7 @@ package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.expression.Expressions.createAnd;
 import static dev.cohash.common.expression.Expressions.createBigint;
+import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.common.expression.Expressions.createCoalesce;
 import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.common.expression.Expressions.createNot;
@@ -12,6 +13,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
@@ -22,6 +24,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
 
 import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
@@ -197,7 +200,12 @@ public final class AggregateBounder {
   private Expression reduceEstimates(AggregateCall call) {
     ExpressionBounder bounder = new ExpressionBounder(input.values(), inputColumns::bindExpression);
     AggregateCall mapped =
-        Plans.mapExpressions(call, item -> bounder.boundExpression(item).estimate());
+        Plans.mapExpressions(
+            call,
+            item ->
+                call.arguments().size() > 2 && item.equals(call.arguments().getLast())
+                    ? unscaleWeight(boundWeight(call))
+                    : bounder.boundExpression(item).estimate());
     Expression filter =
         call.function() == AggregateFunction.ANY_VALUE
             ? Literal.TRUE
@@ -315,10 +323,8 @@ public final class AggregateBounder {
     List<Expression> arguments = new ArrayList<>(List.of(term, call.arguments().get(1)));
     BoundedValue weight = BoundedValue.createCertain(createBigint(1));
     if (call.arguments().size() > 2) {
-      weight =
-          new ExpressionBounder(input.values(), inputColumns::bindExpression)
-              .boundExpression(call.arguments().get(2));
-      arguments.add(createCoalesce(weight.estimate(), createBigint(1)));
+      weight = boundWeight(call);
+      arguments.add(unscaleWeight(weight));
     }
     Expression bound =
         addCall(
@@ -343,6 +349,30 @@ public final class AggregateBounder {
             isLess(createDouble(Math.sqrt(SENTINEL)), magnitude), isLess(magnitude, PLUS_INFINITY)),
         extreme,
         bound);
+  }
+
+  /** Returns the weight of a percentile before it is rounded to a bigint. */
+  private BoundedValue boundWeight(AggregateCall call) {
+    Expression weight = call.arguments().get(2);
+    return new ExpressionBounder(input.values(), inputColumns::bindExpression)
+        .boundExpression(
+            weight instanceof Call cast && cast.function() == ScalarFunction.CAST
+                ? cast.arguments().getFirst()
+                : weight);
+  }
+
+  /** Returns the seen count behind an estimated weight, which rounding does not distort. */
+  private Expression unscaleWeight(BoundedValue weight) {
+    double ratio =
+        input.unseenRows().stream()
+            .mapToDouble(rows -> rows.frequency().ratio())
+            .filter(Double::isFinite)
+            .reduce(0, Math::max);
+    Expression estimate = createCoalesce(ValueEncoding.encodeExpression(weight.estimate()), ONE);
+    return createCast(
+        createGreatest(
+            createQuotient(estimate, createDouble(1 + ratio)), createLeast(estimate, ONE)),
+        DataType.BIGINT);
   }
 
   private Expression reduceTerm(

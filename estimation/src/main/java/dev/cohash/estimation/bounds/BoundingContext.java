@@ -48,6 +48,7 @@ public final class BoundingContext {
   private final double errorRate;
   private double selectedShare = 1;
   private long simultaneousCount = 1;
+  private Set<AggregateFunction> selectedExtremes = Set.of();
 
   /**
    * @param executor null if the plan will run on the data nodes, so that no part can run now
@@ -74,17 +75,21 @@ public final class BoundingContext {
     return errorRate;
   }
 
-  /** Returns a context in which {@code intervalCount} intervals share the error rate. */
-  public BoundingContext shareErrorRate(long intervalCount) {
-    return new BoundingContext(
-        variables, properties, facts, executor, errorRate / Math.max(1, intervalCount));
+  /**
+   * Returns a context for {@code groupCount} groups that are compared with each other. Their
+   * sampling errors share the error rate.
+   *
+   * @param extremes MIN, MAX or both, if the query selects the group with such an estimate
+   */
+  public BoundingContext compareGroups(long groupCount, Set<AggregateFunction> extremes) {
+    BoundingContext shared = new BoundingContext(variables, properties, facts, executor, errorRate);
+    shared.simultaneousCount = Math.max(1, groupCount);
+    shared.selectedExtremes = extremes;
+    return shared;
   }
 
-  /** The same, except that each interval keeps its own allowance for unseen root keys. */
-  public BoundingContext shareSamplingErrorRate(long intervalCount) {
-    BoundingContext shared = new BoundingContext(variables, properties, facts, executor, errorRate);
-    shared.simultaneousCount = Math.max(1, intervalCount);
-    return shared;
+  public Set<AggregateFunction> getSelectedExtremes() {
+    return selectedExtremes;
   }
 
   /** Returns the probability that the sampling error of one group exceeds its margins. */

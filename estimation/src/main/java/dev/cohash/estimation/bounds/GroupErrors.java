@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -59,10 +58,9 @@ public record GroupErrors(
    *
    * @param overall to all groups together
    * @param perRow the largest magnitude of one of their rows
-   * @param perGroup to any one group
    */
-  public record UnseenAmounts(Range overall, double perRow, Supplier<Range> perGroup) {
-    public static final UnseenAmounts NONE = new UnseenAmounts(Range.ZERO, 0, () -> Range.ZERO);
+  public record UnseenAmounts(Range overall, double perRow) {
+    public static final UnseenAmounts NONE = new UnseenAmounts(Range.ZERO, 0);
   }
 
   int getGroupCount() {
@@ -92,9 +90,7 @@ public record GroupErrors(
                     select.apply(column.estimates),
                     select.apply(column.standardErrors),
                     new UnseenAmounts(
-                        column.unseen.overall.scaleRange(share),
-                        column.unseen.perRow,
-                        column.unseen.perGroup),
+                        column.unseen.overall.scaleRange(share), column.unseen.perRow),
                     column.formula,
                     column.missingShare)));
     return new GroupErrors(

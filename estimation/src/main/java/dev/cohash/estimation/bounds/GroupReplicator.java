@@ -236,7 +236,7 @@ final class GroupReplicator {
    *     contributions recur where they were seen
    */
   Batch addUnseenAmounts(boolean isHigh, boolean prefersNoisyGroups, long seed) {
-    Function<GroupErrors.Column, double[]> addAmount =
+    return changeTotals(
         column -> {
           double[] values = column.estimates().clone();
           double amount =
@@ -247,11 +247,7 @@ final class GroupReplicator {
           drawGroups(column, prefersNoisyGroups, new SplittableRandom(seed).doubles(rowCount))
               .forEach(group -> values[group] += amount / rowCount);
           return values;
-        };
-    Function<Variable, double[]> totals = total -> addAmount.apply(getColumn(total));
-    return createRows(
-        column -> column.isTotal() ? addAmount.apply(column) : column.formula().apply(totals),
-        _ -> true);
+        });
   }
 
   private static IntStream drawGroups(
@@ -268,15 +264,26 @@ final class GroupReplicator {
         .map(index -> Math.min(index < 0 ? ~index : index, weights.length - 1));
   }
 
-  /** Adds to every group one end of what a single missing root key may add to one of them. */
-  Batch addConcentratedAmounts(boolean isHigh) {
-    return createRows(
+  /** Adds one end of each unseen amount to all groups, in proportion to their totals. */
+  Batch spreadUnseenAmounts(boolean isHigh) {
+    return changeTotals(
         column -> {
-          Range amount = column.unseen().perGroup().get();
+          Range amount = column.unseen().overall();
+          double size =
+              Arrays.stream(column.estimates()).filter(Double::isFinite).map(Math::abs).sum();
+          double factor = size == 0 ? 0 : (isHigh ? amount.high() : amount.low()) / size;
           return Arrays.stream(column.estimates())
-              .map(estimate -> estimate + (isHigh ? amount.high() : amount.low()))
+              .map(total -> total + factor * Math.abs(total))
               .toArray();
-        },
+        });
+  }
+
+  private Batch changeTotals(Function<GroupErrors.Column, double[]> change) {
+    return createRows(
+        column ->
+            column.isTotal()
+                ? change.apply(column)
+                : column.formula().apply(total -> change.apply(getColumn(total))),
         _ -> true);
   }
 

@@ -4,8 +4,6 @@ import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.common.expression.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
@@ -18,7 +16,6 @@ import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.Variable;
-import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
@@ -34,7 +31,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -51,18 +47,17 @@ record ReplicateBounder(
     Function<PlanNode, @Nullable Source> sources,
     BoundingContext context) {
 
-  BoundedPlan boundAggregate(Supplier<BoundedPlan> rowByRow) {
+  BoundedPlan boundAggregate(Supplier<BoundedPlan> worstCase) {
     if (!context.canExecute() || context.requiresHardBounds()) {
-      return rowByRow.get();
+      return worstCase.get();
     }
     // A fixed seed gives the same sample the same answer.
     RandomGenerator random = new SplittableRandom(0);
     ReplicatePlan plan = ReplicatePlan.createPlan(aggregate, sources, context, random).orElse(null);
     if (plan == null) {
-      return rowByRow.get();
+      return worstCase.get();
     }
-    Supplier<BoundedPlan> worstCase =
-        () -> widenExtremes(widenExtremes(rowByRow.get(), plan, true), plan, false);
+
     ReplicateEnvelope envelope =
         plan.results().stream().allMatch(result -> dependsOnOneGroup(result, plan))
             ? null
@@ -215,50 +210,6 @@ record ReplicateBounder(
                 ZERO));
     return new BoundedPlan(
         columns.buildPlan(joined), values, state, worstCase.unseenRows(), List.of());
-  }
-
-  /**
-   * A group's own interval ignores a root key that could be in any of many groups, but an extreme
-   * of all groups is reached wherever that key is.
-   */
-  private BoundedPlan widenExtremes(BoundedPlan rows, ReplicatePlan plan, boolean isHigh) {
-    Set<Variable> extremes = plan.extremes();
-    boolean isKeyRarelyMissing =
-        plan.inputs().stream()
-            .allMatch(input -> input.getErrors().missingShare() <= context.getErrorRate() / 2);
-    Batch variant =
-        extremes.isEmpty() || isKeyRarelyMissing
-            ? null
-            : runVariants(
-                    () ->
-                        plan.computeResults(input -> input.addConcentratedAmounts(isHigh), context))
-                .orElse(null);
-    if (variant == null) {
-      return rows;
-    }
-    List<Variable> outputs =
-        variant.types().stream().map(type -> context.createVariable("variant", type)).toList();
-    ProjectionBuilder columns = new ProjectionBuilder(context);
-    Map<Expression, BoundedValue> values = new LinkedHashMap<>(rows.values());
-    for (AggregateCall call : aggregate.calls()) {
-      if (extremes.contains(call.output())) {
-        BoundedValue value = rows.getValue(call.output());
-        Variable reached = outputs.get(plan.keyCount() + plan.results().indexOf(call.output()));
-        values.put(
-            call.output(),
-            columns.bindValue(
-                call.function() == AggregateFunction.MAX
-                    ? value.replaceBounds(value.low(), createGreatest(value.high(), reached))
-                    : value.replaceBounds(createLeast(value.low(), reached), value.high())));
-      }
-    }
-    PlanNode joined =
-        joinOnKeys(
-            rows.node(),
-            new PlanNode.Values(outputs, variant),
-            outputs.subList(0, plan.keyCount()));
-    return new BoundedPlan(
-        columns.buildPlan(joined), values, rows.state(), rows.unseenRows(), List.of());
   }
 
   private PlanNode joinOnKeys(PlanNode left, PlanNode right, List<Variable> rightKeys) {

@@ -100,6 +100,8 @@ final class ReplicateEnvelope {
     commonShifts.add(measureChanges(input -> input.shiftValues(normalQuantile)));
     commonShifts.add(measureCommonLoss(random));
     if (plan.inputs().stream().anyMatch(GroupReplicator::hasUnseenAmount)) {
+      unseenShifts.add(measureChanges(input -> input.spreadUnseenAmounts(true)));
+      unseenShifts.add(measureChanges(input -> input.spreadUnseenAmounts(false)));
       for (int index = 0; index < replicateCount * 3 / 4; index++) {
         boolean isHigh = index % 2 == 0;
         boolean prefersNoisyGroups = index >= replicateCount / 2;

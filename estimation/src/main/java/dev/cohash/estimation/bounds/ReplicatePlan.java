@@ -129,11 +129,7 @@ record ReplicatePlan(
 
   /** Returns the smallest share of the input rows that lies beyond a percentile, or 1. */
   double getTailShare() {
-    return getTailShare(getAggregate());
-  }
-
-  private static double getTailShare(PlanNode.Aggregate aggregate) {
-    return aggregate.calls().stream()
+    return getAggregate().calls().stream()
         .flatMapToDouble(call -> QuantileBounder.findFraction(call).stream())
         .map(fraction -> Math.min(fraction, 1 - fraction))
         .reduce(1, Math::min);
@@ -225,17 +221,9 @@ record ReplicatePlan(
     return (PlanNode.Aggregate) node.getInputs().getFirst();
   }
 
-  /** Ignores an extreme of zeros, by which a formula detects NaN. */
   private static Set<Variable> findExtremes(PlanNode.Aggregate aggregate) {
     return aggregate.calls().stream()
-        .filter(
-            call ->
-                call.function() == AggregateFunction.MIN
-                    || call.function() == AggregateFunction.MAX)
-        .filter(
-            call ->
-                RangeEvaluator.evaluateRange(call.arguments().getFirst(), Map.of()).getMagnitude()
-                    > 0)
+        .filter(ExtremeCalls::isExtreme)
         .map(AggregateCall::output)
         .collect(Collectors.toSet());
   }
@@ -244,9 +232,8 @@ record ReplicatePlan(
   private static boolean selectsExtreme(PlanNode node) {
     return switch (node) {
       case PlanNode.Aggregate aggregate ->
-          !findExtremes(aggregate).isEmpty()
-              || getTailShare(aggregate) < 0.25
-              || aggregate.calls().stream().anyMatch(AggregateCall::distinct);
+          aggregate.calls().stream()
+              .anyMatch(call -> call.distinct() || ExtremeCalls.selectsOuterValue(call));
       case PlanNode.Window window ->
           window.calls().stream()
               .anyMatch(

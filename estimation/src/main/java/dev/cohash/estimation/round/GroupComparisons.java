@@ -10,8 +10,10 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.ExtremeCalls;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.PlanFacts;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +35,7 @@ final class GroupComparisons {
   /** The functions of those estimates that are unchanged outputs of {@link #groups}. */
   private final Map<Expression, AggregateFunction> functions = new HashMap<>();
 
+  private final Set<AggregateFunction> selectedExtremes = EnumSet.noneOf(AggregateFunction.class);
   private boolean hasComparison;
   private boolean combinesComparisons;
 
@@ -51,14 +54,7 @@ final class GroupComparisons {
     if (!comparisons.visitAncestors(query) || !comparisons.combinesComparisons) {
       return context;
     }
-    // Only the extreme of an Aggregate has its own allowance for a root key in any one group.
-    return Plans.containsMatch(query, comparisons::isWindowExtreme)
-        ? context.shareErrorRate(groupCount.getAsLong())
-        : context.shareSamplingErrorRate(groupCount.getAsLong());
-  }
-
-  private boolean isWindowExtreme(PlanNode node) {
-    return node instanceof PlanNode.Window && listComparedValues(node).anyMatch(this::isEstimate);
+    return context.compareGroups(groupCount.getAsLong(), comparisons.selectedExtremes);
   }
 
   /** Visits the operators above the groups bottom-up; returns whether {@code node} reads them. */
@@ -71,6 +67,7 @@ final class GroupComparisons {
       readsGroups |= visitAncestors(input);
     }
     if (readsGroups) {
+      addSelectedExtremes(node);
       hasComparison |=
           listComparedValues(node).anyMatch(this::isEstimate)
               || Plans.getExpressions(node).stream()
@@ -83,6 +80,24 @@ final class GroupComparisons {
       addEstimates(node);
     }
     return readsGroups;
+  }
+
+  private void addSelectedExtremes(PlanNode node) {
+    Set<AggregateFunction> both = EnumSet.of(AggregateFunction.MIN, AggregateFunction.MAX);
+    if (node instanceof PlanNode.Aggregate aggregate) {
+      for (AggregateCall call : aggregate.calls()) {
+        if (ExtremeCalls.selectsOuterValue(call)
+            && isEstimate(call.arguments().getFirst())
+            && !mergesExtremes(call)) {
+          boolean hasKnownSide =
+              both.contains(call.function()) && functions.containsKey(call.arguments().getFirst());
+          selectedExtremes.addAll(hasKnownSide ? Set.of(call.function()) : both);
+        }
+      }
+    } else if (node instanceof PlanNode.Window
+        && listComparedValues(node).anyMatch(this::isEstimate)) {
+      selectedExtremes.addAll(both);
+    }
   }
 
   private static boolean combinesRows(PlanNode node) {

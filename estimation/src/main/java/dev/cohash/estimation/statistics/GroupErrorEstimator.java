@@ -90,21 +90,13 @@ public final class GroupErrorEstimator {
         totals.put(call.output(), total);
         Range unseenAmount =
             new UnseenAllowance(bounds, weights, 1, new double[0], interval).getLargestAmount();
-        Range rowAmounts =
-            call.function() == AggregateFunction.COUNT
-                ? new Range(0, 1)
-                : sample
-                    .getSource()
-                    .getRange(call.arguments().getFirst(), sample.getMissingSummary());
         columns.put(
             call.output(),
             estimateColumn(
                 call.output(),
                 totals,
                 new GroupErrors.UnseenAmounts(
-                    unseenAmount,
-                    rowAmounts.getMagnitude(),
-                    () -> total.getConcentratedAmount().spanRange(rowAmounts)),
+                    unseenAmount, sample.getMissingRowAmount(call).getMagnitude()),
                 interval));
         certainOutputs.remove(call.output());
       }

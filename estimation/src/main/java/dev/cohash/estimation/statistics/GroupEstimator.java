@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,11 @@ public final class GroupEstimator {
   private final boolean isUnseen;
   private final EstimateColumns columns;
   private final boolean isSummedAgain;
+  private final Set<AggregateFunction> selectedExtremes;
+
+  /** What one missing root key may add to a total of any one group. */
+  private final Map<Variable, Supplier<Range>> concentratedAmounts = new HashMap<>();
+
   private final Map<Variable, Total> totals = new HashMap<>();
 
   /**
@@ -84,6 +90,7 @@ public final class GroupEstimator {
     this.sample = sample;
     this.origins = origins;
     this.isSummedAgain = isSummedAgain;
+    selectedExtremes = context.getSelectedExtremes();
     interval = ScoreInterval.createInterval(context);
     valueSets = new ValueSetEstimator(decomposition, sample, origins, isSummedAgain, context);
     formulas = new KnownFormulas(decomposition.getAggregate(), sample.getSource());
@@ -151,6 +158,9 @@ public final class GroupEstimator {
     AggregateCall origin = origins.apply(call);
     TotalBounds bounds = TotalBounds.getBounds(origin, sample);
     SampledTotal total = new SampledTotal(measure, measure.covariate(), bounds, groups, sample);
+    concentratedAmounts.put(
+        call.output(),
+        () -> total.getConcentratedAmount().spanRange(sample.getMissingRowAmount(origin)));
     Range recorded =
         decomposition.getAggregate().keys().isEmpty()
             ? sample.getSource().findRecordedTotal(origin)
@@ -167,7 +177,8 @@ public final class GroupEstimator {
     IntFunction<Range> sampled =
         createIntervals(
             new FunctionEstimator(
-                new SmoothFunction(call.output()), List.of(total), new double[1][0][], sample));
+                new SmoothFunction(call.output()), List.of(total), new double[1][0][], sample),
+            List.of(call.output()));
     IntFunction<Range> intervals =
         group -> {
           if (findMidpoint(recorded).isPresent()) {
@@ -188,10 +199,30 @@ public final class GroupEstimator {
             group -> seen.isNull(group) && !mayGainValue ? Range.EMPTY : intervals.apply(group)));
   }
 
-  private IntFunction<Range> createIntervals(FunctionEstimator estimator) {
-    return interval == null
-        ? _ -> Range.UNBOUNDED
-        : estimator.createIntervals(interval, supports, isSummedAgain);
+  /**
+   * A group's own interval ignores a root key that could be in any of many groups, but an extreme
+   * of all groups is reached wherever that key is.
+   */
+  private IntFunction<Range> createIntervals(FunctionEstimator estimator, List<Variable> inputs) {
+    if (interval == null) {
+      return _ -> Range.UNBOUNDED;
+    }
+    IntFunction<Range> intervals = estimator.createIntervals(interval, supports, isSummedAgain);
+    if (selectedExtremes.isEmpty()
+        || sample.getRowWeights().getMissingShare() <= BoundingContext.ERROR_RATE / 2) {
+      return intervals;
+    }
+    List<Range> amounts =
+        inputs.stream().map(input -> requireNonNull(concentratedAmounts.get(input)).get()).toList();
+    return group -> {
+      Range changes = estimator.computeChanges(group, amounts);
+      return intervals
+          .apply(group)
+          .addRange(
+              new Range(
+                  selectedExtremes.contains(AggregateFunction.MIN) ? changes.low() : 0,
+                  selectedExtremes.contains(AggregateFunction.MAX) ? changes.high() : 0));
+    };
   }
 
   private static OptionalDouble findMidpoint(Range range) {
@@ -326,7 +357,7 @@ public final class GroupEstimator {
       estimates[group] = clampValue(estimate, valueRange);
       areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimate);
     }
-    IntFunction<Range> sampled = createIntervals(estimator);
+    IntFunction<Range> sampled = createIntervals(estimator, inputs);
     IntFunction<Range> ranges =
         group ->
             areNull[group] || isRecorded

@@ -1,6 +1,8 @@
 package dev.cohash.estimation.statistics;
 
 import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.expression.AggregateFunction;
+import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.SamplingUnit;
@@ -100,6 +102,13 @@ public final class PartitionSample {
   /** Returns whether the cut-off partitions, if any, resemble the largest counted ones. */
   boolean representsCutOffPartitions() {
     return representsCutOffPartitions;
+  }
+
+  /** Returns what one missing row may add to {@code total}, a SUM or COUNT. */
+  Range getMissingRowAmount(AggregateCall total) {
+    return total.function() == AggregateFunction.COUNT
+        ? new Range(0, 1)
+        : source.getRange(total.arguments().getFirst(), missingSummary);
   }
 
   PartitionSummary getMissingSummary() {

@@ -110,6 +110,14 @@ final class SecondLevelTest {
   }
 
   @Test
+  void coversAMedianOfGroupsInAllOfWhichAMissingCustomerBuys() {
+    addProducts(60, product -> 30 + product);
+    IntStream.range(0, 60)
+        .forEach(product -> sales.add(new Sale(-1, product, product == 0 ? 900 : 10, 1)));
+    assertCovers(addCall(AggregateFunction.PERCENTILE_DISC, total, createDouble(0.5)), 85);
+  }
+
+  @Test
   void coversAMissingOutlier() {
     addProducts(40, _ -> 50);
     sales.add(new Sale(-1, 0, 1000, 1));
@@ -196,7 +204,7 @@ final class SecondLevelTest {
 
   @Test
   void coversAPercentileWithinItsBin() {
-    addPrices(20_000, customer -> customer == 0 ? 0 : 1e6 + customer / 100.0);
+    addPrices(2000, customer -> customer == 0 ? 0 : 1e6 + customer / 10.0);
     assertCoversPercentile(0.5, 99);
   }
 

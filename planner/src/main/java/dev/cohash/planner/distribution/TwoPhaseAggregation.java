@@ -103,14 +103,21 @@ final class TwoPhaseAggregation {
     }
     return switch (call.function()) {
       case PERCENTILE_CONT, PERCENTILE_DISC -> {
-        Variable weight = context.createVariable("weight", DataType.BIGINT);
+        // An estimate of an integer would be rounded, which distorts the counts of rare values.
+        Variable weight = context.createVariable("weight", DataType.DOUBLE);
         partialCalls.add(
-            call.arguments().size() > 2
-                ? AggregateCall.createCall(
-                    weight, AggregateFunction.SUM, call.arguments().getLast())
-                : AggregateCall.createCall(weight, AggregateFunction.COUNT));
+            AggregateCall.createCall(
+                weight,
+                AggregateFunction.SUM,
+                call.arguments().size() > 2
+                    ? Expressions.createCast(call.arguments().getLast(), DataType.DOUBLE)
+                    : Expressions.createDouble(1)));
         yield AggregateCall.createCall(
-            call.output(), call.function(), addValueKey(call), call.arguments().get(1), weight);
+            call.output(),
+            call.function(),
+            addValueKey(call),
+            call.arguments().get(1),
+            Expressions.createCast(weight, DataType.BIGINT));
       }
       default -> {
         Variable partial = context.copyVariable(call.output());

@@ -45,6 +45,7 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
           "cohashed_joins",
           "bulk_orders",
           "distinct_products",
+          "guest_median",
           "having_average",
           "huge_order_join",
           "margin_percent",

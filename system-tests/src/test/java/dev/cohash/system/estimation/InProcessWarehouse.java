@@ -80,9 +80,6 @@ import org.jspecify.annotations.Nullable;
 public final class InProcessWarehouse implements AutoCloseable {
   static final long MEMORY_LIMIT_BYTES = 2L << 30;
 
-  private static final ExecutionContext EXECUTION =
-      ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES);
-
   /** So few partitions are treated as large ones: stored in bucket order, and sampled by bucket. */
   private static final int MAX_LARGE_PARTITION_COUNT = 16;
 
@@ -373,7 +370,7 @@ public final class InProcessWarehouse implements AutoCloseable {
               mode,
               20,
               VersionStatus.COMPLETE,
-              EXECUTION));
+              ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)));
     }
   }
 
