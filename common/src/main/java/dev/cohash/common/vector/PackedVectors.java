@@ -1,5 +1,6 @@
 package dev.cohash.common.vector;
 
+import dev.cohash.common.memory.ArrayAllocator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.ByteBuffer;
@@ -125,7 +126,7 @@ final class PackedVectors {
 
   private static long @Nullable [] mapText(TextVector text, int rowCount, ByteBuffer output) {
     TextDictionary dictionary = text.dictionary();
-    Map<ByteBuffer, Integer> codes = new LinkedHashMap<>();
+    TextInterner interner = new TextInterner(ArrayAllocator.UNACCOUNTED);
     long[] values = new long[rowCount];
     // By dictionary code, 1 + its packed code. A dictionary may be far larger than the vector.
     int[] knownCodes = new int[Math.min(dictionary.getEntryCount(), rowCount)];
@@ -136,12 +137,8 @@ final class PackedVectors {
       int code = text.codes()[rowIndex];
       int packedCode = code < knownCodes.length ? knownCodes[code] - 1 : -1;
       if (packedCode < 0) {
-        int start = dictionary.getStart(code);
-        packedCode =
-            codes.computeIfAbsent(
-                ByteBuffer.wrap(dictionary.getBytes(), start, dictionary.getEnd(code) - start),
-                _ -> codes.size());
-        if (codes.size() > MAX_ENTRY_COUNT) {
+        packedCode = interner.resolveId(dictionary, code, true);
+if (interner.getEntryCount() > MAX_ENTRY_COUNT || interner.getByteCount() > MAX_DICTIONARY_BYTES) {
           return null;
         }
         if (code < knownCodes.length) {
@@ -150,17 +147,15 @@ final class PackedVectors {
       }
       values[rowIndex] = packedCode;
     }
-    if (codes.isEmpty()
-        || codes.keySet().stream().mapToLong(ByteBuffer::remaining).sum() > MAX_DICTIONARY_BYTES) {
-      return null;
-    }
-    int offset = 0;
-    output.put(TEXT).putInt(codes.size()).putInt(offset);
-    for (ByteBuffer entry : codes.keySet()) {
-      offset += entry.remaining();
-      output.putInt(offset);
-    }
-    codes.keySet().forEach(entry -> output.put(entry.duplicate()));
+    TextDictionary entries = interner.getDictionary();
+if (entries.getEntryCount() == 0) {
+return null;
+}
+output.put(TEXT).putInt(entries.getEntryCount()).putInt(0);
+for (int code = 0; code < entries.getEntryCount(); code++) {
+output.putInt(entries.getEnd(code));
+}
+output.put(entries.getBytes(), 0, interner.getByteCount());
     return values;
   }
 

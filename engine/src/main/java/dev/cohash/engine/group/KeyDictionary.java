@@ -12,7 +12,7 @@ import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
-import dev.cohash.engine.column.TextInterner;
+import dev.cohash.common.vector.TextInterner;
 import dev.cohash.engine.column.TextTranslator;
 import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.Offsets;

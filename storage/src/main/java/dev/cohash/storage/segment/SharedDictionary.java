@@ -1,5 +1,7 @@
 package dev.cohash.storage.segment;
 
+import dev.cohash.common.memory.ArrayAllocator;
+import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.vector.TextDictionary;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,8 @@ public final class SharedDictionary {
   private static final int ENTRY_OVERHEAD = 16;
 
   private final AtomicLong remainingBudget;
-  private final TextInterner interner = new TextInterner();
-  private volatile TextDictionary dictionary = interner.createDictionary();
+  private final TextInterner interner = new TextInterner(ArrayAllocator.UNACCOUNTED);
+  private volatile TextDictionary dictionary = interner.getDictionary();
 
   SharedDictionary(AtomicLong remainingBudget) {
     this.remainingBudget = remainingBudget;
@@ -41,17 +43,17 @@ public final class SharedDictionary {
     TextEntries.EntryBuffer buffer = new TextEntries.EntryBuffer();
     for (int entryIndex = 0; entryIndex < entries.entryCount(); entryIndex++) {
       entries.readEntry(entryIndex, buffer);
-      int code = interner.findCode(buffer.getBytes(), 0, buffer.getLength());
+      int code = interner.resolveId(buffer.getBytes(), 0, buffer.getLength(), false);
       if (code < 0) {
         if (!reserveEntry(buffer.getLength())) {
           return null;
         }
-        code = interner.addEntry(buffer.getBytes(), 0, buffer.getLength());
+        code = interner.resolveId(buffer.getBytes(), 0, buffer.getLength(), true);
       }
       codes[entryIndex] = code;
     }
     if (dictionary.getEntryCount() != interner.getEntryCount()) {
-      dictionary = interner.createDictionary();
+      dictionary = interner.getDictionary();
     }
     return codes;
   }

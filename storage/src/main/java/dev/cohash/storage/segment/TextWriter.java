@@ -1,5 +1,7 @@
 package dev.cohash.storage.segment;
 
+import dev.cohash.common.memory.ArrayAllocator;
+import dev.cohash.common.vector.TextInterner;
 import static dev.cohash.storage.segment.PackedLongs.BLOCK_ROW_COUNT;
 
 import dev.cohash.common.vector.TextDictionary;
@@ -30,7 +32,7 @@ final class TextWriter {
   private final int rowCount;
   private final PackedLongsWriter entryOffsets;
   private final long[] pendingOffsets;
-  private TextInterner interner = new TextInterner();
+  private TextInterner interner = new TextInterner(ArrayAllocator.UNACCOUNTED);
   private int entryCount;
 
   private @Nullable TextDictionary cachedDictionary;
@@ -85,15 +87,15 @@ final class TextWriter {
     byte[] bytes = dictionary.getBytes();
     int start = dictionary.getStart(sourceCode);
     int end = dictionary.getEnd(sourceCode);
-    int internedCode = interner.findCode(bytes, start, end);
+    int internedCode = interner.resolveId(bytes, start, end, false);
     if (internedCode >= 0) {
       return entryCount - interner.getEntryCount() + internedCode;
     }
     if (interner.getEntryCount() == MAX_INTERNED_ENTRY_COUNT
         || interner.getByteCount() >= MAX_INTERNED_BYTE_COUNT) {
-      interner = new TextInterner();
+      interner = new TextInterner(ArrayAllocator.UNACCOUNTED);
     }
-    interner.addEntry(bytes, start, end);
+    interner.resolveId(bytes, start, end, true);
     pendingOffsets[entryCount % BLOCK_ROW_COUNT] = output.getPosition() - runStart;
     output.writeByte(Math.min(end - start, LONG_ENTRY_MARKER));
     if (end - start >= LONG_ENTRY_MARKER) {

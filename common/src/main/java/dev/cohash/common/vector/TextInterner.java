@@ -1,6 +1,6 @@
-package dev.cohash.engine.column;
+package dev.cohash.common.vector;
 
-import dev.cohash.common.vector.TextDictionary;
+import dev.cohash.common.memory.ArrayAllocator;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -17,7 +17,7 @@ public final class TextInterner {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final ExecutionLimits limits;
+  private final ArrayAllocator allocator;
   private byte[] bytes = {};
   private int[] offsets = {0};
   private int entryCount;
@@ -29,16 +29,20 @@ public final class TextInterner {
 
   private int slotMask = MIN_SLOT_COUNT - 1;
 
-  public TextInterner(ExecutionLimits limits) {
-    this.limits = limits;
+  public TextInterner(ArrayAllocator allocator) {
+    this.allocator = allocator;
   }
 
   public int getEntryCount() {
     return entryCount;
   }
 
-  /** Returns a number that changes whenever earlier ids become invalid. */
-  int getGeneration() {
+  public int getByteCount() {
+return offsets[entryCount];
+}
+
+/** Returns a number that changes whenever earlier ids become invalid. */
+  public int getGeneration() {
     return generation;
   }
 
@@ -62,10 +66,12 @@ public final class TextInterner {
   }
 
   /** Returns the id of an entry of {@code source}. If absent, it is added or -1 is returned. */
-  int resolveId(TextDictionary source, int code, boolean insertsAbsent) {
-    byte[] sourceBytes = source.getBytes();
-    int start = source.getStart(code);
-    int end = source.getEnd(code);
+  public int resolveId(TextDictionary source, int code, boolean insertsAbsent) {
+return resolveId(source.getBytes(), source.getStart(code), source.getEnd(code), insertsAbsent);
+}
+
+/** Returns the id of {@code sourceBytes[start, end)}. If absent, it is added or -1 is returned. */
+public int resolveId(byte[] sourceBytes, int start, int end, boolean insertsAbsent) {
     int hash = hashBytes(sourceBytes, start, end);
     int slot = hash & slotMask;
     for (; slots[slot] != 0; slot = (slot + 1) & slotMask) {
@@ -79,8 +85,8 @@ public final class TextInterner {
       return -1;
     }
     int offset = offsets[entryCount];
-    bytes = limits.growArray(bytes, (long) offset + end - start);
-    offsets = limits.growArray(offsets, entryCount + 2L);
+    bytes = allocator.growArray(bytes, (long) offset + end - start);
+    offsets = allocator.growArray(offsets, entryCount + 2L);
     System.arraycopy(sourceBytes, start, bytes, offset, end - start);
     offsets[++entryCount] = offset + end - start;
     slots[slot] = ((long) hash << 32) | entryCount;
@@ -93,7 +99,7 @@ public final class TextInterner {
 
   private void doubleSlots() {
     long[] entries = Arrays.copyOf(slots, slotMask + 1);
-    slots = limits.growArray(slots, 2L * entries.length);
+    slots = allocator.growArray(slots, 2L * entries.length);
     Arrays.fill(slots, 0, entries.length, 0);
     slotMask = 2 * entries.length - 1;
     for (long entry : entries) {
