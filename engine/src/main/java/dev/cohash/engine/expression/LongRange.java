@@ -1,5 +1,7 @@
 package dev.cohash.engine.expression;
 
+import java.math.BigInteger;
+import dev.cohash.common.expression.ConstantComparison;
 import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Literal;
@@ -12,10 +14,31 @@ import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /** The condition that the long encoding of {@code operand} is in {@code [low, high]}, or not. */
-record LongRange(Expression operand, long low, long high, boolean isNegated) {
+public record LongRange(Expression operand, long low, long high, boolean isNegated) {
   private static final BigDecimal MAX_LIMIT = BigDecimal.valueOf(Long.MAX_VALUE - 1);
 
-  /** Returns the range that {@code condition} tests, or null if it is not a range test. */
+  /**
+ * Returns the encodings of {@code operand} that satisfy {@code comparison}, whose own operand may
+ * be a lossless cast of it.
+ */
+public static LongRange convertComparison(Expression operand, ConstantComparison comparison) {
+BigDecimal limit = toEncodedUnits(operand.type(), comparison.getValue());
+BigInteger floor = limit.setScale(0, RoundingMode.FLOOR).toBigInteger();
+BigInteger ceiling = limit.setScale(0, RoundingMode.CEILING).toBigInteger();
+BigInteger low = BigInteger.valueOf(Long.MIN_VALUE);
+BigInteger high = BigInteger.valueOf(Long.MAX_VALUE);
+boolean isNegated = comparison.function() == ScalarFunction.NOT_EQUAL;
+boolean isOpen = comparison.isStrict() && !isNegated;
+if (comparison.isLowerBound() || isNegated) {
+low = low.max(isOpen ? floor.add(BigInteger.ONE) : ceiling);
+}
+if (comparison.isUpperBound() || isNegated) {
+high = high.min(isOpen ? ceiling.subtract(BigInteger.ONE) : floor);
+}
+return low.compareTo(high) > 0 ? new LongRange(operand, 1, 0, isNegated) : new LongRange(operand, low.longValueExact(), high.longValueExact(), isNegated);
+}
+
+/** Returns the range that {@code condition} tests, or null if it is not a range test. */
   static @Nullable LongRange findRange(Expression condition) {
     if (!(condition instanceof Call call)) {
       return null;
@@ -54,31 +77,13 @@ record LongRange(Expression operand, long low, long high, boolean isNegated) {
     };
   }
 
-  private static @Nullable LongRange parseComparison(Call call) {
-    int operandIndex = CallRewriter.findOnlyVariableArgument(call);
-    if (operandIndex < 0) {
-      return null;
-    }
-    Expression operand = call.arguments().get(operandIndex);
-    Object constant = ((Literal) call.arguments().get(1 - operandIndex)).value();
-    if (constant == null || !operand.type().hasLongEncoding()) {
-      return null;
-    }
-    BigDecimal limit = toEncodedUnits(operand.type(), constant);
-    if (limit.abs().compareTo(MAX_LIMIT) > 0) {
-      return null;
-    }
-    long floor = limit.setScale(0, RoundingMode.FLOOR).longValue();
-    long ceiling = limit.setScale(0, RoundingMode.CEILING).longValue();
-    ScalarFunction comparison = call.function();
-    int direction = operandIndex == 0 ? 1 : -1;
-    boolean matchesBelow = ScalarFunctions.matchesOrder(comparison, -direction);
-    boolean matchesEqual = ScalarFunctions.matchesOrder(comparison, 0);
-    if (matchesBelow == ScalarFunctions.matchesOrder(comparison, direction)) {
-      return new LongRange(operand, ceiling, floor, !matchesEqual);
-    }
-    return matchesBelow
-        ? new LongRange(operand, Long.MIN_VALUE, matchesEqual ? floor : ceiling - 1, false)
-        : new LongRange(operand, matchesEqual ? ceiling : floor + 1, Long.MAX_VALUE, false);
-  }
+/** A wide numeric can exceed a limit that no long encoding does, so such a limit has no range. */
+private static @Nullable LongRange parseComparison(Call call) {
+ConstantComparison comparison = ConstantComparison.matchPredicate(call).orElse(null);
+if (comparison == null || !comparison.operand().type().hasLongEncoding()) {
+return null;
+}
+BigDecimal limit = toEncodedUnits(comparison.operand().type(), comparison.getValue());
+return limit.abs().compareTo(MAX_LIMIT) > 0 ? null : convertComparison(comparison.operand(), comparison);
+}
 }

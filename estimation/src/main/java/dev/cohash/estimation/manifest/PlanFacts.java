@@ -1,5 +1,6 @@
 package dev.cohash.estimation.manifest;
 
+import dev.cohash.common.expression.ConstantComparison;
 import static dev.cohash.common.expression.Expressions.createNull;
 import static java.util.Objects.requireNonNull;
 
@@ -163,30 +164,24 @@ public final class PlanFacts {
   }
 
   private void addFilterRange(Expression conjunct) {
-    if (conjunct instanceof Call call
-        && call.arguments().size() == 2
-        && Expressions.stripLosslessCasts(call.arguments().getFirst()) instanceof Variable variable
-        && call.arguments().getLast() instanceof Literal literal
-        && literal.value() != null
-        && !ValueEncoding.isOpaque(variable.type())
+    ConstantComparison comparison = ConstantComparison.matchPredicate(conjunct).orElse(null);
+if (comparison == null) {
+return;
+}
+Literal literal = comparison.constant();
+Variable variable = comparison.findVariable().orElse(null);
+if (variable != null && !ValueEncoding.isOpaque(variable.type())
         && !ValueEncoding.isOpaque(literal.type())
         && literal.type().kind() != TypeKind.BOOLEAN) {
-      double value = ValueEncoding.encodeValue(literal.type(), literal.value());
+      double value = ValueEncoding.encodeValue(literal.type(), comparison.getValue());
       boolean isDiscrete =
           literal.type().kind().isInteger() || literal.type().kind() == TypeKind.DATE;
       double step =
-          isDiscrete && variable.type().hasLongEncoding() && variable.type().scale() == 0
+          comparison.isStrict() && isDiscrete && variable.type().hasLongEncoding() && variable.type().scale() == 0
               ? ValueEncoding.getUnit(variable.type())
               : 0;
       Range range =
-          switch (call.function()) {
-            case EQUAL -> new Range(value, value);
-            case LESS -> new Range(Double.NEGATIVE_INFINITY, value - step);
-            case LESS_OR_EQUAL -> new Range(Double.NEGATIVE_INFINITY, value);
-            case GREATER -> new Range(value + step, Double.POSITIVE_INFINITY);
-            case GREATER_OR_EQUAL -> new Range(value, Double.POSITIVE_INFINITY);
-            default -> Range.UNBOUNDED;
-          };
+          new Range(comparison.isLowerBound() ? value + step : Double.NEGATIVE_INFINITY, comparison.isUpperBound() ? value - step : Double.POSITIVE_INFINITY);
       filterRanges.merge(variable, range, Range::intersectRange);
     }
   }

@@ -24,15 +24,6 @@ import java.util.Optional;
  * itself, which block bounds can prune: {@code extract(year FROM d) = 2024} is a range of dates.
  */
 final class ComparisonSimplifier {
-  private static final Map<ScalarFunction, ScalarFunction> MIRRORED_COMPARISONS =
-      Map.of(
-          ScalarFunction.EQUAL, ScalarFunction.EQUAL,
-          ScalarFunction.NOT_EQUAL, ScalarFunction.NOT_EQUAL,
-          ScalarFunction.LESS, ScalarFunction.GREATER,
-          ScalarFunction.LESS_OR_EQUAL, ScalarFunction.GREATER_OR_EQUAL,
-          ScalarFunction.GREATER, ScalarFunction.LESS,
-          ScalarFunction.GREATER_OR_EQUAL, ScalarFunction.LESS_OR_EQUAL);
-
   /** How a date compares with a later time of day's date, given how it compares with that time. */
   private static final Map<ScalarFunction, ScalarFunction> COMPARISONS_WITH_TRUNCATED =
       Map.of(
@@ -48,19 +39,9 @@ final class ComparisonSimplifier {
 
   private ComparisonSimplifier() {}
 
-  static boolean isComparison(ScalarFunction function) {
-    return MIRRORED_COMPARISONS.containsKey(function);
-  }
-
-  /** Returns the comparison that gives the same result for exchanged operands. */
-  static ScalarFunction mirrorComparison(ScalarFunction comparison) {
-    return MIRRORED_COMPARISONS.getOrDefault(comparison, comparison);
-  }
-
   /** Returns {@code call} unchanged unless it compares with a constant, which is moved right. */
   static Expression simplifyComparison(Call call) {
-    ScalarFunction mirrored = MIRRORED_COMPARISONS.get(call.function());
-    if (mirrored == null) {
+    if (!call.function().isComparison()) {
       return call;
     }
     if (call.arguments().stream().allMatch(Literal.class::isInstance)) {
@@ -68,7 +49,7 @@ final class ComparisonSimplifier {
     }
     if (call.arguments().getFirst() instanceof Literal) {
       return simplifyComparison(
-          new Call(call.type(), mirrored, List.copyOf(call.arguments().reversed())));
+          new Call(call.type(), call.function().mirrorComparison(), List.copyOf(call.arguments().reversed())));
     }
     if (!(call.arguments().getFirst() instanceof Call operand)
         || !(call.arguments().getLast() instanceof Literal constant)) {

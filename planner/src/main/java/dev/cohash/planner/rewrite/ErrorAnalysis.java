@@ -28,7 +28,7 @@ final class ErrorAnalysis {
       case LIKE, ILIKE, SIMILAR_TO, REGEXP_LIKE, SUBSTRING, SPLIT_PART, TO_CHAR, ROUND, TRUNC ->
           call.arguments().stream().skip(1).allMatch(Literal.class::isInstance);
       case CAST -> isTotalCast(call.arguments().getFirst().type(), call.type());
-      default -> ComparisonSimplifier.isComparison(call.function());
+      default -> call.function().isComparison();
     };
   }
 

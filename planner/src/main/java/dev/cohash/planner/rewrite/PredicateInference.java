@@ -122,7 +122,7 @@ final class PredicateInference {
     for (Expression conjunct : conjuncts) {
       if (conjunct instanceof Call call
           && (call.function() == ScalarFunction.IN
-              || ComparisonSimplifier.isComparison(call.function()))
+              || call.function().isComparison())
           && call.arguments().getFirst().equals(variable)
           && call.arguments().stream().skip(1).allMatch(Literal.class::isInstance)) {
         comparisons.add(Expressions.substituteVariables(call, Map.of(variable, replacement)));

@@ -22,7 +22,7 @@ final class ThresholdRounding {
   /** Returns {@code call} with a rounded threshold, if {@code precompute} can provide that. */
   static Optional<Expression> roundThreshold(
       Call call, Function<Expression, Optional<Expression>> precompute) {
-    if (!ComparisonSimplifier.isComparison(call.function())) {
+    if (!call.function().isComparison()) {
       return Optional.empty();
     }
     Expression first = Expressions.stripLosslessCasts(call.arguments().getFirst());
@@ -30,7 +30,7 @@ final class ThresholdRounding {
     return hasVariableScale(second)
         ? compareWithRounded(call.function(), first, second, precompute)
         : compareWithRounded(
-            ComparisonSimplifier.mirrorComparison(call.function()), second, first, precompute);
+            call.function().mirrorComparison(), second, first, precompute);
   }
 
   private static Optional<Expression> compareWithRounded(

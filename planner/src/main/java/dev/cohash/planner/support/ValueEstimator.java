@@ -1,5 +1,6 @@
 package dev.cohash.planner.support;
 
+import dev.cohash.common.expression.ConstantComparison;
 import com.google.common.collect.Range;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
@@ -34,7 +35,7 @@ record ValueEstimator(PlanProperties properties, PlannerContext context) {
     Map<Variable, Selection> selections = new HashMap<>();
     double selectivity = 1;
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
-      Optional<Selection> selection = findSelection(conjunct);
+      Optional<Selection> selection = ConstantComparison.matchPredicate(conjunct).flatMap(this::findSelection);
       if (selection.isPresent()) {
         selections.merge(selection.get().variable(), selection.get(), Selection::intersectWith);
       } else {
@@ -92,24 +93,16 @@ record ValueEstimator(PlanProperties properties, PlannerContext context) {
     return Double.isFinite(distinctCount) ? 1 / distinctCount : EQUALITY_SELECTIVITY;
   }
 
-  /** Returns empty unless {@code conjunct} is an inequality between a column and a constant. */
-  private Optional<Selection> findSelection(Expression conjunct) {
-    if (!(conjunct instanceof Call call
-        && call.arguments().size() == 2
-        && Expressions.stripLosslessCasts(call.arguments().getFirst()) instanceof Variable variable
-        && call.arguments().getLast() instanceof Literal literal)) {
-      return Optional.empty();
-    }
-    return switch (call.function()) {
-      case LESS, LESS_OR_EQUAL ->
-          findFraction(variable, literal).map(end -> new Selection(variable, 0, end));
-      case GREATER, GREATER_OR_EQUAL ->
-          findFraction(variable, literal).map(start -> new Selection(variable, start, 1));
-      default -> Optional.empty();
-    };
-  }
+  /** Returns empty unless {@code comparison} bounds a column on one side. */
+private Optional<Selection> findSelection(ConstantComparison comparison) {
+Variable variable = comparison.findVariable().orElse(null);
+if (variable == null || comparison.isLowerBound() == comparison.isUpperBound()) {
+return Optional.empty();
+}
+return findFraction(variable, comparison.constant()).map(fraction -> comparison.isLowerBound() ? new Selection(variable, fraction, 1) : new Selection(variable, 0, fraction));
+}
 
-  /** Returns the fraction of the range of {@code variable} that is below {@code literal}. */
+/** Returns the fraction of the range of {@code variable} that is below {@code literal}. */
   private Optional<Double> findFraction(Variable variable, Literal literal) {
     double value =
         switch (literal.value()) {
