@@ -1,5 +1,7 @@
 package dev.cohash.launcher;
 
+import java.util.Arrays;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -25,7 +27,11 @@ public record ClusterStatus(
       int cellIndex,
       boolean reachable,
       int replicaCount,
-      int currentReplicaCount) {}
+      int currentReplicaCount) {
+public boolean areReplicasCurrent() {
+return currentReplicaCount == replicaCount;
+}
+}
 
   /** Returns the status from the first coordinator that has a quorum, or else that responds. */
   public static ClusterStatus readBestStatus(List<String> sqlUrls) throws IOException {
@@ -76,7 +82,18 @@ public record ClusterStatus(
     }
   }
 
-  public boolean isFullyReplicated() {
+  /** Returns the ids of the nodes that hold each partition, by partition index. */
+public static List<List<Integer>> readPlacement(Connection connection) throws SQLException {
+List<List<Integer>> nodeIdsByPartition = new ArrayList<>();
+try (Statement statement = connection.createStatement(); ResultSet row = statement.executeQuery("SELECT node_ids FROM cohash.partitions ORDER BY partition_index")) {
+while (row.next()) {
+nodeIdsByPartition.add(Arrays.stream((Long[]) row.getArray(1).getArray()).map(Math::toIntExact).toList());
+}
+}
+return nodeIdsByPartition;
+}
+
+public boolean isFullyReplicated() {
     return quorumAvailable && healthyPartitionCount == partitionCount;
   }
 

@@ -97,7 +97,7 @@ final class FaultInjector implements AutoCloseable {
               boolean recovered =
                   node != null
                       && node.reachable()
-                      && node.currentReplicaCount() == node.replicaCount();
+                      && node.areReplicasCurrent();
               if (recovered) {
                 entry.getValue().recordEnd();
               }

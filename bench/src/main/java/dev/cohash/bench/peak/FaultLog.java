@@ -1,5 +1,6 @@
 package dev.cohash.bench.peak;
 
+import dev.cohash.launcher.ClusterStatus;
 import dev.cohash.launcher.SqlUrl;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -42,18 +43,9 @@ final class FaultLog {
 
   /** Returns an empty log for the current placement of a cluster. */
   static FaultLog createLog(String sqlUrl) throws SQLException {
-    List<List<Integer>> nodeIdsByPartition = new ArrayList<>();
-    try (Connection connection = SqlUrl.openConnection(sqlUrl);
-        Statement statement = connection.createStatement();
-        ResultSet row =
-            statement.executeQuery(
-                "SELECT node_ids FROM cohash.partitions ORDER BY partition_index")) {
-      while (row.next()) {
-        nodeIdsByPartition.add(
-            Arrays.stream((Long[]) row.getArray(1).getArray()).map(Math::toIntExact).toList());
-      }
-    }
-    return new FaultLog(nodeIdsByPartition);
+    try (Connection connection = SqlUrl.openConnection(sqlUrl)) {
+return new FaultLog(ClusterStatus.readPlacement(connection));
+}
   }
 
   List<Replica> listReplicas() {

@@ -1,6 +1,7 @@
 package dev.cohash.bench.verify;
 
-import static dev.cohash.bench.verify.Findings.Promise.P4;
+import dev.cohash.demo.client.LabeledAnswer;
+import static dev.cohash.bench.check.Promise.P4;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -53,7 +54,7 @@ final class CommitOrder {
     for (Event.Query query : history.getEvents(Event.Query.class)) {
       if (query.answer() != null) {
         observations.add(
-            new Observation(query.span().endMicros(), query.answer().label().loadVersion()));
+            new Observation(query.span().endMicros(), query.answer().loadVersion()));
       }
     }
     observations.sort(Comparator.comparingLong(Observation::timeMicros));
@@ -70,17 +71,17 @@ final class CommitOrder {
   }
 
   /** Checks that a query read the latest version, unless it was pinned or says "no quorum". */
-  void checkQueryVersion(Event.Query query, Answer answer) {
+  void checkQueryVersion(Event.Query query, LabeledAnswer answer) {
     long knownVersion = getKnownVersion(query.span().startMicros());
     if (query.request().pinnedVersion() == null
         && answer.hasQuorum()
-        && answer.label().loadVersion() < knownVersion) {
+        && answer.loadVersion() < knownVersion) {
       findings.addViolation(
           P4,
           "%s, %s: %s is older than version %d, which a client knew before the query began",
           query.request().getQueryName(),
           query.span(),
-          answer.label(),
+          answer.notice(),
           knownVersion);
     }
   }

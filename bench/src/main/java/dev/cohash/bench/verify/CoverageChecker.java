@@ -1,5 +1,6 @@
 package dev.cohash.bench.verify;
 
+import dev.cohash.bench.check.Promise;
 import com.google.common.math.StatsAccumulator;
 import dev.cohash.demo.client.TextTable;
 import java.util.Map;
@@ -39,7 +40,7 @@ final class CoverageChecker {
               && coverage.count() >= 10
               && coverage.mean() < PROMISED_COVERAGE - STANDARD_ERROR_COUNT * standardError) {
             findings.addViolation(
-                Findings.Promise.P2,
+                Promise.P2,
                 "%s: coverage is %.3f over %d sampled answers",
                 cell.queryName(),
                 coverage.mean(),

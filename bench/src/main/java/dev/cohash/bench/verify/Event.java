@@ -1,5 +1,6 @@
 package dev.cohash.bench.verify;
 
+import dev.cohash.demo.client.LabeledAnswer;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -68,7 +69,7 @@ sealed interface Event {
       Request request,
       int coordinatorIndex,
       Span span,
-      @Nullable Answer answer,
+      @Nullable LabeledAnswer answer,
       @Nullable Failure failure)
       implements Event {}
 

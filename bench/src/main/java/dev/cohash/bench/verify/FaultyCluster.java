@@ -101,20 +101,12 @@ final class FaultyCluster {
 
   /** Reads which replicas are current. No process may be impaired. */
   void readReplicas() throws IOException {
-    try (Connection connection = SqlUrl.openConnection(cluster.getSqlUrls().getFirst());
-        Statement statement = connection.createStatement();
-        ResultSet row = statement.executeQuery("SELECT node_ids FROM cohash.partitions")) {
-      replicaIds = new ArrayList<>();
-      while (row.next()) {
-        replicaIds.add(
-            Arrays.stream((Long[]) row.getArray(1).getArray())
-                .map(id -> Role.NODE.formatId(id.intValue()))
-                .toList());
-      }
-      currentIds = new HashSet<>();
+    try (Connection connection = SqlUrl.openConnection(cluster.getSqlUrls().getFirst())) {
+replicaIds = ClusterStatus.readPlacement(connection).stream().map(nodeIds -> nodeIds.stream().map(Role.NODE::formatId).toList()).toList();
+currentIds = new HashSet<>();
       for (var entry : ClusterStatus.readStatus(connection).nodes().entrySet()) {
         ClusterStatus.Node node = entry.getValue();
-        if (node.replicaCount() > 0 && node.currentReplicaCount() == node.replicaCount()) {
+        if (node.replicaCount() > 0 && node.areReplicasCurrent()) {
           currentIds.add(Role.NODE.formatId(entry.getKey()));
         }
       }

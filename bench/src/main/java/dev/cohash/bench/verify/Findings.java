@@ -1,5 +1,6 @@
 package dev.cohash.bench.verify;
 
+import dev.cohash.bench.check.Promise;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.errorprone.annotations.FormatMethod;
@@ -13,15 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** The violations and counts that the checks of one history produce. */
 final class Findings {
   private static final int MAX_PRINTED_VIOLATION_COUNT = 5;
-
-  enum Promise {
-    P1,
-    P2,
-    P3,
-    P4,
-    P5,
-    CONVERGENCE
-  }
 
   private final ListMultimap<Promise, String> violations =
       MultimapBuilder.enumKeys(Promise.class).arrayListValues().build();

@@ -1,6 +1,8 @@
 package dev.cohash.bench.verify;
 
-import static dev.cohash.bench.verify.Findings.Promise.P4;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.bench.check.AnswerCheck;
+import static dev.cohash.bench.check.Promise.P4;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -48,12 +50,12 @@ final class HistoryChecker {
             new AvailabilityEvidence(history, partitionCount), enforcesDeadlines, findings);
     for (Event.Query query : history.getEvents(Event.Query.class)) {
       refusals.checkQuery(query);
-      Answer answer = query.answer();
+      LabeledAnswer answer = query.answer();
       if (answer != null) {
         countAnswer(query.request(), answer);
         order.checkQueryVersion(query, answer);
         queriesByVersion
-            .computeIfAbsent(answer.label().loadVersion(), _ -> new ArrayList<>())
+            .computeIfAbsent(answer.loadVersion(), _ -> new ArrayList<>())
             .add(query);
       }
     }
@@ -90,11 +92,11 @@ final class HistoryChecker {
     }
   }
 
-  private void countAnswer(Event.Request request, Answer answer) {
+  private void countAnswer(Event.Request request, LabeledAnswer answer) {
     String kind =
-        answer.label().exact()
+        answer.exact()
             ? "exact"
-            : !answer.hasQuorum()
+            : !answer.hasQuorum() 
                 ? "without a quorum"
                 : request.samplePercent() < 100 ? "sampled" : "approximate";
     findings.incrementCount("answers " + kind);
@@ -129,14 +131,13 @@ final class HistoryChecker {
     Map<ModelQuery, Map<String, ModelQuery.Aggregate>> trueResults = new HashMap<>();
     for (List<Event.Query> queries : queriesByVersion.subMap(start, end).values()) {
       for (Event.Query query : queries) {
-        AnswerChecker checker =
-            new AnswerChecker(
+        QueryChecker checker =
+            new QueryChecker(
                 query,
                 trueResults.computeIfAbsent(
                     query.request().query(), definition -> definition.aggregateGroups(model)),
                 findings);
-        checker.checkAnswer(partitionCount);
-        coverage.addAnswer(query.request(), checker.getCoveringCount(), checker.getIntervalCount());
+        AnswerCheck check = checker.checkAnswer(partitionCount); coverage.addAnswer(query.request(), check.getCoveringIntervalCount(), check.getIntervalCount());
       }
     }
   }

@@ -84,7 +84,7 @@ final class RecordingClient implements AutoCloseable {
 
   Event.Query runQuery(Event.Request request) {
     long startMicros = history.getTimeMicros();
-    Answer answer = null;
+    LabeledAnswer answer = null;
     Failure failure = null;
     try {
       applySettings(
@@ -96,9 +96,8 @@ final class RecordingClient implements AutoCloseable {
                   request.deadlineMillis()));
       startMicros = history.getTimeMicros();
       answer =
-          Answer.convertAnswer(
-              LabeledAnswer.runQuery(getConnection(), expandNames(request.query().formatSql())),
-              !request.requiresExact());
+          
+              LabeledAnswer.runQuery(getConnection(), expandNames(request.query().formatSql()));
     } catch (SQLException e) {
       failure = describeFailure(e);
     }

@@ -1,6 +1,6 @@
 package dev.cohash.bench.verify;
 
-import static dev.cohash.bench.verify.Findings.Promise.P3;
+import static dev.cohash.bench.check.Promise.P3;
 
 import java.util.Set;
 import java.util.regex.Matcher;

@@ -1,5 +1,6 @@
 package dev.cohash.bench.verify;
 
+import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.bench.verify.Event.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -165,7 +166,7 @@ final class Traffic {
     try (RecordingClient client = new RecordingClient(target, coordinatorIndex)) {
       while (isRunning()) {
         int mode = random.nextInt(5);
-        Answer answer =
+        LabeledAnswer answer =
             client
                 .runQuery(
                     new Event.Request(
@@ -181,7 +182,7 @@ final class Traffic {
           Thread.sleep(ClientPool.RETRY_INTERVAL);
         } else {
           answeringCoordinators.add(coordinatorIndex);
-          lastVersion.accumulateAndGet(answer.label().loadVersion(), Math::max);
+          lastVersion.accumulateAndGet(answer.loadVersion(), Math::max);
         }
         Thread.sleep(random.nextInt(2 * MEAN_QUERY_PAUSE_MILLIS));
       }

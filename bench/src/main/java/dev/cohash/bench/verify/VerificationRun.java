@@ -1,6 +1,6 @@
 package dev.cohash.bench.verify;
 
-import static dev.cohash.bench.verify.Findings.Promise.CONVERGENCE;
+import static dev.cohash.bench.check.Promise.CONVERGENCE;
 
 import dev.cohash.launcher.ClusterStatus;
 import dev.cohash.launcher.LocalCluster;

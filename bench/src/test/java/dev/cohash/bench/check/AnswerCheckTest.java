@@ -82,8 +82,8 @@ class AnswerCheckTest {
       ResultTable truth, String header, String... rows) {
     ResultTable table =
         parseTable(
-            header + ",_answer,_groups_possibly_missing,_partitions_included,_load_version",
-            Stream.of(rows).map(row -> row + ",approximate,f,9,1").toArray(String[]::new));
+            header + ",_answer,_groups_possibly_missing,_partitions_included,_partitions_total,_load_version",
+            Stream.of(rows).map(row -> row + ",approximate,f,9,10,1").toArray(String[]::new));
     return new AnswerCheck(new LabeledAnswer(table, false, 9, 10, 1, ""), truth);
   }
 
@@ -103,11 +103,11 @@ class AnswerCheckTest {
       boolean exact, String groupsPossiblyMissing, String... rows) {
     int includedCount = exact ? 10 : 9;
     String label =
-        ",%s,present,%s,%d,1"
+        ",%s,present,%s,%d,10,1"
             .formatted(exact ? "exact" : "approximate", groupsPossiblyMissing, includedCount);
     ResultTable table =
         parseTable(
-            "region,revenue,revenue_low,revenue_high,_answer,_status,_groups_possibly_missing,_partitions_included,_load_version",
+            "region,revenue,revenue_low,revenue_high,_answer,_status,_groups_possibly_missing,_partitions_included,_partitions_total,_load_version",
             Stream.of(rows).map(row -> row + label).toArray(String[]::new));
     return new AnswerCheck(new LabeledAnswer(table, exact, includedCount, 10, 1, ""), TRUTH);
   }

@@ -1,21 +1,23 @@
 package dev.cohash.bench.verify;
 
-import static dev.cohash.bench.verify.Findings.Promise.P1;
-import static dev.cohash.bench.verify.Findings.Promise.P2;
-import static dev.cohash.bench.verify.Findings.Promise.P3;
-import static dev.cohash.bench.verify.Findings.Promise.P4;
-import static dev.cohash.bench.verify.Findings.Promise.P5;
+import dev.cohash.demo.client.ResultTable;
+import dev.cohash.demo.client.LabeledAnswer;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import static dev.cohash.bench.check.Promise.P1;
+import static dev.cohash.bench.check.Promise.P2;
+import static dev.cohash.bench.check.Promise.P3;
+import static dev.cohash.bench.check.Promise.P4;
+import static dev.cohash.bench.check.Promise.P5;
 import static dev.cohash.bench.verify.Row.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.bench.verify.Answer.Estimate;
-import dev.cohash.bench.verify.Answer.Group;
-import dev.cohash.bench.verify.Answer.Label;
 import dev.cohash.bench.verify.Event.Failure;
 import dev.cohash.bench.verify.Event.Outcome;
 import dev.cohash.bench.verify.Event.Request;
 import dev.cohash.bench.verify.Event.Span;
-import dev.cohash.bench.verify.Findings.Promise;
+import dev.cohash.bench.check.Promise;
 import dev.cohash.bench.verify.Mutation.ConflictAction;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +42,13 @@ class HistoryCheckerTest {
       new Mutation.CopyRows(
           ModelTable.ACCOUNTS, ConflictAction.ERROR, List.of(createRow("a", 1L, 0L, 2L)));
 
-  private final History history = new History();
+  private record Label(boolean exact, int includedCount, int partitionCount, long loadVersion) {}
+
+private record Estimate(@Nullable Double value, @Nullable Double low, @Nullable Double high) {}
+
+private record Group(@Nullable String key, Estimate rowCount, Estimate total, String status, boolean groupsPossiblyMissing, Label label) {}
+
+private final History history = new History();
   private long timeMicros;
   private long batchCount;
 
@@ -69,8 +77,30 @@ class HistoryCheckerTest {
     assertThat(findViolations()).containsExactly(P1);
   }
 
-  @Test
-  void reportsAnExactLabelWithoutEveryPartition() {
+  @ParameterizedTest
+@CsvSource({"10, false", "11, true"})
+void checksThePlainResultOfTheExactAnswerMode(long total, boolean isViolation) {
+addRow(new Request(ModelQuery.EVENT_TOTAL, true, 100, null, 3_000), new Label(true, PARTITION_COUNT, PARTITION_COUNT, 1), Map.of("group_key", ModelQuery.ALL_ROWS, "row_count", 1, "total", total));
+
+assertThat(findViolations()).isEqualTo(isViolation ? Set.of(P1) : Set.of());
+}
+
+@Test
+void reportsAnEstimateForAGroupThatDoesNotExist() {
+addGroup(FULL, new Group("other", createExact(1), createExact(10), "present", true, HALF));
+
+assertThat(findViolations()).containsExactly(P1);
+}
+
+@Test
+void reportsAnUncertainRowInAnExactAnswer() {
+Label label = new Label(true, PARTITION_COUNT, PARTITION_COUNT, 1);
+addGroup(FULL, new Group(ModelQuery.ALL_ROWS, createExact(1), createExact(10), "uncertain", false, label));
+
+assertThat(findViolations()).containsExactly(P1);
+}
+
+@Test void reportsAnExactLabelWithoutEveryPartition() {
     addAnswer(FULL, new Label(true, 199, PARTITION_COUNT, 1), createExact(1), createExact(10));
 
     assertThat(findViolations()).containsExactly(P1);
@@ -254,10 +284,10 @@ class HistoryCheckerTest {
 
   @Test
   void requiresTheFlagWhenAGroupIsAbsent() {
-    addGroup(FULL, new Group(null, UNKNOWN, UNKNOWN, Answer.POSSIBLY_MISSING, true, HALF));
+    addGroup(FULL, new Group(null, UNKNOWN, UNKNOWN, "possibly_missing", true, HALF));
     assertThat(findViolations()).isEmpty();
 
-    addGroup(FULL, new Group(null, UNKNOWN, UNKNOWN, Answer.POSSIBLY_MISSING, false, HALF));
+    addGroup(FULL, new Group(null, UNKNOWN, UNKNOWN, "possibly_missing", false, HALF));
     assertThat(findViolations()).containsExactly(P5);
   }
 
@@ -287,11 +317,30 @@ class HistoryCheckerTest {
 
   private void addAnswer(Request request, Label label, Estimate rowCount, Estimate total) {
     addGroup(
-        request, new Group(ModelQuery.ALL_ROWS, rowCount, total, Answer.PRESENT, false, label));
+        request, new Group(ModelQuery.ALL_ROWS, rowCount, total, "present", false, label));
   }
 
   private void addGroup(Request request, Group group) {
-    Answer answer = new Answer(group.label(), true, List.of(group));
+    Label label = group.label();
+Map<String, @Nullable Object> row = new LinkedHashMap<>();
+row.put("group_key", group.key());
+Map.of("row_count", group.rowCount(), "total", group.total()).forEach((name, estimate) -> {
+row.put(name, estimate.value());
+row.put(name + "_low", estimate.low());
+row.put(name + "_high", estimate.high());
+});
+row.put("_status", group.status());
+row.put("_groups_possibly_missing", group.groupsPossiblyMissing() ? "t" : "f");
+row.put("_answer", label.exact() ? "exact" : "approximate");
+row.put("_partitions_included", label.includedCount());
+row.put("_partitions_total", label.partitionCount());
+row.put("_load_version", label.loadVersion());
+addRow(request, label, row);
+}
+
+private void addRow(Request request, Label label, Map<String, @Nullable Object> row) {
+ResultTable table = new ResultTable(List.copyOf(row.keySet()), List.of(row.values().stream().map(value -> Objects.toString(value, null)).toList()));
+LabeledAnswer answer = new LabeledAnswer(table, label.exact(), label.includedCount(), label.partitionCount(), label.loadVersion(), "");
     history.addEvent(new Event.Query(request, 0, advanceTime(), answer, null));
   }
 
