@@ -22,7 +22,9 @@ final class ProcessPlanner {
     Credentials credentials = ProcessLauncher.getCredentials(directory);
     CredentialsGenerator.createCredentials(credentials, List.of());
     String password = Files.readString(CredentialsGenerator.getPasswordFile(credentials)).strip();
-    FreePorts ports = new FreePorts();
+    // Without mutual TLS, the processes are not given the credentials.
+String scheme = spec.mutualTls() && credentials.hasServerCertificate() ? "https" : "http";
+FreePorts ports = new FreePorts();
     List<ProcessEntry> processes = new ArrayList<>();
     for (int index = 0; index < spec.coordinatorCount(); index++) {
       String id = Role.COORDINATOR.formatId(index);
@@ -41,8 +43,7 @@ final class ProcessPlanner {
                       LocalCluster.HOST,
                       ports.choosePort(
                           old.map(ProcessEntry::sqlUrl).map(SqlUrl::getPort).orElse(null))),
-              "http://%s:%d"
-                  .formatted(
+              "%s://%s:%d".formatted(scheme, 
                       LocalCluster.HOST,
                       ports.choosePort(
                           old.map(ProcessEntry::httpUrl).map(SqlUrl::getPort).orElse(null)))));

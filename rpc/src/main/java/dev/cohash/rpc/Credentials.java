@@ -60,9 +60,13 @@ public record Credentials(Path directory) {
                     .newHandler(channel.alloc(), ForkJoinPool.commonPool()));
   }
 
-  /** Returns the TLS context for a coordinator's clients, or empty without a server certificate. */
+  public boolean hasServerCertificate() {
+return Files.exists(getCertificateFile(SERVER_NAME));
+}
+
+/** Returns the TLS context for a coordinator's clients, or empty without a server certificate. */
   public Optional<SSLContext> createServerContext() throws IOException {
-    if (!Files.exists(getCertificateFile(SERVER_NAME))) {
+    if (!hasServerCertificate()) {
       return Optional.empty();
     }
     SslContext context =
