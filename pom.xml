@@ -188,6 +188,11 @@
         <artifactId>lz4-java</artifactId>
         <version>1.14.1</version>
       </dependency>
+      <dependency>
+        <groupId>org.awaitility</groupId>
+        <artifactId>awaitility</artifactId>
+        <version>4.4.0</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
