@@ -1,13 +1,13 @@
 package dev.cohash.launcher;
 
-import java.util.Arrays;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +28,10 @@ public record ClusterStatus(
       boolean reachable,
       int replicaCount,
       int currentReplicaCount) {
-public boolean areReplicasCurrent() {
-return currentReplicaCount == replicaCount;
-}
-}
+    public boolean areReplicasCurrent() {
+      return currentReplicaCount == replicaCount;
+    }
+  }
 
   /** Returns the status from the first coordinator that has a quorum, or else that responds. */
   public static ClusterStatus readBestStatus(List<String> sqlUrls) throws IOException {
@@ -83,17 +83,21 @@ return currentReplicaCount == replicaCount;
   }
 
   /** Returns the ids of the nodes that hold each partition, by partition index. */
-public static List<List<Integer>> readPlacement(Connection connection) throws SQLException {
-List<List<Integer>> nodeIdsByPartition = new ArrayList<>();
-try (Statement statement = connection.createStatement(); ResultSet row = statement.executeQuery("SELECT node_ids FROM cohash.partitions ORDER BY partition_index")) {
-while (row.next()) {
-nodeIdsByPartition.add(Arrays.stream((Long[]) row.getArray(1).getArray()).map(Math::toIntExact).toList());
-}
-}
-return nodeIdsByPartition;
-}
+  public static List<List<Integer>> readPlacement(Connection connection) throws SQLException {
+    List<List<Integer>> nodeIdsByPartition = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "SELECT node_ids FROM cohash.partitions ORDER BY partition_index")) {
+      while (row.next()) {
+        nodeIdsByPartition.add(
+            Arrays.stream((Long[]) row.getArray(1).getArray()).map(Math::toIntExact).toList());
+      }
+    }
+    return nodeIdsByPartition;
+  }
 
-public boolean isFullyReplicated() {
+  public boolean isFullyReplicated() {
     return quorumAvailable && healthyPartitionCount == partitionCount;
   }
 

@@ -23,8 +23,8 @@ final class ProcessPlanner {
     CredentialsGenerator.createCredentials(credentials, List.of());
     String password = Files.readString(CredentialsGenerator.getPasswordFile(credentials)).strip();
     // Without mutual TLS, the processes are not given the credentials.
-String scheme = spec.mutualTls() && credentials.hasServerCertificate() ? "https" : "http";
-FreePorts ports = new FreePorts();
+    String scheme = spec.mutualTls() && credentials.hasServerCertificate() ? "https" : "http";
+    FreePorts ports = new FreePorts();
     List<ProcessEntry> processes = new ArrayList<>();
     for (int index = 0; index < spec.coordinatorCount(); index++) {
       String id = Role.COORDINATOR.formatId(index);
@@ -43,7 +43,9 @@ FreePorts ports = new FreePorts();
                       LocalCluster.HOST,
                       ports.choosePort(
                           old.map(ProcessEntry::sqlUrl).map(SqlUrl::getPort).orElse(null))),
-              "%s://%s:%d".formatted(scheme, 
+              "%s://%s:%d"
+                  .formatted(
+                      scheme,
                       LocalCluster.HOST,
                       ports.choosePort(
                           old.map(ProcessEntry::httpUrl).map(SqlUrl::getPort).orElse(null)))));

@@ -9,17 +9,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ProcessPlannerTest {
-@TempDir Path directory;
+  @TempDir Path directory;
 
-@Test
-void consoleUrlUsesHttpsOnceThereIsAServerCertificate() throws IOException {
-ProcessPlanner planner = new ProcessPlanner(directory);
-ClusterSpec spec = new ClusterSpec(2, 4, 1);
-List<ProcessEntry> previous = planner.planProcesses(spec, List.of()).processes();
-assertThat(previous.getFirst().httpUrl()).startsWith("http://");
+  @Test
+  void consoleUrlUsesHttpsOnceThereIsAServerCertificate() throws IOException {
+    ProcessPlanner planner = new ProcessPlanner(directory);
+    ClusterSpec spec = new ClusterSpec(2, 4, 1);
+    List<ProcessEntry> previous = planner.planProcesses(spec, List.of()).processes();
+    assertThat(previous.getFirst().httpUrl()).startsWith("http://");
 
-CredentialsGenerator.createCredentials(ProcessLauncher.getCredentials(directory), List.of(LocalCluster.HOST));
+    CredentialsGenerator.createCredentials(
+        ProcessLauncher.getCredentials(directory), List.of(LocalCluster.HOST));
 
-assertThat(planner.planProcesses(spec, previous).processes().getFirst().httpUrl()).startsWith("https://");
-}
+    assertThat(planner.planProcesses(spec, previous).processes().getFirst().httpUrl())
+        .startsWith("https://");
+  }
 }

@@ -11,7 +11,7 @@ import dev.cohash.load.request.RemovalMeasurement;
 import dev.cohash.load.request.ReplicaRefusalException;
 import dev.cohash.load.routing.BatchRouter;
 import dev.cohash.load.spool.SpoolFile;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.load.staging.DeltaBuilder;
 import dev.cohash.load.staging.DeltaStager;
 import dev.cohash.metadata.cluster.ClusterState;
@@ -182,8 +182,8 @@ final class BatchCommitter {
           "no quorum of coordinators responded within %d s".formatted(READ_TIMEOUT.toSeconds()));
     }
     Stream.concat(
-            contents.deletions().stream().map(DeletedKeys.Chunk::table),
-            contents.chunks().stream().map(SpooledChunk::getTable))
+            contents.deletions().stream().map(DeletedKeys.Page::table),
+            contents.pages().stream().map(SpooledPage::getTable))
         .distinct()
         .forEach(table -> LoadContext.checkTableUnchanged(table, read.state().catalog()));
     return read.state();

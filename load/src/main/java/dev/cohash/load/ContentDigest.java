@@ -9,8 +9,8 @@ import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.load.spool.RowChunk;
 import dev.cohash.load.spool.RowGroups;
+import dev.cohash.load.spool.RowPage;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
@@ -35,8 +35,8 @@ final class ContentDigest {
   private final HashSum trimmed = new HashSum();
   private final HashSum untrimmed = new HashSum();
 
-  void addRows(RowChunk chunk) {
-    addRows(chunk.rows(), hashText(chunk.table().id() + " " + chunk.onConflict()));
+  void addRows(RowPage page) {
+    addRows(page.rows(), hashText(page.table().id() + " " + page.onConflict()));
   }
 
   /**

@@ -20,9 +20,9 @@ import dev.cohash.load.context.TaskWindow;
 import dev.cohash.load.copy.CopyBlock;
 import dev.cohash.load.copy.CopyParser;
 import dev.cohash.load.routing.StatementKeyCheck;
-import dev.cohash.load.spool.RowChunk;
+import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.SpoolFile;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.metadata.commit.BatchIdentity;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,12 +67,10 @@ public final class LoadBatch implements AutoCloseable {
       ZoneId timeZone,
       DateOrder dateOrder)
       throws IOException {
-    List<SpooledChunk> chunks = new ArrayList<>();
-    try (TaskWindow<Optional<SpooledChunk>> tasks =
+    List<SpooledPage> pages = new ArrayList<>();
+    try (TaskWindow<Optional<SpooledPage>> tasks =
         new TaskWindow<>(
-            context.cpuExecutor(),
-            context.getWindowSize(),
-            chunk -> chunk.ifPresent(chunks::add))) {
+            context.cpuExecutor(), context.getWindowSize(), page -> page.ifPresent(pages::add))) {
       CopyParser.cutInput(
           input,
           table,
@@ -83,21 +81,21 @@ public final class LoadBatch implements AutoCloseable {
             tasks.submitTask(
                 () -> {
                   CopyBlock.ParsedRows parsed = block.parseRows(timeZone, dateOrder);
-                  return spoolChunk(
-                      new RowChunk(table, onConflict, parsed.rows(), parsed.lineNumbers()),
+                  return spoolPage(
+                      new RowPage(table, onConflict, parsed.rows(), parsed.lineNumbers()),
                       defaults);
                 });
           });
       tasks.finishTasks();
     }
     if (skipsConflicts(table, onConflict)) {
-      return keyCheck.appendNewRows(table, chunks);
+      return keyCheck.appendNewRows(table, pages);
     }
-    for (SpooledChunk chunk : chunks) {
-      rows.addChunk(chunk);
-      keyCheck.recordRows(table, () -> chunk.readColumns(table.primaryKey()));
+    for (SpooledPage page : pages) {
+      rows.addPage(page);
+      keyCheck.recordRows(table, () -> page.readColumns(table.primaryKey()));
     }
-    return chunks.stream().mapToLong(SpooledChunk::getRowCount).sum();
+    return pages.stream().mapToLong(SpooledPage::getRowCount).sum();
   }
 
   /**
@@ -106,9 +104,9 @@ public final class LoadBatch implements AutoCloseable {
    */
   public long insertRows(
       Table table, Batch newRows, ColumnDefaults defaults, ConflictAction onConflict) {
-    RowChunk chunk = RowChunk.numberRows(table, onConflict, newRows);
-    digest.addRows(chunk);
-    return appendRows(chunk.fillDefaults(defaults));
+    RowPage page = RowPage.numberRows(table, onConflict, newRows);
+    digest.addRows(page);
+    return appendRows(page.fillDefaults(defaults));
   }
 
   /**
@@ -122,12 +120,12 @@ public final class LoadBatch implements AutoCloseable {
       ColumnDefaults defaults,
       ConflictAction onConflict,
       SourceQuery query) {
-    RowChunk chunk = RowChunk.numberRows(table, onConflict, newRows).fillDefaults(defaults);
+    RowPage page = RowPage.numberRows(table, onConflict, newRows).fillDefaults(defaults);
     if (onConflict == ConflictAction.REPLACE) {
       readVersions.merge(table.id(), query.readVersion(), Math::min);
     }
     digest.addStatement(table, query);
-    return appendRows(chunk);
+    return appendRows(page);
   }
 
   /**
@@ -206,29 +204,28 @@ public final class LoadBatch implements AutoCloseable {
         rows.getTruncatedTableIds(),
         rows.getDeletions(),
         rows.getSkippedKeys(),
-        rows.flushChunks(),
+        rows.flushPages(),
         readVersions);
   }
 
-  private long appendRows(RowChunk chunk) {
-    chunk.checkNotNullConstraints();
-    int rowCount = chunk.rows().rowCount();
-    if (skipsConflicts(chunk.table(), chunk.onConflict())) {
-      List<SpooledChunk> chunks = new ArrayList<>();
-      for (int start = 0; start < rowCount; start += BatchRows.CHUNK_ROW_COUNT) {
-        int end = Math.min(rowCount, start + BatchRows.CHUNK_ROW_COUNT);
-        chunks.add(
-            new SpooledChunk(chunk.selectRows(IntStream.range(start, end).toArray()), spool));
+  private long appendRows(RowPage page) {
+    page.checkNotNullConstraints();
+    int rowCount = page.rows().rowCount();
+    if (skipsConflicts(page.table(), page.onConflict())) {
+      List<SpooledPage> pages = new ArrayList<>();
+      for (int start = 0; start < rowCount; start += BatchRows.PAGE_ROW_COUNT) {
+        int end = Math.min(rowCount, start + BatchRows.PAGE_ROW_COUNT);
+        pages.add(new SpooledPage(page.selectRows(IntStream.range(start, end).toArray()), spool));
       }
-      return keyCheck.appendNewRows(chunk.table(), chunks);
+      return keyCheck.appendNewRows(page.table(), pages);
     }
     // Past the limits no statement can read the table, and the commit rejects a repeated key.
-    if (chunk.onConflict() == ConflictAction.REPLACE
-        && WriteOverlay.isWithinLimits(rows, chunk.table())) {
-      keyCheck.supersedeRows(chunk.table(), chunk.getKeys(), true);
+    if (page.onConflict() == ConflictAction.REPLACE
+        && WriteOverlay.isWithinLimits(rows, page.table())) {
+      keyCheck.supersedeRows(page.table(), page.getKeys(), true);
     }
-    rows.appendRows(chunk);
-    keyCheck.recordRows(chunk.table(), chunk::getKeys);
+    rows.appendRows(page);
+    keyCheck.recordRows(page.table(), page::getKeys);
     return rowCount;
   }
 
@@ -258,12 +255,12 @@ public final class LoadBatch implements AutoCloseable {
     }
   }
 
-  private Optional<SpooledChunk> spoolChunk(RowChunk parsed, ColumnDefaults defaults) {
+  private Optional<SpooledPage> spoolPage(RowPage parsed, ColumnDefaults defaults) {
     digest.addRows(parsed);
-    RowChunk chunk = parsed.fillDefaults(defaults);
-    chunk.checkNotNullConstraints();
-    return chunk.rows().rowCount() == 0
+    RowPage page = parsed.fillDefaults(defaults);
+    page.checkNotNullConstraints();
+    return page.rows().rowCount() == 0
         ? Optional.empty()
-        : Optional.of(new SpooledChunk(chunk, spool));
+        : Optional.of(new SpooledPage(page, spool));
   }
 }

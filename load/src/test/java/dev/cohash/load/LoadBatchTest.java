@@ -1,263 +1,378 @@
 package dev.cohash.load;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.cohash.common.load.ColumnDefaults;
-import dev.cohash.common.plan.PlanNode;
-import java.util.List;
-import dev.cohash.common.load.CopyOptions;
-import dev.cohash.common.vector.Batch;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.cohash.common.catalog.Distribution;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Comparator;
-import java.util.Set;
-import java.util.stream.LongStream;
-import java.util.function.Consumer;
-import org.junit.jupiter.api.AfterAll;
-import java.io.ByteArrayInputStream;
-import dev.cohash.common.expression.VariableAllocator;
-import dev.cohash.common.catalog.Table;
-import org.junit.jupiter.api.Test;
-import dev.cohash.common.plan.QueryPlan;
-import java.util.function.LongFunction;
-import org.junit.jupiter.api.io.TempDir;
-import dev.cohash.common.catalog.ForeignKey;
-import dev.cohash.common.catalog.DeleteAction;
-import dev.cohash.common.format.DateOrder;
-import java.util.Arrays;
-import dev.cohash.common.load.ConflictAction;
-import java.nio.file.Path;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.BeforeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.cohash.common.catalog.Column;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.time.ZoneOffset;
+import dev.cohash.common.catalog.DeleteAction;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.PartitionHash;
-import org.junit.jupiter.api.BeforeEach;
-import dev.cohash.common.type.DataType;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.expression.VariableAllocator;
+import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.load.ColumnDefaults;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each table has a primary key and one more column, which is the parent key of a child table. */
 class LoadBatchTest {
-private static final List<Column> COLUMNS = List.of(new Column("id", DataType.BIGINT, false), new Column("value", DataType.BIGINT, true));
-private static final long SPLIT_THRESHOLD = 1_000;
+  private static final List<Column> COLUMNS =
+      List.of(new Column("id", DataType.BIGINT, false), new Column("value", DataType.BIGINT, true));
+  private static final long SPLIT_THRESHOLD = 1_000;
 
-@TempDir static Path directory;
-private static LoadCluster cluster;
-private static int tableCount;
+  @TempDir static Path directory;
+  private static LoadCluster cluster;
+  private static int tableCount;
 
-private Table customers;
-private Table orders;
-private Table lines;
+  private Table customers;
+  private Table orders;
+  private Table lines;
 
-@BeforeAll static void startCluster() throws IOException { cluster = new LoadCluster(directory); }
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new LoadCluster(directory);
+  }
 
-@AfterAll static void stopCluster() { cluster.close(); }
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
 
-@BeforeEach void createTables() {
-customers = cluster.createTable(new Table(0, "table_" + tableCount++, COLUMNS, List.of(0), List.of(), new Distribution.Hashed(List.of(0)), SPLIT_THRESHOLD, DeleteAction.RESTRICT));
-orders = createChildTable(customers, DeleteAction.RESTRICT);
-lines = createChildTable(orders, DeleteAction.CASCADE);
-}
+  @BeforeEach
+  void createTables() {
+    customers =
+        cluster.createTable(
+            new Table(
+                0,
+                "table_" + tableCount++,
+                COLUMNS,
+                List.of(0),
+                List.of(),
+                new Distribution.Hashed(List.of(0)),
+                SPLIT_THRESHOLD,
+                DeleteAction.RESTRICT));
+    orders = createChildTable(customers, DeleteAction.RESTRICT);
+    lines = createChildTable(orders, DeleteAction.CASCADE);
+  }
 
-@Test void storesDescendantsWithTheirRootInAnyStatementOrder() {
-commitBatch(batch -> {
-insertRows(batch, lines, createRows(0, 400, id -> id / 2));
-insertRows(batch, orders, createRows(0, 200, id -> id / 2));
-insertRows(batch, customers, createRows(0, 100, _ -> 0L));
-});
-commitBatch(batch -> insertRows(batch, lines, createRows(400, 600, id -> id - 400)));
+  @Test
+  void storesDescendantsWithTheirRootInAnyStatementOrder() {
+    commitBatch(
+        batch -> {
+          insertRows(batch, lines, createRows(0, 400, id -> id / 2));
+          insertRows(batch, orders, createRows(0, 200, id -> id / 2));
+          insertRows(batch, customers, createRows(0, 100, _ -> 0L));
+        });
+    commitBatch(batch -> insertRows(batch, lines, createRows(400, 600, id -> id - 400)));
 
-assertThat(cluster.readRows(lines)).hasSize(600);
-for (int partitionIndex = 0; partitionIndex < LoadCluster.PARTITION_COUNT; partitionIndex++) {
-assertThat(cluster.readRows(lines, partitionIndex)).extracting(row -> computePartition((Long) row.getLast() / 2)).containsOnly(partitionIndex);
-}
-}
+    assertThat(cluster.readRows(lines)).hasSize(600);
+    for (int partitionIndex = 0; partitionIndex < LoadCluster.PARTITION_COUNT; partitionIndex++) {
+      assertThat(cluster.readRows(lines, partitionIndex))
+          .extracting(row -> computePartition((Long) row.getLast() / 2))
+          .containsOnly(partitionIndex);
+    }
+  }
 
-@Test void hashesARowWithoutAParentOnItsOwnKey() {
-commitBatch(batch -> insertRows(batch, orders, createRows(7, 8, _ -> null)));
+  @Test
+  void hashesARowWithoutAParentOnItsOwnKey() {
+    commitBatch(batch -> insertRows(batch, orders, createRows(7, 8, _ -> null)));
 
-assertThat(cluster.readRows(orders, computePartition(7))).containsExactly(Arrays.asList(7L, null));
-}
+    assertThat(cluster.readRows(orders, computePartition(7)))
+        .containsExactly(Arrays.asList(7L, null));
+  }
 
-@Test void copiesAnInputOfManyBlocks() throws IOException {
-List<List<Object>> rows = createRows(0, 300_000, id -> id * id);
-String csv = rows.stream().map(row -> row.getFirst() + "," + row.getLast()).collect(Collectors.joining("\n"));
-CopyOptions options = new CopyOptions(CopyOptions.Format.CSV, CopyOptions.Header.PRESENT, ',', "", '"', '"', Set.of(), Set.of());
-try (LoadBatch batch = cluster.openBatch(() -> false)) {
-batch.copyRows(new ByteArrayInputStream(("id,value\n" + csv).getBytes(UTF_8)), customers, List.of(0, 1), ColumnDefaults.NONE, options, ConflictAction.ERROR, ZoneOffset.UTC, DateOrder.UNSPECIFIED);
-batch.commitBatch(null);
-}
+  @Test
+  void copiesAnInputOfManyBlocks() throws IOException {
+    List<List<Object>> rows = createRows(0, 300_000, id -> id * id);
+    String csv =
+        rows.stream()
+            .map(row -> row.getFirst() + "," + row.getLast())
+            .collect(Collectors.joining("\n"));
+    CopyOptions options =
+        new CopyOptions(
+            CopyOptions.Format.CSV,
+            CopyOptions.Header.PRESENT,
+            ',',
+            "",
+            '"',
+            '"',
+            Set.of(),
+            Set.of());
+    try (LoadBatch batch = cluster.openBatch(() -> false)) {
+      batch.copyRows(
+          new ByteArrayInputStream(("id,value\n" + csv).getBytes(UTF_8)),
+          customers,
+          List.of(0, 1),
+          ColumnDefaults.NONE,
+          options,
+          ConflictAction.ERROR,
+          ZoneOffset.UTC,
+          DateOrder.UNSPECIFIED);
+      batch.commitBatch(null);
+    }
 
-assertThat(cluster.readRows(customers).stream().sorted(Comparator.comparing(row -> (Long) row.getFirst())).toList()).isEqualTo(rows);
-}
+    assertThat(
+            cluster.readRows(customers).stream()
+                .sorted(Comparator.comparing(row -> (Long) row.getFirst()))
+                .toList())
+        .isEqualTo(rows);
+  }
 
-@ParameterizedTest
-@CsvSource({"1, 0, UNIQUE_VIOLATION", "5, 0, UNIQUE_VIOLATION", "6, 99, FOREIGN_KEY_VIOLATION"})
-void keyViolationRejectsTheWholeBatch(long orderId, long customerId, SqlState expected) {
-loadHierarchy();
+  @ParameterizedTest
+  @CsvSource({"1, 0, UNIQUE_VIOLATION", "5, 0, UNIQUE_VIOLATION", "6, 99, FOREIGN_KEY_VIOLATION"})
+  void keyViolationRejectsTheWholeBatch(long orderId, long customerId, SqlState expected) {
+    loadHierarchy();
 
-assertFailure(expected, batch -> {
-insertRows(batch, orders, createRows(5, 6, _ -> 1L));
-insertRows(batch, orders, List.of(List.of(orderId, customerId)));
-});
+    assertFailure(
+        expected,
+        batch -> {
+          insertRows(batch, orders, createRows(5, 6, _ -> 1L));
+          insertRows(batch, orders, List.of(List.of(orderId, customerId)));
+        });
 
-assertThat(cluster.readRows(orders)).containsExactlyInAnyOrderElementsOf(createRows(0, 2, id -> id));
-}
+    assertThat(cluster.readRows(orders))
+        .containsExactlyInAnyOrderElementsOf(createRows(0, 2, id -> id));
+  }
 
-@ParameterizedTest
-@CsvSource({"IGNORE, 0", "REPLACE, 9"})
-void appliesTheConflictActionToStoredKeysOnly(ConflictAction action, long expectedValue) {
-loadHierarchy();
+  @ParameterizedTest
+  @CsvSource({"IGNORE, 0", "REPLACE, 9"})
+  void appliesTheConflictActionToStoredKeysOnly(ConflictAction action, long expectedValue) {
+    loadHierarchy();
 
-commitBatch(batch -> writeRows(batch, customers, createRows(1, 3, _ -> 9L), action));
+    commitBatch(batch -> writeRows(batch, customers, createRows(1, 3, _ -> 9L), action));
 
-assertThat(cluster.readRows(customers)).containsExactlyInAnyOrder(List.of(0L, 0L), List.of(1L, expectedValue), List.of(2L, 9L));
-}
+    assertThat(cluster.readRows(customers))
+        .containsExactlyInAnyOrder(List.of(0L, 0L), List.of(1L, expectedValue), List.of(2L, 9L));
+  }
 
-@Test void upsertOfAParentKeyMovesTheDescendants() {
-loadHierarchy();
-long customerId = LongStream.range(2, 100).filter(id -> computePartition(id) != computePartition(0)).findFirst().orElseThrow();
+  @Test
+  void upsertOfAParentKeyMovesTheDescendants() {
+    loadHierarchy();
+    long customerId =
+        LongStream.range(2, 100)
+            .filter(id -> computePartition(id) != computePartition(0))
+            .findFirst()
+            .orElseThrow();
 
-commitBatch(batch -> {
-insertRows(batch, customers, List.of(List.of(customerId, 0L)));
-writeRows(batch, orders, List.of(List.of(0L, customerId)), ConflictAction.REPLACE);
-});
+    commitBatch(
+        batch -> {
+          insertRows(batch, customers, List.of(List.of(customerId, 0L)));
+          writeRows(batch, orders, List.of(List.of(0L, customerId)), ConflictAction.REPLACE);
+        });
 
-assertThat(cluster.readRows(lines, computePartition(customerId))).contains(List.of(0L, 0L));
-assertThat(cluster.readRows(lines)).hasSize(2);
-}
+    assertThat(cluster.readRows(lines, computePartition(customerId))).contains(List.of(0L, 0L));
+    assertThat(cluster.readRows(lines)).hasSize(2);
+  }
 
-@Test void deletionCascadesOrIsRestrictedAsTheChildTableSays() {
-loadHierarchy();
+  @Test
+  void deletionCascadesOrIsRestrictedAsTheChildTableSays() {
+    loadHierarchy();
 
-assertFailure(SqlState.FOREIGN_KEY_VIOLATION, batch -> deleteRow(batch, customers, 0));
-commitBatch(batch -> deleteRow(batch, orders, 0));
+    assertFailure(SqlState.FOREIGN_KEY_VIOLATION, batch -> deleteRow(batch, customers, 0));
+    commitBatch(batch -> deleteRow(batch, orders, 0));
 
-assertThat(cluster.readRows(customers)).hasSize(2);
-assertThat(cluster.readRows(lines)).containsExactly(List.of(1L, 1L));
-}
+    assertThat(cluster.readRows(customers)).hasSize(2);
+    assertThat(cluster.readRows(lines)).containsExactly(List.of(1L, 1L));
+  }
 
-@Test void rejectsAChildOfARowThatTheBatchDeletes() {
-loadHierarchy();
+  @Test
+  void rejectsAChildOfARowThatTheBatchDeletes() {
+    loadHierarchy();
 
-assertFailure(SqlState.FOREIGN_KEY_VIOLATION, batch -> {
-deleteRow(batch, orders, 0);
-insertRows(batch, lines, createRows(5, 6, _ -> 0L));
-});
-}
+    assertFailure(
+        SqlState.FOREIGN_KEY_VIOLATION,
+        batch -> {
+          deleteRow(batch, orders, 0);
+          insertRows(batch, lines, createRows(5, 6, _ -> 0L));
+        });
+  }
 
-@Test void rejectsADeletionOfARowThatChangedAfterItWasRead() {
-loadHierarchy();
+  @Test
+  void rejectsADeletionOfARowThatChangedAfterItWasRead() {
+    loadHierarchy();
 
-assertFailure(SqlState.SERIALIZATION_FAILURE, batch -> {
-deleteRow(batch, lines, 0);
-commitBatch(other -> writeRows(other, lines, createRows(0, 1, _ -> 1L), ConflictAction.REPLACE));
-});
+    assertFailure(
+        SqlState.SERIALIZATION_FAILURE,
+        batch -> {
+          deleteRow(batch, lines, 0);
+          commitBatch(
+              other -> writeRows(other, lines, createRows(0, 1, _ -> 1L), ConflictAction.REPLACE));
+        });
 
-assertThat(cluster.readRows(lines)).contains(List.of(0L, 1L));
-}
+    assertThat(cluster.readRows(lines)).contains(List.of(0L, 1L));
+  }
 
-@Test void batchIdCommitsOnceWhateverTheRowOrder() {
-List<List<Object>> rows = createRows(0, 10, id -> id);
-List<LoadResult> results = new ArrayList<>();
-for (List<List<Object>> sentRows : List.of(rows, rows.reversed())) {
-try (LoadBatch batch = cluster.openBatch(() -> false)) {
-insertRows(batch, customers, sentRows);
-results.add(batch.commitBatch("resent"));
-}}
+  @Test
+  void batchIdCommitsOnceWhateverTheRowOrder() {
+    List<List<Object>> rows = createRows(0, 10, id -> id);
+    List<LoadResult> results = new ArrayList<>();
+    for (List<List<Object>> sentRows : List.of(rows, rows.reversed())) {
+      try (LoadBatch batch = cluster.openBatch(() -> false)) {
+        insertRows(batch, customers, sentRows);
+        results.add(batch.commitBatch("resent"));
+      }
+    }
 
-long loadVersion = cluster.getMetadata().getLastKnownState().getLoadVersion();
-assertThat(results).containsExactly(new LoadResult(loadVersion, false), new LoadResult(loadVersion, true));
-assertThat(cluster.readRows(customers)).containsExactlyInAnyOrderElementsOf(rows);
-}
+    long loadVersion = cluster.getMetadata().getLastKnownState().getLoadVersion();
+    assertThat(results)
+        .containsExactly(new LoadResult(loadVersion, false), new LoadResult(loadVersion, true));
+    assertThat(cluster.readRows(customers)).containsExactlyInAnyOrderElementsOf(rows);
+  }
 
-@Test void spreadsTheChildrenOfAHeavyKeyWithCopiesOfItsRow() {
-commitBatch(batch -> {
-insertRows(batch, customers, createRows(0, 1, _ -> 3L));
-insertRows(batch, orders, createRows(0, 6 * SPLIT_THRESHOLD, _ -> 0L));
-});
+  @Test
+  void spreadsTheChildrenOfAHeavyKeyWithCopiesOfItsRow() {
+    commitBatch(
+        batch -> {
+          insertRows(batch, customers, createRows(0, 1, _ -> 3L));
+          insertRows(batch, orders, createRows(0, 6 * SPLIT_THRESHOLD, _ -> 0L));
+        });
 
-assertThat(cluster.readRows(orders)).hasSize(6 * (int) SPLIT_THRESHOLD);
-for (int partitionIndex = 0; partitionIndex < LoadCluster.PARTITION_COUNT; partitionIndex++) {
-assertThat(cluster.readRows(customers, partitionIndex)).containsExactly(List.of(0L, 3L));
-assertThat(cluster.readRows(orders, partitionIndex)).hasSizeBetween(800, 1_200);
-}
-}
+    assertThat(cluster.readRows(orders)).hasSize(6 * (int) SPLIT_THRESHOLD);
+    for (int partitionIndex = 0; partitionIndex < LoadCluster.PARTITION_COUNT; partitionIndex++) {
+      assertThat(cluster.readRows(customers, partitionIndex)).containsExactly(List.of(0L, 3L));
+      assertThat(cluster.readRows(orders, partitionIndex)).hasSizeBetween(800, 1_200);
+    }
+  }
 
-@Test void cancelledBatchStoresNothing() {
-AtomicBoolean isCancelled = new AtomicBoolean();
-try (LoadBatch batch = cluster.openBatch(isCancelled::get)) {
-insertRows(batch, customers, createRows(0, 10, id -> id));
-isCancelled.set(true);
-assertSqlState(SqlState.QUERY_CANCELED, () -> batch.commitBatch(null));
-}
+  @Test
+  void cancelledBatchStoresNothing() {
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    try (LoadBatch batch = cluster.openBatch(isCancelled::get)) {
+      insertRows(batch, customers, createRows(0, 10, id -> id));
+      isCancelled.set(true);
+      assertSqlState(SqlState.QUERY_CANCELED, () -> batch.commitBatch(null));
+    }
 
-assertThat(cluster.readRows(customers)).isEmpty();
-}
+    assertThat(cluster.readRows(customers)).isEmpty();
+  }
 
-@Test void checksKeysAndCommitsWhileANodeIsDown() {
-commitBatch(batch -> insertRows(batch, customers, createRows(0, 100, id -> id)));
-cluster.stopNode(0);
-try {
-commitBatch(batch -> insertRows(batch, orders, createRows(0, 100, id -> id)));
-assertFailure(SqlState.UNIQUE_VIOLATION, batch -> insertRows(batch, orders, createRows(99, 200, _ -> 0L)));
-} finally {
-cluster.startNodes();
-}
+  @Test
+  void checksKeysAndCommitsWhileANodeIsDown() {
+    commitBatch(batch -> insertRows(batch, customers, createRows(0, 100, id -> id)));
+    cluster.stopNode(0);
+    try {
+      commitBatch(batch -> insertRows(batch, orders, createRows(0, 100, id -> id)));
+      assertFailure(
+          SqlState.UNIQUE_VIOLATION,
+          batch -> insertRows(batch, orders, createRows(99, 200, _ -> 0L)));
+    } finally {
+      cluster.startNodes();
+    }
 
-assertThat(cluster.readRows(orders)).containsExactlyInAnyOrderElementsOf(createRows(0, 100, id -> id));
-}
+    assertThat(cluster.readRows(orders))
+        .containsExactlyInAnyOrderElementsOf(createRows(0, 100, id -> id));
+  }
 
-/** Loads customers 0 and 1, each with one order and one line of the same id. */
-private void loadHierarchy() {
-commitBatch(batch -> {
-insertRows(batch, customers, createRows(0, 2, _ -> 0L));
-insertRows(batch, orders, createRows(0, 2, id -> id));
-insertRows(batch, lines, createRows(0, 2, id -> id));
-});
-}
+  /** Loads customers 0 and 1, each with one order and one line of the same id. */
+  private void loadHierarchy() {
+    commitBatch(
+        batch -> {
+          insertRows(batch, customers, createRows(0, 2, _ -> 0L));
+          insertRows(batch, orders, createRows(0, 2, id -> id));
+          insertRows(batch, lines, createRows(0, 2, id -> id));
+        });
+  }
 
-private static Table createChildTable(Table parent, DeleteAction onParentDelete) {
-ForeignKey parentKey = new ForeignKey(List.of(1), parent.id());
-return cluster.createTable(new Table(0, "table_" + tableCount++, COLUMNS, List.of(0), List.of(parentKey), new Distribution.Colocated(parentKey), null, onParentDelete));
-}
+  private static Table createChildTable(Table parent, DeleteAction onParentDelete) {
+    ForeignKey parentKey = new ForeignKey(List.of(1), parent.id());
+    return cluster.createTable(
+        new Table(
+            0,
+            "table_" + tableCount++,
+            COLUMNS,
+            List.of(0),
+            List.of(parentKey),
+            new Distribution.Colocated(parentKey),
+            null,
+            onParentDelete));
+  }
 
-private static List<List<Object>> createRows(long startId, long endId, LongFunction<Long> values) {
-return LongStream.range(startId, endId).mapToObj(id -> Arrays.<Object>asList(id, values.apply(id))).toList();
-}
+  private static List<List<Object>> createRows(
+      long startId, long endId, LongFunction<Long> values) {
+    return LongStream.range(startId, endId)
+        .mapToObj(id -> Arrays.<Object>asList(id, values.apply(id)))
+        .toList();
+  }
 
-private static int computePartition(long key) {
-return PartitionHash.computePartition(List.of(DataType.BIGINT), List.of(key), LoadCluster.PARTITION_COUNT);
-}
+  private static int computePartition(long key) {
+    return PartitionHash.computePartition(
+        List.of(DataType.BIGINT), List.of(key), LoadCluster.PARTITION_COUNT);
+  }
 
-private static void insertRows(LoadBatch batch, Table table, List<List<Object>> rows) { writeRows(batch, table, rows, ConflictAction.ERROR); }
+  private static void insertRows(LoadBatch batch, Table table, List<List<Object>> rows) {
+    writeRows(batch, table, rows, ConflictAction.ERROR);
+  }
 
-private static void writeRows(LoadBatch batch, Table table, List<List<Object>> rows, ConflictAction onConflict) {
-batch.insertRows(table, Batch.fromRows(List.of(DataType.BIGINT, DataType.BIGINT), rows), ColumnDefaults.NONE, onConflict);
-}
+  private static void writeRows(
+      LoadBatch batch, Table table, List<List<Object>> rows, ConflictAction onConflict) {
+    batch.insertRows(
+        table,
+        Batch.fromRows(List.of(DataType.BIGINT, DataType.BIGINT), rows),
+        ColumnDefaults.NONE,
+        onConflict);
+  }
 
-private static void deleteRow(LoadBatch batch, Table table, long id) {
-Batch keys = Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(id)));
-VariableAllocator variables = new VariableAllocator();
-QueryPlan plan = new QueryPlan(new PlanNode.Values(List.of(variables.createVariable("id", DataType.BIGINT)), keys), List.of(new QueryPlan.OutputColumn("id", false)), true, variables);
-batch.deleteRows(table, keys, new SourceQuery("DELETE", plan, cluster.getMetadata().getLastKnownState().getLoadVersion()));
-}
+  private static void deleteRow(LoadBatch batch, Table table, long id) {
+    Batch keys = Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(id)));
+    VariableAllocator variables = new VariableAllocator();
+    QueryPlan plan =
+        new QueryPlan(
+            new PlanNode.Values(List.of(variables.createVariable("id", DataType.BIGINT)), keys),
+            List.of(new QueryPlan.OutputColumn("id", false)),
+            true,
+            variables);
+    batch.deleteRows(
+        table,
+        keys,
+        new SourceQuery(
+            "DELETE", plan, cluster.getMetadata().getLastKnownState().getLoadVersion()));
+  }
 
-private static void commitBatch(Consumer<LoadBatch> statements) {
-try (LoadBatch batch = cluster.openBatch(() -> false)) {
-statements.accept(batch);
-batch.commitBatch(null);
-}}
+  private static void commitBatch(Consumer<LoadBatch> statements) {
+    try (LoadBatch batch = cluster.openBatch(() -> false)) {
+      statements.accept(batch);
+      batch.commitBatch(null);
+    }
+  }
 
-private static void assertFailure(SqlState expected, Consumer<LoadBatch> statements) { assertSqlState(expected, () -> commitBatch(statements)); }
+  private static void assertFailure(SqlState expected, Consumer<LoadBatch> statements) {
+    assertSqlState(expected, () -> commitBatch(statements));
+  }
 
-private static void assertSqlState(SqlState expected, Runnable action) {
-assertThatThrownBy(action::run).isInstanceOfSatisfying(SqlException.class, failure -> assertThat(failure.getSqlState()).as(failure.getMessage()).isEqualTo(expected));
-}
+  private static void assertSqlState(SqlState expected, Runnable action) {
+    assertThatThrownBy(action::run)
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            failure ->
+                assertThat(failure.getSqlState()).as(failure.getMessage()).isEqualTo(expected));
+  }
 }

@@ -23,7 +23,7 @@ import dev.cohash.metadata.repair.LossAssessor;
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
-import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.repair.VersionPublisher;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
@@ -238,7 +238,7 @@ public final class MetadataService implements AutoCloseable {
    */
   public Map<Integer, PartitionEntry> findSurvivingContent(Collection<Integer> partitionIndexes) {
     checkWritable();
-    LossAssessor assessor = new LossAssessor(transport, takeCensus());
+    LossAssessor assessor = new LossAssessor(transport, pollInventory());
     Map<Integer, PartitionEntry> survivors = new TreeMap<>();
     for (int index : partitionIndexes) {
       Futures.awaitResult(assessor.assessPartition(index))
@@ -271,18 +271,24 @@ public final class MetadataService implements AutoCloseable {
   /** Polls every node, waiting a second at most for the quorum, and two for the nodes. */
   public ClusterHealth checkHealth() {
     boolean isConfirmed = confirmState(HEALTH_READ_TIMEOUT);
-    return takeCensus().computeHealth(isConfirmed);
+    return pollInventory().computeHealth(isConfirmed);
   }
 
   /** Returns the means for one backup, restore or purge. */
   public MaintenanceContext openMaintenance(BooleanSupplier isCancelled) {
-    Supplier<ReplicaCensus> censusTaker =
+    Supplier<ReplicaInventory> inventorySupplier =
         () -> {
           checkWritable();
-          return takeCensus();
+          return pollInventory();
         };
     return new MaintenanceContext(
-        consensus, store, openBatches, transport, coordinatorAddresses, censusTaker, isCancelled);
+        consensus,
+        store,
+        openBatches,
+        transport,
+        coordinatorAddresses,
+        inventorySupplier,
+        isCancelled);
   }
 
   /** Takes a snapshot now, and purges the log that it covers. */
@@ -310,8 +316,8 @@ public final class MetadataService implements AutoCloseable {
             });
   }
 
-  private ReplicaCensus takeCensus() {
-    return Futures.awaitResult(Futures.composeOn(eventLoop, synchronizer::requestCensus));
+  private ReplicaInventory pollInventory() {
+    return Futures.awaitResult(Futures.composeOn(eventLoop, synchronizer::requestInventory));
   }
 
   /** Returns whether the local state now includes everything that was acknowledged. */

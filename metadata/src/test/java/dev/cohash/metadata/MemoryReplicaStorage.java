@@ -30,8 +30,8 @@ import java.util.function.Consumer;
  * real store, it syncs every write but applying a batch and deleting a staged one.
  */
 public final class MemoryReplicaStorage implements ReplicaStorage {
-  /** Small, so that an export takes several chunks. */
-  private static final int MAX_CHUNK_BYTES = 200;
+  /** Small, so that an export takes several pieces. */
+  private static final int MAX_PIECE_BYTES = 200;
 
   private static final String DAMAGED_DELTA = "damaged";
 
@@ -313,7 +313,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
     @Override
     public byte[] readBytes(long offset, int maxByteCount) {
-      int end = (int) Math.min(bytes.length, offset + Math.min(maxByteCount, MAX_CHUNK_BYTES));
+      int end = (int) Math.min(bytes.length, offset + Math.min(maxByteCount, MAX_PIECE_BYTES));
       return Arrays.copyOfRange(bytes, (int) offset, end);
     }
   }

@@ -61,10 +61,10 @@ public record Credentials(Path directory) {
   }
 
   public boolean hasServerCertificate() {
-return Files.exists(getCertificateFile(SERVER_NAME));
-}
+    return Files.exists(getCertificateFile(SERVER_NAME));
+  }
 
-/** Returns the TLS context for a coordinator's clients, or empty without a server certificate. */
+  /** Returns the TLS context for a coordinator's clients, or empty without a server certificate. */
   public Optional<SSLContext> createServerContext() throws IOException {
     if (!hasServerCertificate()) {
       return Optional.empty();

@@ -52,7 +52,7 @@ class LateDamageTest {
     public void syncPath(Path path) {}
   }
 
-  private static final int FIRST_CHUNK_OFFSET = 20;
+  private static final int FIRST_STREAM_OFFSET = 20;
 
   @TempDir Path directory;
   private final DecayingDisk disk = new DecayingDisk();
@@ -86,7 +86,7 @@ class LateDamageTest {
   }
 
   @Test
-  void verifiesAChunkAgainAfterItsPagesWereEvicted() {
+  void verifiesAStreamAgainAfterItsPagesWereEvicted() {
     disk.hidesWrites = true;
     try (ReplicaStore store = loadAndRead()) {
       damageFile(getFirstFile());
@@ -162,7 +162,7 @@ class LateDamageTest {
       FileTime modificationTime = Files.getLastModifiedTime(file);
       FileTime changeTime = new Disk().readChangeTime(file);
       byte[] bytes = Files.readAllBytes(file);
-      bytes[FIRST_CHUNK_OFFSET] ^= 1;
+      bytes[FIRST_STREAM_OFFSET] ^= 1;
       // The kernel's file times advance only once per clock tick.
       while (new Disk().readChangeTime(file).equals(changeTime)) {
         Files.write(file, bytes, StandardOpenOption.WRITE);

@@ -46,10 +46,10 @@ public final class AnswerCheck {
     }
 
     public boolean hasZeroWidth() {
-return low != null && high != null && compareValues(low, high) == 0;
-}
+      return low != null && high != null && compareValues(low, high) == 0;
+    }
 
-public boolean coversTruth() {
+    public boolean coversTruth() {
       return (low == null || compareValues(low, expected) <= 0)
           && (high == null || compareValues(high, expected) >= 0);
     }
@@ -79,9 +79,15 @@ public boolean coversTruth() {
   }
 
   /** Returns the broken promises: a wrong exact answer or label, or a row absent without a flag. */
-  public ListMultimap<Promise, String> getViolationsByPromise() { return violations; }
+  public ListMultimap<Promise, String> getViolationsByPromise() {
+    return violations;
+  }
 
-public List<String> getViolations() { return violations.entries().stream().map(entry -> entry.getKey() + ": " + entry.getValue()).toList(); }
+  public List<String> getViolations() {
+    return violations.entries().stream()
+        .map(entry -> entry.getKey() + ": " + entry.getValue())
+        .toList();
+  }
 
   /**
    * Returns the number of intervals in the answer's estimated rows that exist in the true result.
@@ -118,12 +124,16 @@ public List<String> getViolations() { return violations.entries().stream().map(e
   }
 
   public boolean flagsMissingGroups() {
-    return !answer.exact() && !table.rows().isEmpty() && IntStream.range(0, table.rows().size()).allMatch(this::hasMissingGroupsFlag); }
+    return !answer.exact()
+        && !table.rows().isEmpty()
+        && IntStream.range(0, table.rows().size()).allMatch(this::hasMissingGroupsFlag);
+  }
 
-/** Returns false for a row that only stands for groups that may be missing. */
-public static boolean isEstimated(LabeledAnswer answer, int rowIndex) {
-return !answer.hasLabelColumns() || !"possibly_missing".equals(answer.table().getValue(rowIndex, "_status"));
-}
+  /** Returns false for a row that only stands for groups that may be missing. */
+  public static boolean isEstimated(LabeledAnswer answer, int rowIndex) {
+    return !answer.hasLabelColumns()
+        || !"possibly_missing".equals(answer.table().getValue(rowIndex, "_status"));
+  }
 
   /**
    * Returns the median, over the rows of the true result, of a row's widest relative half-width. An
@@ -189,42 +199,55 @@ return !answer.hasLabelColumns() || !"possibly_missing".equals(answer.table().ge
 
   private void checkLabels() {
     if (answer.exact() && answer.includedPartitionCount() != answer.totalPartitionCount()) {
-      violations.put(Promise.P1, "exact with %d of %d partitions"
+      violations.put(
+          Promise.P1,
+          "exact with %d of %d partitions"
               .formatted(answer.includedPartitionCount(), answer.totalPartitionCount()));
     }
     if (answer.exact()
         && !table.rows().isEmpty()
         && table.columnNames().contains("_percent_included")
         && !"100".equals(table.getValue(0, "_percent_included"))) {
-      violations.put(Promise.P1, "exact with %s%% of the buckets".formatted(table.getValue(0, "_percent_included")));
+      violations.put(
+          Promise.P1,
+          "exact with %s%% of the buckets".formatted(table.getValue(0, "_percent_included")));
     }
     if (!answer.exact() && table.rows().isEmpty()) {
       violations.put(Promise.P1, "an approximate answer has no row to carry its label");
     }
     if (answer.exact() && !answer.hasQuorum()) {
-violations.put(Promise.P1, "exact without a quorum");
-}
-if (answer.hasLabelColumns()) {
-checkLabelColumns();
-} else if (!answer.exact()) {
-violations.put(Promise.P1, "an approximate answer has no label columns");
-}
-}
+      violations.put(Promise.P1, "exact without a quorum");
+    }
+    if (answer.hasLabelColumns()) {
+      checkLabelColumns();
+    } else if (!answer.exact()) {
+      violations.put(Promise.P1, "an approximate answer has no label columns");
+    }
+  }
 
-private void checkLabelColumns() {
-if (answer.exact() && IntStream.range(0, table.rows().size()).anyMatch(rowIndex -> !isPresent(rowIndex) || hasMissingGroupsFlag(rowIndex))) {
-violations.put(Promise.P1, "a row of an exact answer is uncertain, or flags missing groups");
-}
-List<String> expected = List.of( answer.exact() ? "exact" : "approximate",
+  private void checkLabelColumns() {
+    if (answer.exact()
+        && IntStream.range(0, table.rows().size())
+            .anyMatch(rowIndex -> !isPresent(rowIndex) || hasMissingGroupsFlag(rowIndex))) {
+      violations.put(Promise.P1, "a row of an exact answer is uncertain, or flags missing groups");
+    }
+    List<String> expected =
+        List.of(
+            answer.exact() ? "exact" : "approximate",
             String.valueOf(answer.includedPartitionCount()),
-            String.valueOf(answer.totalPartitionCount()), String.valueOf(answer.loadVersion()));
+            String.valueOf(answer.totalPartitionCount()),
+            String.valueOf(answer.loadVersion()));
     if (!IntStream.range(0, table.rows().size())
         .allMatch(
             rowIndex ->
                 getValues(
                         table,
                         rowIndex,
-                        List.of("_answer", "_partitions_included", "_partitions_total", "_load_version"))
+                        List.of(
+                            "_answer",
+                            "_partitions_included",
+                            "_partitions_total",
+                            "_load_version"))
                     .equals(expected))) {
       violations.put(Promise.P1, "a row's label differs from the notice " + expected);
     }
@@ -233,13 +256,14 @@ List<String> expected = List.of( answer.exact() ? "exact" : "approximate",
   private void compareRows() {
     ListMultimap<List<@Nullable String>, Integer> trueRows = groupRows(truth, _ -> true);
     ListMultimap<List<@Nullable String>, Integer> estimatedRows =
-        groupRows(
-            table, rowIndex -> isEstimated(answer, rowIndex));
+        groupRows(table, rowIndex -> isEstimated(answer, rowIndex));
     estimatedRows.keySet().stream()
         .filter(key -> estimatedRows.get(key).size() > Math.max(1, trueRows.get(key).size()))
         .forEach(key -> violations.put(Promise.P1, "group %s occurs twice".formatted(key)));
     if (answer.exact() && table.rows().size() != truth.rows().size()) {
-      violations.put(Promise.P1, "an exact answer has %d rows, expected %d"
+      violations.put(
+          Promise.P1,
+          "an exact answer has %d rows, expected %d"
               .formatted(table.rows().size(), truth.rows().size()));
     }
     boolean flagsMissingGroups = flagsMissingGroups();
@@ -250,7 +274,9 @@ List<String> expected = List.of( answer.exact() ? "exact" : "approximate",
       Integer rowIndex =
           position < estimatedRows.get(key).size() ? estimatedRows.get(key).get(position) : null;
       if (rowIndex == null && !flagsMissingGroups && !isListedWithOtherBoolean(trueIndex)) {
-        violations.put(answer.exact() ? Promise.P1 : Promise.P5, "group %s is absent without a flag".formatted(key));
+        violations.put(
+            answer.exact() ? Promise.P1 : Promise.P5,
+            "group %s is absent without a flag".formatted(key));
       }
       absentRowCount += rowIndex == null ? 1 : 0;
       rightPresentRowCount += rowIndex != null && isPresent(rowIndex) ? 1 : 0;
@@ -272,15 +298,18 @@ List<String> expected = List.of( answer.exact() ? "exact" : "approximate",
         && IntStream.range(0, table.rows().size())
             .anyMatch(
                 rowIndex ->
-                    isEstimated(answer, rowIndex) && getValues(table, rowIndex, columns).equals(key));
+                    isEstimated(answer, rowIndex)
+                        && getValues(table, rowIndex, columns).equals(key));
   }
 
   private boolean isPresent(int rowIndex) {
-    return !answer.hasLabelColumns() || "present".equals(table.getValue(rowIndex, "_status")); }
+    return !answer.hasLabelColumns() || "present".equals(table.getValue(rowIndex, "_status"));
+  }
 
-private boolean hasMissingGroupsFlag(int rowIndex) {
-return answer.hasLabelColumns() && "t".equals(table.getValue(rowIndex, "_groups_possibly_missing"));
-}
+  private boolean hasMissingGroupsFlag(int rowIndex) {
+    return answer.hasLabelColumns()
+        && "t".equals(table.getValue(rowIndex, "_groups_possibly_missing"));
+  }
 
   /** Returns the row's widest relative half-width. */
   private double compareRow(int rowIndex, int trueIndex) {
@@ -296,7 +325,9 @@ return answer.hasLabelColumns() && "t".equals(table.getValue(rowIndex, "_groups_
             || ((actual == null || expected == null)
                 ? !Objects.equals(actual, expected)
                 : compareValues(actual, expected) != 0)) {
-          violations.put(Promise.P1, "exact %s of group %s is %s in [%s, %s], expected %s"
+          violations.put(
+              Promise.P1,
+              "exact %s of group %s is %s in [%s, %s], expected %s"
                   .formatted(
                       column,
                       getValues(truth, trueIndex, keyColumns),

@@ -29,8 +29,8 @@ import org.postgresql.PGConnection;
 
 /**
  * Tables on which textbook intervals fail. Customers have a log-normal number of sales. {@code
- * even_sales} has columns with heavy tails, five enormous rows, five enormous returns, and five
- * rows of which only the product of two columns is enormous. In {@code heavy_sales}, five customers
+ * even_sales} has columns with heavy tails, five outlier rows, five outlier returns, and five rows
+ * of which only the product of two columns is an outlier. In {@code heavy_sales}, five customers
  * have 3% of the rows each and pay half price. {@code split_sales} has the same rows under a root
  * table, so that the loader splits those five keys. In {@code large_key_sales}, two 0.2% segments
  * each have a customer whose total is just too small to count as an outlier: one with many sales,
@@ -43,7 +43,7 @@ public final class SkewedSales {
   private static final int REGION_COUNT = 10;
   private static final int OUTLIER_COUNT = 5;
   private static final double HEAVY_KEY_SHARE = 0.03;
-  private static final double ENORMOUS_ROW_SHARE = 0.01;
+  private static final double OUTLIER_ROW_SHARE = 0.01;
   private static final int LARGE_KEY_FACTOR = 18;
   private static final int EXPENSIVE_KEY_FACTOR = 5;
   private static final int MAX_QUANTITY = 5;
@@ -157,13 +157,13 @@ public final class SkewedSales {
     }
     Collections.shuffle(sales, random);
     List<String> lines = new ArrayList<>();
-    int enormousCount = 0;
+    int outlierCount = 0;
     for (Sale sale : sales) {
       String line = sale.customerId() + "," + sale.region() + "," + formatAmount(sale.amount());
       if (tableName.equals("even_sales")) {
-        boolean isEnormous = sale.region() == enormousCount && enormousCount < OUTLIER_COUNT;
-        enormousCount += isEnormous ? 1 : 0;
-        line += "," + formatEvenColumns(sale.amount(), isEnormous, random);
+        boolean isOutlier = sale.region() == outlierCount && outlierCount < OUTLIER_COUNT;
+        outlierCount += isOutlier ? 1 : 0;
+        line += "," + formatEvenColumns(sale.amount(), isOutlier, random);
       } else if (tableName.equals("split_sales")) {
         line += "," + lines.size();
       }
@@ -195,8 +195,8 @@ public final class SkewedSales {
                 .toArray());
   }
 
-  private String formatEvenColumns(double amount, boolean isEnormous, SplittableRandom random) {
-    double enormous = ENORMOUS_ROW_SHARE * MEAN_AMOUNT * evenSales.size();
+  private String formatEvenColumns(double amount, boolean isOutlier, SplittableRandom random) {
+    double outlierAmount = OUTLIER_ROW_SHARE * MEAN_AMOUNT * evenSales.size();
     long product = (long) Math.min(1000, Math.pow(1 - random.nextDouble(), -1 / 0.6));
     return String.join(
         ",",
@@ -205,12 +205,12 @@ public final class SkewedSales {
         random.nextDouble() < 0.02 ? "1" : "0",
         formatAmount(random.nextBoolean() ? amount : -amount),
         formatAmount(10 * Math.pow(1 - random.nextDouble(), -1 / 1.3)),
-        formatAmount(isEnormous ? enormous : amount),
-        formatAmount(isEnormous ? -enormous : amount),
+        formatAmount(isOutlier ? outlierAmount : amount),
+        formatAmount(isOutlier ? -outlierAmount : amount),
         String.valueOf(
-            isEnormous ? LARGE_KEY_FACTOR * MAX_QUANTITY : random.nextInt(1, MAX_QUANTITY + 1)),
+            isOutlier ? LARGE_KEY_FACTOR * MAX_QUANTITY : random.nextInt(1, MAX_QUANTITY + 1)),
         String.valueOf(
-            isEnormous ? LARGE_KEY_FACTOR * MAX_PRICE : random.nextInt(1, MAX_PRICE + 1)));
+            isOutlier ? LARGE_KEY_FACTOR * MAX_PRICE : random.nextInt(1, MAX_PRICE + 1)));
   }
 
   private double computeTypicalLargestFamily() {

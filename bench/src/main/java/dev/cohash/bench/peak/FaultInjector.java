@@ -94,10 +94,7 @@ final class FaultInjector implements AutoCloseable {
         .removeIf(
             entry -> {
               ClusterStatus.Node node = status.nodes().get(entry.getKey());
-              boolean recovered =
-                  node != null
-                      && node.reachable()
-                      && node.areReplicasCurrent();
+              boolean recovered = node != null && node.reachable() && node.areReplicasCurrent();
               if (recovered) {
                 entry.getValue().recordEnd();
               }

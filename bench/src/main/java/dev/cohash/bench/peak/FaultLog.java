@@ -3,11 +3,8 @@ package dev.cohash.bench.peak;
 import dev.cohash.launcher.ClusterStatus;
 import dev.cohash.launcher.SqlUrl;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,8 +41,8 @@ final class FaultLog {
   /** Returns an empty log for the current placement of a cluster. */
   static FaultLog createLog(String sqlUrl) throws SQLException {
     try (Connection connection = SqlUrl.openConnection(sqlUrl)) {
-return new FaultLog(ClusterStatus.readPlacement(connection));
-}
+      return new FaultLog(ClusterStatus.readPlacement(connection));
+    }
   }
 
   List<Replica> listReplicas() {

@@ -1,6 +1,5 @@
 package dev.cohash.bench.verify;
 
-import dev.cohash.demo.client.LabeledAnswer;
 import static dev.cohash.bench.check.Promise.P4;
 
 import com.google.common.collect.ListMultimap;
@@ -8,6 +7,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import dev.cohash.bench.verify.Event.Attempt;
 import dev.cohash.bench.verify.Event.Outcome;
+import dev.cohash.demo.client.LabeledAnswer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,8 +53,7 @@ final class CommitOrder {
     }
     for (Event.Query query : history.getEvents(Event.Query.class)) {
       if (query.answer() != null) {
-        observations.add(
-            new Observation(query.span().endMicros(), query.answer().loadVersion()));
+        observations.add(new Observation(query.span().endMicros(), query.answer().loadVersion()));
       }
     }
     observations.sort(Comparator.comparingLong(Observation::timeMicros));

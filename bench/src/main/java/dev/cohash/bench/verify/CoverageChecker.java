@@ -1,7 +1,7 @@
 package dev.cohash.bench.verify;
 
-import dev.cohash.bench.check.Promise;
 import com.google.common.math.StatsAccumulator;
+import dev.cohash.bench.check.Promise;
 import dev.cohash.demo.client.TextTable;
 import java.util.Map;
 import java.util.TreeMap;

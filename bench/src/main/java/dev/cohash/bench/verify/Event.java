@@ -1,9 +1,9 @@
 package dev.cohash.bench.verify;
 
-import dev.cohash.demo.client.LabeledAnswer;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.cohash.demo.client.LabeledAnswer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;

@@ -11,11 +11,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -102,8 +98,11 @@ final class FaultyCluster {
   /** Reads which replicas are current. No process may be impaired. */
   void readReplicas() throws IOException {
     try (Connection connection = SqlUrl.openConnection(cluster.getSqlUrls().getFirst())) {
-replicaIds = ClusterStatus.readPlacement(connection).stream().map(nodeIds -> nodeIds.stream().map(Role.NODE::formatId).toList()).toList();
-currentIds = new HashSet<>();
+      replicaIds =
+          ClusterStatus.readPlacement(connection).stream()
+              .map(nodeIds -> nodeIds.stream().map(Role.NODE::formatId).toList())
+              .toList();
+      currentIds = new HashSet<>();
       for (var entry : ClusterStatus.readStatus(connection).nodes().entrySet()) {
         ClusterStatus.Node node = entry.getValue();
         if (node.replicaCount() > 0 && node.areReplicasCurrent()) {

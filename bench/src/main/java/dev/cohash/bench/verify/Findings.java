@@ -1,9 +1,9 @@
 package dev.cohash.bench.verify;
 
-import dev.cohash.bench.check.Promise;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.errorprone.annotations.FormatMethod;
+import dev.cohash.bench.check.Promise;
 import dev.cohash.demo.client.TextTable;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package dev.cohash.bench.verify;
 
-import dev.cohash.demo.client.LabeledAnswer;
-import dev.cohash.bench.check.AnswerCheck;
 import static dev.cohash.bench.check.Promise.P4;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
+import dev.cohash.bench.check.AnswerCheck;
+import dev.cohash.demo.client.LabeledAnswer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,16 +47,14 @@ final class HistoryChecker {
     history.getEvents(Event.SchemaStep.class).forEach(this::checkSchemaStep);
     RefusalChecker refusals =
         new RefusalChecker(
-            new AvailabilityEvidence(history, partitionCount), enforcesDeadlines, findings);
+            new AvailabilityOracle(history, partitionCount), enforcesDeadlines, findings);
     for (Event.Query query : history.getEvents(Event.Query.class)) {
       refusals.checkQuery(query);
       LabeledAnswer answer = query.answer();
       if (answer != null) {
         countAnswer(query.request(), answer);
         order.checkQueryVersion(query, answer);
-        queriesByVersion
-            .computeIfAbsent(answer.loadVersion(), _ -> new ArrayList<>())
-            .add(query);
+        queriesByVersion.computeIfAbsent(answer.loadVersion(), _ -> new ArrayList<>()).add(query);
       }
     }
     history.getEvents(Event.Attempt.class).forEach(this::collectRejection);
@@ -96,7 +94,7 @@ final class HistoryChecker {
     String kind =
         answer.exact()
             ? "exact"
-            : !answer.hasQuorum() 
+            : !answer.hasQuorum()
                 ? "without a quorum"
                 : request.samplePercent() < 100 ? "sampled" : "approximate";
     findings.incrementCount("answers " + kind);
@@ -137,7 +135,9 @@ final class HistoryChecker {
                 trueResults.computeIfAbsent(
                     query.request().query(), definition -> definition.aggregateGroups(model)),
                 findings);
-        AnswerCheck check = checker.checkAnswer(partitionCount); coverage.addAnswer(query.request(), check.getCoveringIntervalCount(), check.getIntervalCount());
+        AnswerCheck check = checker.checkAnswer(partitionCount);
+        coverage.addAnswer(
+            query.request(), check.getCoveringIntervalCount(), check.getIntervalCount());
       }
     }
   }

@@ -95,9 +95,7 @@ final class RecordingClient implements AutoCloseable {
                   Objects.toString(request.pinnedVersion(), "latest"),
                   request.deadlineMillis()));
       startMicros = history.getTimeMicros();
-      answer =
-          
-              LabeledAnswer.runQuery(getConnection(), expandNames(request.query().formatSql()));
+      answer = LabeledAnswer.runQuery(getConnection(), expandNames(request.query().formatSql()));
     } catch (SQLException e) {
       failure = describeFailure(e);
     }

@@ -15,12 +15,12 @@ final class RefusalChecker {
   private static final Pattern RESPONSE_COUNTS =
       Pattern.compile("(\\d+) of (\\d+) partitions responded");
 
-  private final AvailabilityEvidence evidence;
+  private final AvailabilityOracle oracle;
   private final boolean enforcesDeadlines;
   private final Findings findings;
 
-  RefusalChecker(AvailabilityEvidence evidence, boolean enforcesDeadlines, Findings findings) {
-    this.evidence = evidence;
+  RefusalChecker(AvailabilityOracle oracle, boolean enforcesDeadlines, Findings findings) {
+    this.oracle = oracle;
     this.enforcesDeadlines = enforcesDeadlines;
     this.findings = findings;
   }
@@ -57,7 +57,7 @@ final class RefusalChecker {
 
   private void checkNecessity(Event.Query query, Event.Failure failure) {
     findings.incrementCount("refusals checked for necessity");
-    evidence
+    oracle
         .findProof(query)
         .ifPresent(
             proof ->

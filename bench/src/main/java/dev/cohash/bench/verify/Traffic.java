@@ -1,7 +1,7 @@
 package dev.cohash.bench.verify;
 
-import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.bench.verify.Event.Outcome;
+import dev.cohash.demo.client.LabeledAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

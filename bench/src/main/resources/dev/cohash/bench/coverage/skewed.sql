@@ -46,19 +46,19 @@ SELECT store, sum(amount) AS total FROM even_sales GROUP BY store ORDER BY total
 -- name: having_equal_stores
 SELECT store, avg(amount) AS mean FROM even_sales GROUP BY store HAVING avg(amount) > 60;
 
--- name: enormous_rows
+-- name: outlier_rows
 SELECT region, sum(spiked_amount) AS total FROM even_sales GROUP BY region;
 
--- name: enormous_row_group
+-- name: outlier_row_group
 SELECT sum(spiked_amount) AS total, avg(spiked_amount) AS mean FROM even_sales WHERE region = 0;
 
--- name: enormous_expression
+-- name: outlier_expression
 SELECT sum(spiked_amount * (1 - 0.5 * flag) + 1) AS total FROM even_sales WHERE region = 0;
 
--- name: enormous_product
+-- name: outlier_product
 SELECT sum(quantity * price) AS total FROM even_sales WHERE region = 0;
 
--- name: enormous_returns
+-- name: outlier_returns
 SELECT sum(returned_amount) AS total FROM even_sales WHERE region = 0;
 
 -- name: heavy_key_sums

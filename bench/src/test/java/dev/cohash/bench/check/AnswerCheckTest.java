@@ -82,7 +82,8 @@ class AnswerCheckTest {
       ResultTable truth, String header, String... rows) {
     ResultTable table =
         parseTable(
-            header + ",_answer,_groups_possibly_missing,_partitions_included,_partitions_total,_load_version",
+            header
+                + ",_answer,_groups_possibly_missing,_partitions_included,_partitions_total,_load_version",
             Stream.of(rows).map(row -> row + ",approximate,f,9,10,1").toArray(String[]::new));
     return new AnswerCheck(new LabeledAnswer(table, false, 9, 10, 1, ""), truth);
   }

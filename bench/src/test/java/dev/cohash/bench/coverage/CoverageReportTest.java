@@ -62,7 +62,8 @@ final class CoverageReportTest {
                 "_answer",
                 "_groups_possibly_missing",
                 "_partitions_included",
-                "_partitions_total", "_load_version"),
+                "_partitions_total",
+                "_load_version"),
             List.of(
                 Arrays.stream((row + ",approximate,t,5,100,1").split(",", -1))
                     .map(value -> value.isEmpty() ? null : value)

@@ -1,10 +1,5 @@
 package dev.cohash.bench.verify;
 
-import dev.cohash.demo.client.ResultTable;
-import dev.cohash.demo.client.LabeledAnswer;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static dev.cohash.bench.check.Promise.P1;
 import static dev.cohash.bench.check.Promise.P2;
 import static dev.cohash.bench.check.Promise.P3;
@@ -13,13 +8,18 @@ import static dev.cohash.bench.check.Promise.P5;
 import static dev.cohash.bench.verify.Row.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.bench.check.Promise;
 import dev.cohash.bench.verify.Event.Failure;
 import dev.cohash.bench.verify.Event.Outcome;
 import dev.cohash.bench.verify.Event.Request;
 import dev.cohash.bench.verify.Event.Span;
-import dev.cohash.bench.check.Promise;
 import dev.cohash.bench.verify.Mutation.ConflictAction;
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.demo.client.ResultTable;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,11 +44,17 @@ class HistoryCheckerTest {
 
   private record Label(boolean exact, int includedCount, int partitionCount, long loadVersion) {}
 
-private record Estimate(@Nullable Double value, @Nullable Double low, @Nullable Double high) {}
+  private record Estimate(@Nullable Double value, @Nullable Double low, @Nullable Double high) {}
 
-private record Group(@Nullable String key, Estimate rowCount, Estimate total, String status, boolean groupsPossiblyMissing, Label label) {}
+  private record Group(
+      @Nullable String key,
+      Estimate rowCount,
+      Estimate total,
+      String status,
+      boolean groupsPossiblyMissing,
+      Label label) {}
 
-private final History history = new History();
+  private final History history = new History();
   private long timeMicros;
   private long batchCount;
 
@@ -78,29 +84,35 @@ private final History history = new History();
   }
 
   @ParameterizedTest
-@CsvSource({"10, false", "11, true"})
-void checksThePlainResultOfTheExactAnswerMode(long total, boolean isViolation) {
-addRow(new Request(ModelQuery.EVENT_TOTAL, true, 100, null, 3_000), new Label(true, PARTITION_COUNT, PARTITION_COUNT, 1), Map.of("group_key", ModelQuery.ALL_ROWS, "row_count", 1, "total", total));
+  @CsvSource({"10, false", "11, true"})
+  void checksThePlainResultOfTheExactAnswerMode(long total, boolean isViolation) {
+    addRow(
+        new Request(ModelQuery.EVENT_TOTAL, true, 100, null, 3_000),
+        new Label(true, PARTITION_COUNT, PARTITION_COUNT, 1),
+        Map.of("group_key", ModelQuery.ALL_ROWS, "row_count", 1, "total", total));
 
-assertThat(findViolations()).isEqualTo(isViolation ? Set.of(P1) : Set.of());
-}
+    assertThat(findViolations()).isEqualTo(isViolation ? Set.of(P1) : Set.of());
+  }
 
-@Test
-void reportsAnEstimateForAGroupThatDoesNotExist() {
-addGroup(FULL, new Group("other", createExact(1), createExact(10), "present", true, HALF));
+  @Test
+  void reportsAnEstimateForAGroupThatDoesNotExist() {
+    addGroup(FULL, new Group("other", createExact(1), createExact(10), "present", true, HALF));
 
-assertThat(findViolations()).containsExactly(P1);
-}
+    assertThat(findViolations()).containsExactly(P1);
+  }
 
-@Test
-void reportsAnUncertainRowInAnExactAnswer() {
-Label label = new Label(true, PARTITION_COUNT, PARTITION_COUNT, 1);
-addGroup(FULL, new Group(ModelQuery.ALL_ROWS, createExact(1), createExact(10), "uncertain", false, label));
+  @Test
+  void reportsAnUncertainRowInAnExactAnswer() {
+    Label label = new Label(true, PARTITION_COUNT, PARTITION_COUNT, 1);
+    addGroup(
+        FULL,
+        new Group(ModelQuery.ALL_ROWS, createExact(1), createExact(10), "uncertain", false, label));
 
-assertThat(findViolations()).containsExactly(P1);
-}
+    assertThat(findViolations()).containsExactly(P1);
+  }
 
-@Test void reportsAnExactLabelWithoutEveryPartition() {
+  @Test
+  void reportsAnExactLabelWithoutEveryPartition() {
     addAnswer(FULL, new Label(true, 199, PARTITION_COUNT, 1), createExact(1), createExact(10));
 
     assertThat(findViolations()).containsExactly(P1);
@@ -316,31 +328,42 @@ assertThat(findViolations()).containsExactly(P1);
   }
 
   private void addAnswer(Request request, Label label, Estimate rowCount, Estimate total) {
-    addGroup(
-        request, new Group(ModelQuery.ALL_ROWS, rowCount, total, "present", false, label));
+    addGroup(request, new Group(ModelQuery.ALL_ROWS, rowCount, total, "present", false, label));
   }
 
   private void addGroup(Request request, Group group) {
     Label label = group.label();
-Map<String, @Nullable Object> row = new LinkedHashMap<>();
-row.put("group_key", group.key());
-Map.of("row_count", group.rowCount(), "total", group.total()).forEach((name, estimate) -> {
-row.put(name, estimate.value());
-row.put(name + "_low", estimate.low());
-row.put(name + "_high", estimate.high());
-});
-row.put("_status", group.status());
-row.put("_groups_possibly_missing", group.groupsPossiblyMissing() ? "t" : "f");
-row.put("_answer", label.exact() ? "exact" : "approximate");
-row.put("_partitions_included", label.includedCount());
-row.put("_partitions_total", label.partitionCount());
-row.put("_load_version", label.loadVersion());
-addRow(request, label, row);
-}
+    Map<String, @Nullable Object> row = new LinkedHashMap<>();
+    row.put("group_key", group.key());
+    Map.of("row_count", group.rowCount(), "total", group.total())
+        .forEach(
+            (name, estimate) -> {
+              row.put(name, estimate.value());
+              row.put(name + "_low", estimate.low());
+              row.put(name + "_high", estimate.high());
+            });
+    row.put("_status", group.status());
+    row.put("_groups_possibly_missing", group.groupsPossiblyMissing() ? "t" : "f");
+    row.put("_answer", label.exact() ? "exact" : "approximate");
+    row.put("_partitions_included", label.includedCount());
+    row.put("_partitions_total", label.partitionCount());
+    row.put("_load_version", label.loadVersion());
+    addRow(request, label, row);
+  }
 
-private void addRow(Request request, Label label, Map<String, @Nullable Object> row) {
-ResultTable table = new ResultTable(List.copyOf(row.keySet()), List.of(row.values().stream().map(value -> Objects.toString(value, null)).toList()));
-LabeledAnswer answer = new LabeledAnswer(table, label.exact(), label.includedCount(), label.partitionCount(), label.loadVersion(), "");
+  private void addRow(Request request, Label label, Map<String, @Nullable Object> row) {
+    ResultTable table =
+        new ResultTable(
+            List.copyOf(row.keySet()),
+            List.of(row.values().stream().map(value -> Objects.toString(value, null)).toList()));
+    LabeledAnswer answer =
+        new LabeledAnswer(
+            table,
+            label.exact(),
+            label.includedCount(),
+            label.partitionCount(),
+            label.loadVersion(),
+            "");
     history.addEvent(new Event.Query(request, 0, advanceTime(), answer, null));
   }
 

@@ -62,12 +62,12 @@ final class CsvSource implements RowSource {
         match.header(),
         layout,
         nullString,
-        chunk -> {
-          for (int rowIndex = 0; rowIndex < chunk.lineNumbers().length; rowIndex++) {
+        page -> {
+          for (int rowIndex = 0; rowIndex < page.lineNumbers().length; rowIndex++) {
             for (int fieldIndex = 0; fieldIndex < fields.length; fieldIndex++) {
-              fields[fieldIndex] = chunk.getField(rowIndex, fieldIndex);
+              fields[fieldIndex] = page.getField(rowIndex, fieldIndex);
             }
-            listener.acceptRow(chunk.lineNumbers()[rowIndex], fields);
+            listener.acceptRow(page.lineNumbers()[rowIndex], fields);
           }
           positionListener.accept(input.getCount());
         },

@@ -228,18 +228,18 @@ public enum ScalarFunction {
   /** (bigint rowCount, value) -> value, also for a NULL count; SQLSTATE 21000 if it exceeds 1. */
   REQUIRE_SINGLE_ROW;
 
-public boolean isComparison() {
-return this == EQUAL || this == NOT_EQUAL || mirrorComparison() != this;
-}
+  public boolean isComparison() {
+    return this == EQUAL || this == NOT_EQUAL || mirrorComparison() != this;
+  }
 
-/** Returns the comparison that gives the same result as this one for exchanged operands. */
-public ScalarFunction mirrorComparison() {
-return switch (this) {
-case LESS -> GREATER;
-case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
-case GREATER -> LESS;
-case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
-default -> this;
-};
-}
+  /** Returns the comparison that gives the same result as this one for exchanged operands. */
+  public ScalarFunction mirrorComparison() {
+    return switch (this) {
+      case LESS -> GREATER;
+      case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+      case GREATER -> LESS;
+      case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+      default -> this;
+    };
+  }
 }

@@ -5,10 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Grows arrays geometrically, and accounts for the added bytes. */
 public abstract class ArrayAllocator {
-/** For arrays whose owner bounds their size by other means. */
-public static final ArrayAllocator UNACCOUNTED = new ArrayAllocator() {
-@Override public void reserveBytes(long byteCount) {}
-};
+  /** For arrays whose owner bounds their size by other means. */
+  public static final ArrayAllocator UNACCOUNTED =
+      new ArrayAllocator() {
+        @Override
+        public void reserveBytes(long byteCount) {}
+      };
 
   /** The estimated size of a boxed value and the reference to it. */
   public static final int BOXED_VALUE_BYTES = 64;
@@ -18,8 +20,8 @@ public static final ArrayAllocator UNACCOUNTED = new ArrayAllocator() {
 
   private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
 
-/** Charges {@code byteCount} bytes before they are allocated, and may wait for them. */
-public abstract void reserveBytes(long byteCount);
+  /** Charges {@code byteCount} bytes before they are allocated, and may wait for them. */
+  public abstract void reserveBytes(long byteCount);
 
   /** Returns {@code array}, or a zero-extended copy that has at least {@code length} elements. */
   public final long[] growArray(long[] array, long length) {

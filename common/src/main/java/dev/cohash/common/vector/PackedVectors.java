@@ -1,12 +1,10 @@
 package dev.cohash.common.vector;
 
-import dev.cohash.common.memory.ArrayAllocator;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cohash.common.memory.ArrayAllocator;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,7 +136,8 @@ final class PackedVectors {
       int packedCode = code < knownCodes.length ? knownCodes[code] - 1 : -1;
       if (packedCode < 0) {
         packedCode = interner.resolveId(dictionary, code, true);
-if (interner.getEntryCount() > MAX_ENTRY_COUNT || interner.getByteCount() > MAX_DICTIONARY_BYTES) {
+        if (interner.getEntryCount() > MAX_ENTRY_COUNT
+            || interner.getByteCount() > MAX_DICTIONARY_BYTES) {
           return null;
         }
         if (code < knownCodes.length) {
@@ -148,14 +147,14 @@ if (interner.getEntryCount() > MAX_ENTRY_COUNT || interner.getByteCount() > MAX_
       values[rowIndex] = packedCode;
     }
     TextDictionary entries = interner.getDictionary();
-if (entries.getEntryCount() == 0) {
-return null;
-}
-output.put(TEXT).putInt(entries.getEntryCount()).putInt(0);
-for (int code = 0; code < entries.getEntryCount(); code++) {
-output.putInt(entries.getEnd(code));
-}
-output.put(entries.getBytes(), 0, interner.getByteCount());
+    if (entries.getEntryCount() == 0) {
+      return null;
+    }
+    output.put(TEXT).putInt(entries.getEntryCount()).putInt(0);
+    for (int code = 0; code < entries.getEntryCount(); code++) {
+      output.putInt(entries.getEnd(code));
+    }
+    output.put(entries.getBytes(), 0, interner.getByteCount());
     return values;
   }
 

@@ -38,10 +38,10 @@ public final class TextInterner {
   }
 
   public int getByteCount() {
-return offsets[entryCount];
-}
+    return offsets[entryCount];
+  }
 
-/** Returns a number that changes whenever earlier ids become invalid. */
+  /** Returns a number that changes whenever earlier ids become invalid. */
   public int getGeneration() {
     return generation;
   }
@@ -67,11 +67,13 @@ return offsets[entryCount];
 
   /** Returns the id of an entry of {@code source}. If absent, it is added or -1 is returned. */
   public int resolveId(TextDictionary source, int code, boolean insertsAbsent) {
-return resolveId(source.getBytes(), source.getStart(code), source.getEnd(code), insertsAbsent);
-}
+    return resolveId(source.getBytes(), source.getStart(code), source.getEnd(code), insertsAbsent);
+  }
 
-/** Returns the id of {@code sourceBytes[start, end)}. If absent, it is added or -1 is returned. */
-public int resolveId(byte[] sourceBytes, int start, int end, boolean insertsAbsent) {
+  /**
+   * Returns the id of {@code sourceBytes[start, end)}. If absent, it is added or -1 is returned.
+   */
+  public int resolveId(byte[] sourceBytes, int start, int end, boolean insertsAbsent) {
     int hash = hashBytes(sourceBytes, start, end);
     int slot = hash & slotMask;
     for (; slots[slot] != 0; slot = (slot + 1) & slotMask) {

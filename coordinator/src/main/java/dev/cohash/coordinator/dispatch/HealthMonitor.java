@@ -11,7 +11,6 @@ import dev.cohash.rpc.membership.CellStatusRequest;
 import dev.cohash.rpc.membership.CellStatusRequest.CellStatus;
 import dev.cohash.rpc.membership.FailureDetector;
 import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
-import dev.cohash.rpc.membership.NodeHealth;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * aggregation code stays compiled in a few processes. Confined to the event loop, except for {@link
  * #isUp} and {@link #startHeartbeats}.
  */
-public final class HealthMonitor implements NodeHealth {
+public final class HealthMonitor {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
   /** A second aggregator keeps its connections open and its code compiled, for a fast failover. */
@@ -60,7 +59,6 @@ public final class HealthMonitor implements NodeHealth {
         .scheduleRepeatedly(HEARTBEAT_INTERVAL, () -> sendHeartbeats(stateSupplier.get()));
   }
 
-  @Override
   public boolean isUp(int nodeId) {
     return !downNodeIds.contains(nodeId);
   }

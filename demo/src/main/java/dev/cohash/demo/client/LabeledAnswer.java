@@ -37,16 +37,16 @@ public record LabeledAnswer(
   }
 
   /** Returns false if the notice gives the reason "no quorum". */
-public boolean hasQuorum() {
-return !notice.contains("no quorum");
-}
+  public boolean hasQuorum() {
+    return !notice.contains("no quorum");
+  }
 
-/** Returns false for the plain result of the exact answer mode. */
-public boolean hasLabelColumns() {
-return table.columnNames().contains("_answer");
-}
+  /** Returns false for the plain result of the exact answer mode. */
+  public boolean hasLabelColumns() {
+    return table.columnNames().contains("_answer");
+  }
 
-/** Returns the names of the query's own columns, which precede the bounds and the label. */
+  /** Returns the names of the query's own columns, which precede the bounds and the label. */
   public List<String> listQueryColumns() {
     return table.columnNames().stream().filter(name -> !name.matches("_.*|.*_(low|high)")).toList();
   }

@@ -1,11 +1,11 @@
 package dev.cohash.engine.column;
 
-import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import java.util.Arrays;

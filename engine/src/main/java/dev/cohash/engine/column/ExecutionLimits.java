@@ -1,15 +1,13 @@
 package dev.cohash.engine.column;
 
-import dev.cohash.common.memory.ArrayAllocator;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.ArrayAllocator;
 import dev.cohash.common.memory.MemoryPool;
-import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces cancellation and the memory limit. Operators keep their buffers for reuse, so growth is
@@ -62,5 +60,4 @@ public final class ExecutionLimits extends ArrayAllocator implements AutoCloseab
     scopes.forEach(ExecutionLimits::close);
     memory.releaseBytes(reservedBytes.getAndSet(0));
   }
-
 }

@@ -1,7 +1,7 @@
 package dev.cohash.engine.column;
 
-import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.vector.TextDictionary;
+import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;

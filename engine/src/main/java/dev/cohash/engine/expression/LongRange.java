@@ -1,15 +1,13 @@
 package dev.cohash.engine.expression;
 
-import java.math.BigInteger;
-import dev.cohash.common.expression.ConstantComparison;
 import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.ConstantComparison;
 import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
 import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
-import dev.cohash.engine.expression.scalar.ScalarFunctions;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
@@ -18,27 +16,29 @@ public record LongRange(Expression operand, long low, long high, boolean isNegat
   private static final BigDecimal MAX_LIMIT = BigDecimal.valueOf(Long.MAX_VALUE - 1);
 
   /**
- * Returns the encodings of {@code operand} that satisfy {@code comparison}, whose own operand may
- * be a lossless cast of it.
- */
-public static LongRange convertComparison(Expression operand, ConstantComparison comparison) {
-BigDecimal limit = toEncodedUnits(operand.type(), comparison.getValue());
-BigInteger floor = limit.setScale(0, RoundingMode.FLOOR).toBigInteger();
-BigInteger ceiling = limit.setScale(0, RoundingMode.CEILING).toBigInteger();
-BigInteger low = BigInteger.valueOf(Long.MIN_VALUE);
-BigInteger high = BigInteger.valueOf(Long.MAX_VALUE);
-boolean isNegated = comparison.function() == ScalarFunction.NOT_EQUAL;
-boolean isOpen = comparison.isStrict() && !isNegated;
-if (comparison.isLowerBound() || isNegated) {
-low = low.max(isOpen ? floor.add(BigInteger.ONE) : ceiling);
-}
-if (comparison.isUpperBound() || isNegated) {
-high = high.min(isOpen ? ceiling.subtract(BigInteger.ONE) : floor);
-}
-return low.compareTo(high) > 0 ? new LongRange(operand, 1, 0, isNegated) : new LongRange(operand, low.longValueExact(), high.longValueExact(), isNegated);
-}
+   * Returns the encodings of {@code operand} that satisfy {@code comparison}, whose own operand may
+   * be a lossless cast of it.
+   */
+  public static LongRange convertComparison(Expression operand, ConstantComparison comparison) {
+    BigDecimal limit = toEncodedUnits(operand.type(), comparison.getValue());
+    BigInteger floor = limit.setScale(0, RoundingMode.FLOOR).toBigInteger();
+    BigInteger ceiling = limit.setScale(0, RoundingMode.CEILING).toBigInteger();
+    BigInteger low = BigInteger.valueOf(Long.MIN_VALUE);
+    BigInteger high = BigInteger.valueOf(Long.MAX_VALUE);
+    boolean isNegated = comparison.function() == ScalarFunction.NOT_EQUAL;
+    boolean isOpen = comparison.isStrict() && !isNegated;
+    if (comparison.isLowerBound() || isNegated) {
+      low = low.max(isOpen ? floor.add(BigInteger.ONE) : ceiling);
+    }
+    if (comparison.isUpperBound() || isNegated) {
+      high = high.min(isOpen ? ceiling.subtract(BigInteger.ONE) : floor);
+    }
+    return low.compareTo(high) > 0
+        ? new LongRange(operand, 1, 0, isNegated)
+        : new LongRange(operand, low.longValueExact(), high.longValueExact(), isNegated);
+  }
 
-/** Returns the range that {@code condition} tests, or null if it is not a range test. */
+  /** Returns the range that {@code condition} tests, or null if it is not a range test. */
   static @Nullable LongRange findRange(Expression condition) {
     if (!(condition instanceof Call call)) {
       return null;
@@ -77,13 +77,15 @@ return low.compareTo(high) > 0 ? new LongRange(operand, 1, 0, isNegated) : new L
     };
   }
 
-/** A wide numeric can exceed a limit that no long encoding does, so such a limit has no range. */
-private static @Nullable LongRange parseComparison(Call call) {
-ConstantComparison comparison = ConstantComparison.matchPredicate(call).orElse(null);
-if (comparison == null || !comparison.operand().type().hasLongEncoding()) {
-return null;
-}
-BigDecimal limit = toEncodedUnits(comparison.operand().type(), comparison.getValue());
-return limit.abs().compareTo(MAX_LIMIT) > 0 ? null : convertComparison(comparison.operand(), comparison);
-}
+  /** A wide numeric can exceed a limit that no long encoding does, so such a limit has no range. */
+  private static @Nullable LongRange parseComparison(Call call) {
+    ConstantComparison comparison = ConstantComparison.matchPredicate(call).orElse(null);
+    if (comparison == null || !comparison.operand().type().hasLongEncoding()) {
+      return null;
+    }
+    BigDecimal limit = toEncodedUnits(comparison.operand().type(), comparison.getValue());
+    return limit.abs().compareTo(MAX_LIMIT) > 0
+        ? null
+        : convertComparison(comparison.operand(), comparison);
+  }
 }

@@ -1,20 +1,14 @@
 package dev.cohash.engine.scan;
 
-import dev.cohash.engine.expression.LongRange;
 import dev.cohash.common.expression.ConstantComparison;
-import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
-import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.engine.expression.LongRange;
 import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +39,8 @@ public record ScanFilter(PlanNode.Scan scan, List<ColumnRange> ranges, List<Expr
     ranges.forEach(range -> rangesByOutput.put(range.outputIndex(), range));
     List<Expression> allResiduals = new ArrayList<>(residuals);
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
-      ConstantComparison.matchPredicate(conjunct).flatMap(this::findRange)
+      ConstantComparison.matchPredicate(conjunct)
+          .flatMap(this::findRange)
           .ifPresentOrElse(
               range ->
                   rangesByOutput.merge(range.outputIndex(), range, ColumnRange::intersectRange),
@@ -54,16 +49,28 @@ public record ScanFilter(PlanNode.Scan scan, List<ColumnRange> ranges, List<Expr
     return new ScanFilter(scan, List.copyOf(rangesByOutput.values()), allResiduals);
   }
 
-private Optional<ColumnRange> findRange(ConstantComparison comparison) {
-return comparison.findVariable().filter(column -> canEncode(comparison.constant(), column.type())).map(column -> LongRange.convertComparison(column, comparison)).filter(range -> !range.isNegated()).map(range -> new ColumnRange(scan.outputs().indexOf(range.operand()), range.low(), range.high()));
-}
+  private Optional<ColumnRange> findRange(ConstantComparison comparison) {
+    return comparison
+        .findVariable()
+        .filter(column -> canEncode(comparison.constant(), column.type()))
+        .map(column -> LongRange.convertComparison(column, comparison))
+        .filter(range -> !range.isNegated())
+        .map(
+            range ->
+                new ColumnRange(
+                    scan.outputs().indexOf(range.operand()), range.low(), range.high()));
+  }
 
-/** Returns whether {@code literal} and all values of a column convert to one long encoding. */
-private static boolean canEncode(Literal literal, DataType columnType) {
-boolean isWide = columnType.precision() == DataType.UNSPECIFIED || columnType.precision() > MAX_LONG_PRECISION;
-if (!columnType.hasLongEncoding() || (columnType.kind() == TypeKind.NUMERIC && isWide)) {
-return false;
-}
-return columnType.kind().isNumber() ? literal.value() instanceof Long || literal.value() instanceof BigDecimal : literal.type().kind() == columnType.kind();
-}
+  /** Returns whether {@code literal} and all values of a column convert to one long encoding. */
+  private static boolean canEncode(Literal literal, DataType columnType) {
+    boolean isWide =
+        columnType.precision() == DataType.UNSPECIFIED
+            || columnType.precision() > MAX_LONG_PRECISION;
+    if (!columnType.hasLongEncoding() || (columnType.kind() == TypeKind.NUMERIC && isWide)) {
+      return false;
+    }
+    return columnType.kind().isNumber()
+        ? literal.value() instanceof Long || literal.value() instanceof BigDecimal
+        : literal.type().kind() == columnType.kind();
+  }
 }

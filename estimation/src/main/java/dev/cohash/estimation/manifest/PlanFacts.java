@@ -1,10 +1,10 @@
 package dev.cohash.estimation.manifest;
 
-import dev.cohash.common.expression.ConstantComparison;
 import static dev.cohash.common.expression.Expressions.createNull;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.ConstantComparison;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
@@ -165,23 +165,29 @@ public final class PlanFacts {
 
   private void addFilterRange(Expression conjunct) {
     ConstantComparison comparison = ConstantComparison.matchPredicate(conjunct).orElse(null);
-if (comparison == null) {
-return;
-}
-Literal literal = comparison.constant();
-Variable variable = comparison.findVariable().orElse(null);
-if (variable != null && !ValueEncoding.isOpaque(variable.type())
+    if (comparison == null) {
+      return;
+    }
+    Literal literal = comparison.constant();
+    Variable variable = comparison.findVariable().orElse(null);
+    if (variable != null
+        && !ValueEncoding.isOpaque(variable.type())
         && !ValueEncoding.isOpaque(literal.type())
         && literal.type().kind() != TypeKind.BOOLEAN) {
       double value = ValueEncoding.encodeValue(literal.type(), comparison.getValue());
       boolean isDiscrete =
           literal.type().kind().isInteger() || literal.type().kind() == TypeKind.DATE;
       double step =
-          comparison.isStrict() && isDiscrete && variable.type().hasLongEncoding() && variable.type().scale() == 0
+          comparison.isStrict()
+                  && isDiscrete
+                  && variable.type().hasLongEncoding()
+                  && variable.type().scale() == 0
               ? ValueEncoding.getUnit(variable.type())
               : 0;
       Range range =
-          new Range(comparison.isLowerBound() ? value + step : Double.NEGATIVE_INFINITY, comparison.isUpperBound() ? value - step : Double.POSITIVE_INFINITY);
+          new Range(
+              comparison.isLowerBound() ? value + step : Double.NEGATIVE_INFINITY,
+              comparison.isUpperBound() ? value - step : Double.POSITIVE_INFINITY);
       filterRanges.merge(variable, range, Range::intersectRange);
     }
   }

@@ -1,6 +1,6 @@
 package dev.cohash.load.batch;
 
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,16 +13,16 @@ import java.util.Set;
  */
 public record BatchContents(
     Set<Integer> truncatedTableIds,
-    List<DeletedKeys.Chunk> deletions,
-    List<DeletedKeys.Chunk> skippedKeys,
-    List<SpooledChunk> chunks,
+    List<DeletedKeys.Page> deletions,
+    List<DeletedKeys.Page> skippedKeys,
+    List<SpooledPage> pages,
     Map<Integer, Long> readVersions) {
   /** Returns about the size of the rows in the heap. */
   public long estimateByteCount() {
-    return chunks.stream().mapToLong(SpooledChunk::estimateByteCount).sum();
+    return pages.stream().mapToLong(SpooledPage::estimateByteCount).sum();
   }
 
   public long getRowCount() {
-    return chunks.stream().mapToLong(SpooledChunk::getRowCount).sum();
+    return pages.stream().mapToLong(SpooledPage::getRowCount).sum();
   }
 }

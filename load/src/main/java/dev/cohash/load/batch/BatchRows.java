@@ -8,9 +8,9 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.BatchBuilder;
-import dev.cohash.load.spool.RowChunk;
+import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.SpoolFile;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,23 +23,23 @@ import java.util.stream.Stream;
 
 /** The rows and deleted keys that the statements of a batch have added so far. Not thread-safe. */
 public final class BatchRows {
-  public static final int CHUNK_ROW_COUNT = 1 << 15;
+  public static final int PAGE_ROW_COUNT = 1 << 15;
 
-  /** Rows of consecutive statements, which would otherwise each be a chunk. */
+  /** Rows of consecutive statements, which would otherwise each be a page. */
   private record Buffer(
       Table table,
       ConflictAction onConflict,
       BatchBuilder rows,
       ImmutableLongArray.Builder lineNumbers) {
-    RowChunk buildChunk() {
-      return new RowChunk(table, onConflict, rows.build(), lineNumbers.build().toArray());
+    RowPage buildPage() {
+      return new RowPage(table, onConflict, rows.build(), lineNumbers.build().toArray());
     }
   }
 
   private final SpoolFile spool;
-  private final List<DeletedKeys.Chunk> deletions = new ArrayList<>();
-  private final List<DeletedKeys.Chunk> skippedKeys = new ArrayList<>();
-  private final ListMultimap<Integer, SpooledChunk> chunksByTableId =
+  private final List<DeletedKeys.Page> deletions = new ArrayList<>();
+  private final List<DeletedKeys.Page> skippedKeys = new ArrayList<>();
+  private final ListMultimap<Integer, SpooledPage> pagesByTableId =
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final Set<Integer> truncatedTableIds = new HashSet<>();
   private final Map<Integer, Buffer> buffersByTableId = new HashMap<>();
@@ -48,66 +48,64 @@ public final class BatchRows {
     this.spool = spool;
   }
 
-  public void addChunk(SpooledChunk chunk) {
-    flushBuffer(chunk.getTable().id());
-    chunksByTableId.put(chunk.getTable().id(), chunk);
+  public void addPage(SpooledPage page) {
+    flushBuffer(page.getTable().id());
+    pagesByTableId.put(page.getTable().id(), page);
   }
 
-  public void appendRows(RowChunk chunk) {
-    Table table = chunk.table();
-    int rowCount = chunk.rows().rowCount();
-    for (int start = 0; start < rowCount; start += CHUNK_ROW_COUNT) {
+  public void appendRows(RowPage page) {
+    Table table = page.table();
+    int rowCount = page.rows().rowCount();
+    for (int start = 0; start < rowCount; start += PAGE_ROW_COUNT) {
       Buffer buffer = buffersByTableId.get(table.id());
       if (buffer == null
           || !buffer.table().equals(table)
-          || buffer.onConflict() != chunk.onConflict()
-          || buffer.rows().getRowCount() >= CHUNK_ROW_COUNT) {
+          || buffer.onConflict() != page.onConflict()
+          || buffer.rows().getRowCount() >= PAGE_ROW_COUNT) {
         flushBuffer(table.id());
         buffer =
             new Buffer(
                 table,
-                chunk.onConflict(),
+                page.onConflict(),
                 new BatchBuilder(table.getColumnTypes()),
                 ImmutableLongArray.builder());
         buffersByTableId.put(table.id(), buffer);
       }
-      int end = Math.min(rowCount, start + CHUNK_ROW_COUNT);
-      buffer.rows().appendRows(chunk.rows(), start, end);
-      buffer.lineNumbers().addAll(Arrays.copyOfRange(chunk.lineNumbers(), start, end));
+      int end = Math.min(rowCount, start + PAGE_ROW_COUNT);
+      buffer.rows().appendRows(page.rows(), start, end);
+      buffer.lineNumbers().addAll(Arrays.copyOfRange(page.lineNumbers(), start, end));
     }
   }
 
   public void addDeletedKeys(Table table, Batch keys) {
-    for (int start = 0; start < keys.rowCount(); start += CHUNK_ROW_COUNT) {
+    for (int start = 0; start < keys.rowCount(); start += PAGE_ROW_COUNT) {
       int[] rowIndexes =
-          IntStream.range(start, Math.min(keys.rowCount(), start + CHUNK_ROW_COUNT)).toArray();
-      deletions.add(DeletedKeys.Chunk.spoolKeys(table, keys.selectRows(rowIndexes), spool));
+          IntStream.range(start, Math.min(keys.rowCount(), start + PAGE_ROW_COUNT)).toArray();
+      deletions.add(DeletedKeys.Page.spoolKeys(table, keys.selectRows(rowIndexes), spool));
     }
   }
 
-  /**
-   * Records at most one chunk of the stored keys for which ON CONFLICT DO NOTHING skipped a row.
-   */
+  /** Records at most one page of the stored keys for which ON CONFLICT DO NOTHING skipped a row. */
   public void addSkippedKeys(Table table, Batch keys) {
     if (keys.rowCount() > 0) {
-      skippedKeys.add(DeletedKeys.Chunk.spoolKeys(table, keys, spool));
+      skippedKeys.add(DeletedKeys.Page.spoolKeys(table, keys, spool));
     }
   }
 
-  public List<DeletedKeys.Chunk> getSkippedKeys() {
+  public List<DeletedKeys.Page> getSkippedKeys() {
     return skippedKeys;
   }
 
   /** Removes the rows of {@code table}, and keeps its deleted keys. */
   public void clearRows(Table table) {
-    chunksByTableId.removeAll(table.id());
+    pagesByTableId.removeAll(table.id());
     buffersByTableId.remove(table.id());
   }
 
   public void truncateTable(Table table) {
     clearRows(table);
-    deletions.removeIf(chunk -> chunk.table().id() == table.id());
-    skippedKeys.removeIf(chunk -> chunk.table().id() == table.id());
+    deletions.removeIf(page -> page.table().id() == table.id());
+    skippedKeys.removeIf(page -> page.table().id() == table.id());
     truncatedTableIds.add(table.id());
   }
 
@@ -115,29 +113,29 @@ public final class BatchRows {
     return truncatedTableIds;
   }
 
-  public List<DeletedKeys.Chunk> getDeletions() {
+  public List<DeletedKeys.Page> getDeletions() {
     return deletions;
   }
 
-  List<DeletedKeys.Chunk> listDeletions(Table table) {
-    return deletions.stream().filter(chunk -> chunk.table().id() == table.id()).toList();
+  List<DeletedKeys.Page> listDeletions(Table table) {
+    return deletions.stream().filter(page -> page.table().id() == table.id()).toList();
   }
 
-  /** Returns the rows of {@code table} in their order, reading one chunk at a time. */
-  public Stream<RowChunk> readRows(Table table) {
+  /** Returns the rows of {@code table} in their order, reading one page at a time. */
+  public Stream<RowPage> readRows(Table table) {
     return Stream.concat(
-        chunksByTableId.get(table.id()).stream().map(SpooledChunk::readChunk),
-        Stream.ofNullable(buffersByTableId.get(table.id())).map(Buffer::buildChunk));
+        pagesByTableId.get(table.id()).stream().map(SpooledPage::readPage),
+        Stream.ofNullable(buffersByTableId.get(table.id())).map(Buffer::buildPage));
   }
 
   public long countRows(int tableId) {
     Buffer buffer = buffersByTableId.get(tableId);
-    return chunksByTableId.get(tableId).stream().mapToLong(SpooledChunk::getRowCount).sum()
+    return pagesByTableId.get(tableId).stream().mapToLong(SpooledPage::getRowCount).sum()
         + (buffer == null ? 0 : buffer.rows().getRowCount());
   }
 
   public long countRows() {
-    return Sets.union(chunksByTableId.keySet(), buffersByTableId.keySet()).stream()
+    return Sets.union(pagesByTableId.keySet(), buffersByTableId.keySet()).stream()
         .mapToLong(this::countRows)
         .sum();
   }
@@ -146,19 +144,19 @@ public final class BatchRows {
    * Returns about the heap that reading the spooled rows and deleted keys of {@code table} takes.
    */
   long estimateByteCount(Table table) {
-    return chunksByTableId.get(table.id()).stream().mapToLong(SpooledChunk::estimateByteCount).sum()
-        + listDeletions(table).stream().mapToLong(chunk -> chunk.keys().length()).sum();
+    return pagesByTableId.get(table.id()).stream().mapToLong(SpooledPage::estimateByteCount).sum()
+        + listDeletions(table).stream().mapToLong(page -> page.keys().length()).sum();
   }
 
-  public List<SpooledChunk> flushChunks() {
+  public List<SpooledPage> flushPages() {
     List.copyOf(buffersByTableId.keySet()).forEach(this::flushBuffer);
-    return List.copyOf(chunksByTableId.values());
+    return List.copyOf(pagesByTableId.values());
   }
 
   private void flushBuffer(int tableId) {
     Buffer buffer = buffersByTableId.remove(tableId);
     if (buffer != null) {
-      chunksByTableId.put(tableId, new SpooledChunk(buffer.buildChunk(), spool));
+      pagesByTableId.put(tableId, new SpooledPage(buffer.buildPage(), spool));
     }
   }
 }

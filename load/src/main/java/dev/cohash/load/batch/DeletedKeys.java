@@ -23,9 +23,9 @@ import java.util.stream.Stream;
  */
 public final class DeletedKeys {
   /** Primary keys of {@code table} in {@code spool}. */
-  public record Chunk(Table table, int keyCount, SpoolFile spool, SpoolFile.Extent keys) {
-    public static Chunk spoolKeys(Table table, Batch keys, SpoolFile spool) {
-      return new Chunk(
+  public record Page(Table table, int keyCount, SpoolFile spool, SpoolFile.Extent keys) {
+    public static Page spoolKeys(Table table, Batch keys, SpoolFile spool) {
+      return new Page(
           table, keys.rowCount(), spool, spool.appendBytes(ByteBuffer.wrap(keys.toBytes())));
     }
 

@@ -19,7 +19,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.DistinctKeys;
-import dev.cohash.load.spool.RowChunk;
+import dev.cohash.load.spool.RowPage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +37,7 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
   /** Returns whether the writes to {@code table} are few enough for a plan to carry. */
   public static boolean isWithinLimits(BatchRows batchRows, Table table) {
     long deletedCount =
-        batchRows.listDeletions(table).stream().mapToLong(DeletedKeys.Chunk::keyCount).sum();
+        batchRows.listDeletions(table).stream().mapToLong(DeletedKeys.Page::keyCount).sum();
     return batchRows.countRows(table.id()) + deletedCount <= MAX_ROW_COUNT
         && batchRows.estimateByteCount(table) <= MAX_BYTE_COUNT;
   }
@@ -66,14 +66,14 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
     List<Variable> columns = stored.getOutputs();
     List<Expression> removals = new ArrayList<>(listDeletionConditions(table, columns));
     boolean isTruncated = batchRows.getTruncatedTableIds().contains(table.id());
-    List<RowChunk> chunks = batchRows.readRows(table).toList();
-    if (removals.isEmpty() && chunks.isEmpty() && !isTruncated) {
+    List<RowPage> pages = batchRows.readRows(table).toList();
+    if (removals.isEmpty() && pages.isEmpty() && !isTruncated) {
       return scan;
     }
-    chunks.forEach(chunk -> LoadContext.checkTableUnchanged(chunk.table(), catalog));
-    checkDistinctKeys(table, chunks);
+    pages.forEach(page -> LoadContext.checkTableUnchanged(page.table(), catalog));
+    checkDistinctKeys(table, pages);
     List<Batch> writtenRows =
-        chunks.stream().map(chunk -> chunk.rows().selectColumns(scan.columnIndexes())).toList();
+        pages.stream().map(page -> page.rows().selectColumns(scan.columnIndexes())).toList();
     if (isTruncated) {
       return new PlanNode.Values(
           scan.outputs(),
@@ -83,14 +83,14 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
     if (!table.primaryKey().isEmpty()) {
       matchKeys(
               selectVariables(columns, table.primaryKey()),
-              chunks.stream().map(RowChunk::getKeys).toList())
+              pages.stream().map(RowPage::getKeys).toList())
           .ifPresent(removals::add);
     }
     PlanNode kept =
         Plans.createFilter(
             stored, Expressions.createAnd(removals.stream().map(Expressions::createNot).toList()));
     List<Variable> keptOutputs = selectVariables(columns, scan.columnIndexes());
-    if (chunks.isEmpty()) {
+    if (pages.isEmpty()) {
       return new PlanNode.Project(
           kept,
           Streams.zip(scan.outputs().stream(), keptOutputs.stream(), Assignment::new).toList());
@@ -134,18 +134,18 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
   }
 
   /** The commit would fail too, and until then no query may see two rows with one key. */
-  private static void checkDistinctKeys(Table table, List<RowChunk> chunks) {
-    if (table.primaryKey().isEmpty() || chunks.isEmpty()) {
+  private static void checkDistinctKeys(Table table, List<RowPage> pages) {
+    if (table.primaryKey().isEmpty() || pages.isEmpty()) {
       return;
     }
-    List<Batch> keys = chunks.stream().map(RowChunk::getKeys).toList();
+    List<Batch> keys = pages.stream().map(RowPage::getKeys).toList();
     int[] keyIndexes =
         DistinctKeys.findKeys(Batch.concatenateBatches(keys.getFirst().types(), keys)).keyIndexes();
     int rowNumber = 0;
-    for (RowChunk chunk : chunks) {
-      for (int rowIndex = 0; rowIndex < chunk.rows().rowCount(); rowIndex++, rowNumber++) {
+    for (RowPage page : pages) {
+      for (int rowIndex = 0; rowIndex < page.rows().rowCount(); rowIndex++, rowNumber++) {
         if (keyIndexes[rowNumber] != rowNumber) {
-          throw chunk.createKeyConflict(rowIndex, "it occurs earlier in this batch");
+          throw page.createKeyConflict(rowIndex, "it occurs earlier in this batch");
         }
       }
     }
@@ -160,7 +160,7 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
           "Commit the writes first.");
     }
     return matchKeys(
-        key, batchRows.listDeletions(table).stream().map(DeletedKeys.Chunk::readKeys).toList());
+        key, batchRows.listDeletions(table).stream().map(DeletedKeys.Page::readKeys).toList());
   }
 
   private Optional<Expression> matchKeys(List<Variable> key, List<Batch> keys) {

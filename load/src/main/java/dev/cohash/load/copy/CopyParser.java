@@ -88,19 +88,19 @@ public final class CopyParser {
    * Splits a CSV file, which has a field for each column of {@code layout} and no end marker.
    *
    * @param errorListener receives the error of each record with another field count, in line order
-   *     with the chunks; parsing continues if it returns
+   *     with the pages; parsing continues if it returns
    */
   public static void parseCsvFile(
       BufferedReader reader,
       FileHeader header,
       Table layout,
       String nullString,
-      Consumer<FieldChunk> chunkConsumer,
+      Consumer<FieldPage> pageConsumer,
       Consumer<SqlException> errorListener)
       throws IOException {
     List<Integer> columnIndexes = IntStream.range(0, layout.columns().size()).boxed().toList();
     RecordBuffer records =
-        new RecordBuffer(layout, columnIndexes, false, chunkConsumer, errorListener);
+        new RecordBuffer(layout, columnIndexes, false, pageConsumer, errorListener);
     CopyOptions options =
         new CopyOptions(
             CopyOptions.Format.CSV,
@@ -113,7 +113,7 @@ public final class CopyParser {
             Set.of());
     new CsvSplitter(options, CsvSplitter.Dialect.SPREADSHEET, header, records, 1)
         .splitRecords(reader);
-    records.flushChunk();
+    records.flushPage();
   }
 
   /** Returns a reader that skips a byte order mark, and fails on malformed input. */

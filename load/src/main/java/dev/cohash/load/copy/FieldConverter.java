@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Converts the fields of successive chunks to the values of a table's columns. */
+/** Converts the fields of successive pages to the values of a table's columns. */
 final class FieldConverter {
   private final Table table;
   private final ColumnParser[] parsers;
@@ -37,11 +37,11 @@ final class FieldConverter {
     lineNumbers = new long[maxRowCount];
   }
 
-  void appendRows(FieldChunk chunk) {
-    for (int rowIndex = 0; rowIndex < chunk.lineNumbers().length; rowIndex++) {
-      lineNumbers[rowCount++] = chunk.lineNumbers()[rowIndex];
+  void appendRows(FieldPage page) {
+    for (int rowIndex = 0; rowIndex < page.lineNumbers().length; rowIndex++) {
+      lineNumbers[rowCount++] = page.lineNumbers()[rowIndex];
       for (int columnIndex = 0; columnIndex < parsers.length; columnIndex++) {
-        appendValue(chunk, rowIndex, columnIndex);
+        appendValue(page, rowIndex, columnIndex);
       }
     }
   }
@@ -55,22 +55,22 @@ final class FieldConverter {
         Arrays.copyOf(lineNumbers, rowCount));
   }
 
-  private void appendValue(FieldChunk chunk, int rowIndex, int columnIndex) {
+  private void appendValue(FieldPage page, int rowIndex, int columnIndex) {
     int fieldIndex = fieldIndexes[columnIndex];
-    int end = fieldIndex < 0 ? -1 : chunk.getEnd(rowIndex, fieldIndex);
+    int end = fieldIndex < 0 ? -1 : page.getEnd(rowIndex, fieldIndex);
     if (end < 0) {
       parsers[columnIndex].appendNull();
       return;
     }
     try {
-      parsers[columnIndex].appendText(chunk.text(), chunk.getStart(rowIndex, fieldIndex), end);
+      parsers[columnIndex].appendText(page.text(), page.getStart(rowIndex, fieldIndex), end);
     } catch (SqlException e) {
       String location =
           RowLocation.describeValue(
               table,
-              chunk.lineNumbers()[rowIndex],
+              page.lineNumbers()[rowIndex],
               List.of(columnIndex),
-              Objects.requireNonNull(chunk.getField(rowIndex, fieldIndex)));
+              Objects.requireNonNull(page.getField(rowIndex, fieldIndex)));
       throw new SqlException(e.getSqlState(), location + ": " + e.getMessage(), e.getHint(), e);
     }
   }

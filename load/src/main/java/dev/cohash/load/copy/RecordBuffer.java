@@ -9,18 +9,18 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the fields of successive records, and passes them on in chunks of bounded size. */
+/** Collects the fields of successive records, and passes them on in pages of bounded size. */
 final class RecordBuffer {
-  /** A chunk stays in the processor's cache until it is converted. */
-  private static final int MAX_CHUNK_FIELDS = 1 << 12;
+  /** A page stays in the processor's cache until it is converted. */
+  private static final int MAX_PAGE_FIELDS = 1 << 12;
 
-  private static final int MAX_CHUNK_CHARS = 1 << 16;
+  private static final int MAX_PAGE_CHARS = 1 << 16;
 
   private final Table table;
   private final List<Integer> columnIndexes;
   private final boolean hasRequiredColumn;
   private final boolean keepsBlankText;
-  private final Consumer<FieldChunk> chunkConsumer;
+  private final Consumer<FieldPage> pageConsumer;
   private final Consumer<SqlException> errorListener;
 
   private char[] text = new char[256];
@@ -41,7 +41,7 @@ final class RecordBuffer {
       Table table,
       List<Integer> columnIndexes,
       boolean keepsBlankText,
-      Consumer<FieldChunk> chunkConsumer,
+      Consumer<FieldPage> pageConsumer,
       Consumer<SqlException> errorListener) {
     this.errorListener = errorListener;
     this.table = table;
@@ -49,7 +49,7 @@ final class RecordBuffer {
     this.columnIndexes = columnIndexes;
     this.hasRequiredColumn =
         columnIndexes.stream().anyMatch(index -> !table.columns().get(index).nullable());
-    this.chunkConsumer = chunkConsumer;
+    this.pageConsumer = pageConsumer;
     this.fieldEnds = new int[columnIndexes.size()];
   }
 
@@ -93,7 +93,7 @@ final class RecordBuffer {
         nonEmptyFieldCount == 0 && (!isValidIfBlank || fieldCount != columnIndexes.size());
     if (!skipped && fieldCount != columnIndexes.size()) {
       SqlException error = createFieldCountError(lineNumber);
-      flushChunk();
+      flushPage();
       errorListener.accept(error);
     } else if (!skipped) {
       lineNumbers[rowCount++] = lineNumber;
@@ -104,8 +104,8 @@ final class RecordBuffer {
     nonEmptyFieldCount = 0;
     hasExtraData = false;
     hasInvalidBlankField = false;
-    if (rowCount * columnIndexes.size() >= MAX_CHUNK_FIELDS || charCount >= MAX_CHUNK_CHARS) {
-      flushChunk();
+    if (rowCount * columnIndexes.size() >= MAX_PAGE_FIELDS || charCount >= MAX_PAGE_CHARS) {
+      flushPage();
     } else if (rowCount == lineNumbers.length) {
       lineNumbers = Arrays.copyOf(lineNumbers, rowCount * 2);
       fieldEnds = Arrays.copyOf(fieldEnds, lineNumbers.length * columnIndexes.size());
@@ -113,13 +113,12 @@ final class RecordBuffer {
   }
 
   /** Passes on the finished records. */
-  void flushChunk() {
+  void flushPage() {
     if (rowCount == 0) {
       return;
     }
-    chunkConsumer.accept(
-        new FieldChunk(
-            columnIndexes.size(), text, fieldEnds, Arrays.copyOf(lineNumbers, rowCount)));
+    pageConsumer.accept(
+        new FieldPage(columnIndexes.size(), text, fieldEnds, Arrays.copyOf(lineNumbers, rowCount)));
     recordStart = 0;
     rowCount = 0;
     charCount = 0;

@@ -59,7 +59,7 @@ final class TextBlock implements CopyBlock {
     } catch (IOException e) {
       throw CopyParser.createEncodingError(layout.table(), e);
     }
-    records.flushChunk();
+    records.flushPage();
     return converter.buildRows();
   }
 }

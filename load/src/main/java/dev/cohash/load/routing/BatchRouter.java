@@ -10,7 +10,7 @@ import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.KeyIndex;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.metadata.commit.TableWrite;
 import java.util.ArrayList;
@@ -70,13 +70,13 @@ public final class BatchRouter implements AutoCloseable {
     DeletedKeys deletedKeys = state.getDeletedKeys();
     List<TableWrite> tableWrites = new ArrayList<>();
     for (Table table : state.getCatalog().tables()) {
-      List<SpooledChunk> carried = mover.readCarriedRows(table, contents.chunks());
-      TableRows rows = new TableRows(context, table, Iterables.concat(carried, contents.chunks()));
+      List<SpooledPage> carried = mover.readCarriedRows(table, contents.pages());
+      TableRows rows = new TableRows(context, table, Iterables.concat(carried, contents.pages()));
       KeySplitter splitter = state.findSplitter(table);
       if (splitter == null) {
         routeRows(rows, sink);
       } else {
-        splitter.detectKeys(contents.chunks(), countsStoredRows);
+        splitter.detectKeys(contents.pages(), countsStoredRows);
         routeRows(rows, splitter.captureRows(sink));
         copySplitRows(table, splitter);
       }
@@ -110,15 +110,15 @@ public final class BatchRouter implements AutoCloseable {
    */
   private Set<Integer> checkSkippedKeys() {
     Set<Integer> tableIds = new HashSet<>();
-    for (DeletedKeys.Chunk chunk : contents.skippedKeys()) {
-      LoadContext.checkTableUnchanged(chunk.table(), state.getCatalog());
+    for (DeletedKeys.Page page : contents.skippedKeys()) {
+      LoadContext.checkTableUnchanged(page.table(), state.getCatalog());
       if (Ints.contains(
-          state.getLocator().locateKeys(chunk.table(), chunk.readKeys()), KeyIndex.ABSENT)) {
+          state.getLocator().locateKeys(page.table(), page.readKeys()), KeyIndex.ABSENT)) {
         throw LoadContext.createRetryableError(
             "could not serialize access: a concurrent batch deleted a row of table \"%s\" after ON CONFLICT DO NOTHING had skipped its key"
-                .formatted(chunk.table().name()));
+                .formatted(page.table().name()));
       }
-      tableIds.add(chunk.table().id());
+      tableIds.add(page.table().id());
     }
     return tableIds;
   }
@@ -179,10 +179,10 @@ public final class BatchRouter implements AutoCloseable {
   }
 
   private void routeDeletions() {
-    List<DeletedKeys.Chunk> deletions = contents.deletions();
-    for (DeletedKeys.Chunk chunk : deletions) {
-      Table table = chunk.table();
-      Batch keys = chunk.readKeys();
+    List<DeletedKeys.Page> deletions = contents.deletions();
+    for (DeletedKeys.Page page : deletions) {
+      Table table = page.table();
+      Batch keys = page.readKeys();
       int[] partitions = state.getLocator().locateKeys(table, keys);
       state.extendRouteDigest(RoutingState.hashRoutes(partitions));
       state.addKeyRanges(table, KeyLocator.coverKeys(keys));
@@ -192,9 +192,8 @@ public final class BatchRouter implements AutoCloseable {
         splitter.deleteCopies(keys, sink);
       }
     }
-    deletions.forEach(
-        chunk -> state.getDeletedKeys().addDeletedKeys(chunk.table(), chunk.readKeys()));
+    deletions.forEach(page -> state.getDeletedKeys().addDeletedKeys(page.table(), page.readKeys()));
     ReferenceCheck check = new ReferenceCheck(context, clusterState, state.getDeletedKeys());
-    deletions.forEach(chunk -> check.checkReferences(chunk.table(), chunk.readKeys()));
+    deletions.forEach(page -> check.checkReferences(page.table(), page.readKeys()));
   }
 }

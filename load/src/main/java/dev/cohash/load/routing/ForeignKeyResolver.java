@@ -9,7 +9,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.key.DistinctKeys;
 import dev.cohash.load.routing.KeyGroups.NumberedKeys;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -32,7 +32,7 @@ final class ForeignKeyResolver {
     state
         .createGroups(rows, foreignKey.columnIndexes())
         .lookUpKeys(
-            (chunk, firstRowNumber) -> routeToBatchParents(chunk, firstRowNumber, routes),
+            (page, firstRowNumber) -> routeToBatchParents(page, firstRowNumber, routes),
             group -> routes.setPartitions(group.rowNumbers(), locateStoredRows(group)));
   }
 
@@ -40,8 +40,8 @@ final class ForeignKeyResolver {
     state
         .createGroups(rows, foreignKey.columnIndexes())
         .lookUpKeys(
-            (chunk, firstRowNumber) -> {
-              Batch keys = chunk.readColumns(foreignKey.columnIndexes());
+            (page, firstRowNumber) -> {
+              Batch keys = page.readColumns(foreignKey.columnIndexes());
               int[] rowIndexes = DistinctKeys.findKeys(keys).firstRowIndexes();
               int[] partitions = state.locateBatchRows(referenced, keys.selectRows(rowIndexes));
               return NumberedKeys.selectKeys(
@@ -57,8 +57,8 @@ final class ForeignKeyResolver {
 
   /** Returns the keys whose parents the batch does not write. */
   private NumberedKeys routeToBatchParents(
-      SpooledChunk chunk, long firstRowNumber, RowRoutes routes) {
-    Batch keys = chunk.readColumns(foreignKey.columnIndexes());
+      SpooledPage page, long firstRowNumber, RowRoutes routes) {
+    Batch keys = page.readColumns(foreignKey.columnIndexes());
     DistinctKeys distinct = DistinctKeys.findKeys(keys);
     int[] keyPartitions =
         state.locateBatchRows(referenced, keys.selectRows(distinct.firstRowIndexes()));

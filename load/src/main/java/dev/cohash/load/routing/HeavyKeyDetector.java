@@ -7,7 +7,7 @@ import dev.cohash.common.manifest.ManifestTotals;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.KeySearch;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.metadata.cluster.ClusterState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,7 +46,7 @@ final class HeavyKeyDetector {
   private final ClusterState state;
   private final Table child;
   private final List<Integer> keyColumns;
-  private final List<SpooledChunk> chunks;
+  private final List<SpooledPage> pages;
   private final long threshold;
 
   /** A key with fewer rows in the batch cannot reach the threshold, or is not growing toward it. */
@@ -55,19 +55,19 @@ final class HeavyKeyDetector {
   private final long batchRowCount;
   private final int slotCount;
 
-  /** {@code chunks} are the rows of one table whose {@code keyColumns} reference {@code root}. */
+  /** {@code pages} are the rows of one table whose {@code keyColumns} reference {@code root}. */
   HeavyKeyDetector(
       LoadContext context,
       ClusterState state,
       Table root,
       List<Integer> keyColumns,
-      List<SpooledChunk> chunks) {
+      List<SpooledPage> pages) {
     this.context = context;
     this.state = state;
-    this.child = chunks.getFirst().getTable();
+    this.child = pages.getFirst().getTable();
     this.keyColumns = keyColumns;
-    this.chunks = chunks;
-    batchRowCount = chunks.stream().mapToLong(SpooledChunk::getRowCount).sum();
+    this.pages = pages;
+    batchRowCount = pages.stream().mapToLong(SpooledPage::getRowCount).sum();
     double rowCount =
         (double)
             (ManifestTotals.getTotals(state.manifest()).getRowCount(child.id()) + batchRowCount);
@@ -147,11 +147,11 @@ final class HeavyKeyDetector {
     int partitionCount = state.catalog().partitionCount();
     long[] hashes = new long[slotCount];
     long[] votes = new long[slotCount];
-    int[] chunkIndexes = new int[slotCount];
+    int[] pageIndexes = new int[slotCount];
     int[] rowIndexes = new int[slotCount];
-    for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
+    for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
       context.checkCancellation();
-      Batch keys = readKeys(chunkIndex);
+      Batch keys = readKeys(pageIndex);
       long[] rowHashes = PartitionHash.hashRows(keys, 1);
       for (int rowIndex = 0; rowIndex < rowHashes.length; rowIndex++) {
         if (keys.columns().getFirst().isNull(rowIndex)
@@ -161,13 +161,13 @@ final class HeavyKeyDetector {
         int slot = (int) Math.unsignedMultiplyHigh(rowHashes[rowIndex], slotCount);
         if (votes[slot] == 0) {
           hashes[slot] = rowHashes[rowIndex];
-          chunkIndexes[slot] = chunkIndex;
+          pageIndexes[slot] = pageIndex;
           rowIndexes[slot] = rowIndex;
         }
         votes[slot] += hashes[slot] == rowHashes[rowIndex] ? 1 : -1;
       }
     }
-    Map<Integer, Batch> keysByChunk = new HashMap<>();
+    Map<Integer, Batch> keysByPage = new HashMap<>();
     return IntStream.range(0, slotCount)
         .filter(slot -> votes[slot] >= minBatchRowCount)
         .boxed()
@@ -176,8 +176,8 @@ final class HeavyKeyDetector {
         .map(
             slot -> {
               Batch key =
-                  keysByChunk
-                      .computeIfAbsent(chunkIndexes[slot], this::readKeys)
+                  keysByPage
+                      .computeIfAbsent(pageIndexes[slot], this::readKeys)
                       .selectRows(new int[] {rowIndexes[slot]});
               return new Candidate(
                   Objects.requireNonNull(key.getValue(0, 0)),
@@ -226,7 +226,7 @@ final class HeavyKeyDetector {
     return Math.min(statistics.maxFamilyRowCount(), statistics.rowCount());
   }
 
-  private Batch readKeys(int chunkIndex) {
-    return chunks.get(chunkIndex).readColumns(keyColumns);
+  private Batch readKeys(int pageIndex) {
+    return pages.get(pageIndex).readColumns(keyColumns);
   }
 }

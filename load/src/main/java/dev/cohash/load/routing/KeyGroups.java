@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Gathers the keys that must be looked up on the nodes from many chunks into few groups. A lookup
+ * Gathers the keys that must be looked up on the nodes from many pages into few groups. A lookup
  * costs a request to each node and a scan of each partition, however few its keys.
  */
 final class KeyGroups {
@@ -20,10 +20,10 @@ final class KeyGroups {
 
   /** Some columns of the rows with {@code rowNumbers} in a {@link TableRows}. */
   record NumberedKeys(Batch keys, long[] rowNumbers) {
-    static NumberedKeys selectKeys(Batch chunkKeys, long firstRowNumber, int[] rowIndexes) {
+    static NumberedKeys selectKeys(Batch pageKeys, long firstRowNumber, int[] rowIndexes) {
       long[] rowNumbers = new long[rowIndexes.length];
       Arrays.setAll(rowNumbers, position -> firstRowNumber + rowIndexes[position]);
-      return new NumberedKeys(chunkKeys.selectRows(rowIndexes), rowNumbers);
+      return new NumberedKeys(pageKeys.selectRows(rowIndexes), rowNumbers);
     }
   }
 
@@ -45,10 +45,10 @@ final class KeyGroups {
   }
 
   /** Passes the keys that {@code selector} returns to {@code lookup}, concurrently, in groups. */
-  void lookUpKeys(TableRows.ChunkTask<NumberedKeys> selector, Consumer<NumberedKeys> lookup) {
+  void lookUpKeys(TableRows.PageTask<NumberedKeys> selector, Consumer<NumberedKeys> lookup) {
     try (TaskWindow<Boolean> lookups =
         new TaskWindow<>(Thread::startVirtualThread, context.parallelism(), _ -> {})) {
-      rows.processChunks(
+      rows.processPages(
           selector,
           selected -> {
             pendingKeys.add(selected);

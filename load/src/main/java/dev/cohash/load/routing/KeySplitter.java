@@ -11,7 +11,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.context.LoadContext;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.metadata.commit.KeyRanges;
 import java.util.ArrayList;
@@ -72,9 +72,9 @@ final class KeySplitter {
   }
 
   /**
-   * Finds the keys that the child rows among {@code chunks} make heavy, alone or with stored rows.
+   * Finds the keys that the child rows among {@code pages} make heavy, alone or with stored rows.
    */
-  void detectKeys(List<SpooledChunk> chunks, boolean countsStoredRows) {
+  void detectKeys(List<SpooledPage> pages, boolean countsStoredRows) {
     if (Objects.equals(root.splitThreshold(), Table.SPLITTING_DISABLED)
         || state.catalog().partitionCount() == 1) {
       return;
@@ -82,11 +82,11 @@ final class KeySplitter {
     for (Table child : state.catalog().tables()) {
       if (child.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
           && parentKey.referencedTableId() == root.id()) {
-        List<SpooledChunk> childChunks =
-            chunks.stream().filter(chunk -> chunk.getTable().id() == child.id()).toList();
-        if (!childChunks.isEmpty()) {
+        List<SpooledPage> childPages =
+            pages.stream().filter(page -> page.getTable().id() == child.id()).toList();
+        if (!childPages.isEmpty()) {
           newKeys.addAll(
-              new HeavyKeyDetector(context, state, root, parentKey.columnIndexes(), childChunks)
+              new HeavyKeyDetector(context, state, root, parentKey.columnIndexes(), childPages)
                   .findHeavyKeys(
                       rowsByKey.keySet(),
                       MAX_SPLIT_KEY_COUNT - rowsByKey.size() - newKeys.size(),

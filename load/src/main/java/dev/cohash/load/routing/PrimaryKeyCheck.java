@@ -11,7 +11,7 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.load.key.KeyFingerprints;
 import dev.cohash.load.key.KeyIndex;
 import dev.cohash.load.routing.KeyGroups.NumberedKeys;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * that replaces a stored one is routed to it, unless it has another parent.
  */
 final class PrimaryKeyCheck {
-  private record ChunkKeys(long firstRowNumber, KeyFingerprints fingerprints) {}
+  private record PageKeys(long firstRowNumber, KeyFingerprints fingerprints) {}
 
   private final RoutingState state;
   private final TableRows rows;
@@ -73,28 +73,28 @@ final class PrimaryKeyCheck {
         .createGroups(rows, lookupColumns)
         .lookUpKeys(this::selectPossiblyStoredKeys, this::checkStoredRows);
     KeyIndex index = new KeyIndex(rows.getRowCount(), state.getMemory()::allocateZeroes);
-    rows.processChunks(
-        (chunk, firstRowNumber) -> {
-          Batch keys = chunk.readColumns(table.primaryKey());
-          indexNewKeys(new ChunkKeys(firstRowNumber, KeyFingerprints.hashKeys(keys)), index);
+    rows.processPages(
+        (page, firstRowNumber) -> {
+          Batch keys = page.readColumns(table.primaryKey());
+          indexNewKeys(new PageKeys(firstRowNumber, KeyFingerprints.hashKeys(keys)), index);
           return KeyLocator.coverKeys(keys);
         },
         ranges -> state.addKeyRanges(table, ranges));
     if (mayHaveDuplicates) {
       // Only one thread, in input order, can tell which row with a key is the first.
       index.clearKeys();
-      rows.processChunks(
-          (chunk, firstRowNumber) ->
-              new ChunkKeys(
-                  firstRowNumber, KeyFingerprints.hashKeys(chunk.readColumns(table.primaryKey()))),
+      rows.processPages(
+          (page, firstRowNumber) ->
+              new PageKeys(
+                  firstRowNumber, KeyFingerprints.hashKeys(page.readColumns(table.primaryKey()))),
           keys -> indexKeys(keys, index));
     }
     state.addBatchKeys(rows, index);
   }
 
-  private NumberedKeys selectPossiblyStoredKeys(SpooledChunk chunk, long firstRowNumber) {
-    Batch columns = chunk.readColumns(lookupColumns);
-    byte[] newParentFlags = routes.getNewParentFlags(firstRowNumber, chunk.getRowCount());
+  private NumberedKeys selectPossiblyStoredKeys(SpooledPage page, long firstRowNumber) {
+    Batch columns = page.readColumns(lookupColumns);
+    byte[] newParentFlags = routes.getNewParentFlags(firstRowNumber, page.getRowCount());
     return NumberedKeys.selectKeys(
         columns,
         firstRowNumber,
@@ -176,8 +176,8 @@ final class PrimaryKeyCheck {
         .forEach(index -> storedPartitions[positions[index]] = homePartitions[index]);
   }
 
-  /** Indexes the keys of one of many concurrent chunks, until any key may be a duplicate. */
-  private void indexNewKeys(ChunkKeys keys, KeyIndex index) {
+  /** Indexes the keys of one of many concurrent pages, until any key may be a duplicate. */
+  private void indexNewKeys(PageKeys keys, KeyIndex index) {
     KeyFingerprints fingerprints = keys.fingerprints();
     int[] partitions = routes.getPartitions(keys.firstRowNumber(), fingerprints.first().length);
     for (int rowIndex = 0; rowIndex < partitions.length && !mayHaveDuplicates; rowIndex++) {
@@ -188,7 +188,7 @@ final class PrimaryKeyCheck {
     }
   }
 
-  private void indexKeys(ChunkKeys keys, KeyIndex index) {
+  private void indexKeys(PageKeys keys, KeyIndex index) {
     KeyFingerprints fingerprints = keys.fingerprints();
     int[] partitions = routes.getPartitions(keys.firstRowNumber(), fingerprints.first().length);
     for (int rowIndex = 0; rowIndex < partitions.length; rowIndex++) {

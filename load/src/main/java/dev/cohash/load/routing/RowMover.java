@@ -12,10 +12,10 @@ import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.KeyFingerprintSet;
 import dev.cohash.load.request.ReferenceSearch;
-import dev.cohash.load.spool.RowChunk;
 import dev.cohash.load.spool.RowGroups;
+import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.SpoolFile;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.rpc.load.FindKeys;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ import java.util.stream.IntStream;
  */
 final class RowMover implements AutoCloseable {
   /** The primary keys of stored rows that leave their {@code partitions}. */
-  private record LeavingRows(DeletedKeys.Chunk keys, int[] partitions) {}
+  private record LeavingRows(DeletedKeys.Page keys, int[] partitions) {}
 
   private final LoadContext context;
   private final ClusterState clusterState;
@@ -61,9 +61,9 @@ final class RowMover implements AutoCloseable {
 
   /**
    * Returns the stored rows of {@code table} whose parents leave their partitions, except those
-   * that the batch deletes or that its {@code chunks} replace.
+   * that the batch deletes or that its {@code pages} replace.
    */
-  List<SpooledChunk> readCarriedRows(Table table, List<SpooledChunk> chunks) {
+  List<SpooledPage> readCarriedRows(Table table, List<SpooledPage> pages) {
     ForeignKey parentKey = table.findParentKey().orElse(null);
     if (parentKey == null
         || state.getDeletedKeys().isTruncated(table)
@@ -71,12 +71,12 @@ final class RowMover implements AutoCloseable {
       return List.of();
     }
     KeyFingerprintSet replacedKeys = new KeyFingerprintSet(state.getMemory());
-    chunks.stream()
+    pages.stream()
         .filter(
-            chunk ->
-                chunk.getTable().id() == table.id()
-                    && chunk.getOnConflict() == ConflictAction.REPLACE)
-        .forEach(chunk -> replacedKeys.addKeys(chunk.readColumns(table.primaryKey())));
+            page ->
+                page.getTable().id() == table.id()
+                    && page.getOnConflict() == ConflictAction.REPLACE)
+        .forEach(page -> replacedKeys.addKeys(page.readColumns(table.primaryKey())));
     ReferenceSearch search =
         new ReferenceSearch(
             context,
@@ -86,7 +86,7 @@ final class RowMover implements AutoCloseable {
             List.of(
                 DeletedKeys.createOutput(
                     table, IntStream.range(0, table.columns().size()).boxed().toList())));
-    List<SpooledChunk> carried = new ArrayList<>();
+    List<SpooledPage> carried = new ArrayList<>();
     for (LeavingRows parents :
         List.copyOf(leavingRowsByTableId.get(parentKey.referencedTableId()))) {
       RowGroups groups =
@@ -102,7 +102,7 @@ final class RowMover implements AutoCloseable {
           result -> {
             results.add(result);
             rowCount[0] += result.keyIndexes().length;
-            if (rowCount[0] >= BatchRows.CHUNK_ROW_COUNT) {
+            if (rowCount[0] >= BatchRows.PAGE_ROW_COUNT) {
               carried.addAll(carryRows(table, results, replacedKeys));
               results.clear();
               rowCount[0] = 0;
@@ -117,7 +117,7 @@ final class RowMover implements AutoCloseable {
   void addMovedRows(Table table, Batch keys, int[] partitions) {
     if (partitions.length > 0) {
       sink.addRows(table.id(), RowRole.DELETED_KEY, keys, partitions);
-      movedRows.add(new LeavingRows(DeletedKeys.Chunk.spoolKeys(table, keys, spool), partitions));
+      movedRows.add(new LeavingRows(DeletedKeys.Page.spoolKeys(table, keys, spool), partitions));
     }
   }
 
@@ -141,8 +141,8 @@ final class RowMover implements AutoCloseable {
     spool.close();
   }
 
-  /** Returns at most one chunk. A replaced row is not carried, but its descendants are. */
-  private List<SpooledChunk> carryRows(
+  /** Returns at most one page. A replaced row is not carried, but its descendants are. */
+  private List<SpooledPage> carryRows(
       Table table, List<FindKeys.PartitionResult> results, KeyFingerprintSet replacedKeys) {
     Batch rows =
         Batch.concatenateBatches(
@@ -161,7 +161,7 @@ final class RowMover implements AutoCloseable {
       leavingRowsByTableId.put(
           table.id(),
           new LeavingRows(
-              DeletedKeys.Chunk.spoolKeys(table, keys.selectRows(liveIndexes), spool),
+              DeletedKeys.Page.spoolKeys(table, keys.selectRows(liveIndexes), spool),
               Arrays.stream(liveIndexes).map(index -> partitions[index]).toArray()));
     }
     boolean[] isReplaced = replacedKeys.markKeys(keys);
@@ -171,7 +171,6 @@ final class RowMover implements AutoCloseable {
     state.extendRouteDigest(Arrays.stream(PartitionHash.hashRows(carried, 0)).sum());
     return carried.rowCount() == 0
         ? List.of()
-        : List.of(
-            new SpooledChunk(RowChunk.numberRows(table, ConflictAction.ERROR, carried), spool));
+        : List.of(new SpooledPage(RowPage.numberRows(table, ConflictAction.ERROR, carried), spool));
   }
 }

@@ -11,9 +11,9 @@ import dev.cohash.load.batch.BatchRows;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.KeyFingerprintSet;
-import dev.cohash.load.spool.RowChunk;
+import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.ScratchMemory;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.metadata.cluster.ClusterState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,16 +30,15 @@ import org.jspecify.annotations.Nullable;
  * the earlier rows of the batch, and with the latest stored rows that it does not delete.
  */
 public final class StatementKeyCheck implements AutoCloseable {
-  private record SplitChunk(RowChunk unstoredRows, Batch storedKeys) {
+  private record SplitPage(RowPage unstoredRows, Batch storedKeys) {
     /** {@code partitions} holds the stored partition of each row's key, or ABSENT. */
-    static SplitChunk splitRows(RowChunk chunk, int[] partitions) {
-      return new SplitChunk(
-          chunk.selectRows(
+    static SplitPage splitRows(RowPage page, int[] partitions) {
+      return new SplitPage(
+          page.selectRows(
               IntStream.range(0, partitions.length)
                   .filter(index -> partitions[index] == ABSENT)
                   .toArray()),
-          chunk
-              .getKeys()
+          page.getKeys()
               .selectRows(
                   IntStream.range(0, partitions.length)
                       .filter(index -> partitions[index] != ABSENT)
@@ -72,9 +71,9 @@ public final class StatementKeyCheck implements AutoCloseable {
     }
   }
 
-  /** Appends the rows of {@code chunks} whose keys are not taken, and returns their count. */
-  public long appendNewRows(Table table, List<SpooledChunk> chunks) {
-    TableRows rows = new TableRows(context, table, chunks);
+  /** Appends the rows of {@code pages} whose keys are not taken, and returns their count. */
+  public long appendNewRows(Table table, List<SpooledPage> pages) {
+    TableRows rows = new TableRows(context, table, pages);
     if (rows.getRowCount() == 0) {
       return 0;
     }
@@ -86,22 +85,22 @@ public final class StatementKeyCheck implements AutoCloseable {
       RowRoutes storedPartitions = new RowRoutes(rows.getRowCount(), statementMemory);
       new KeyGroups(context, state.catalog().partitionCount(), rows, table.primaryKey())
           .lookUpKeys(
-              (chunk, firstRowNumber) ->
+              (page, firstRowNumber) ->
                   KeyGroups.NumberedKeys.selectKeys(
-                      chunk.readColumns(table.primaryKey()),
+                      page.readColumns(table.primaryKey()),
                       firstRowNumber,
-                      IntStream.range(0, chunk.getRowCount()).toArray()),
+                      IntStream.range(0, page.getRowCount()).toArray()),
               group ->
                   storedPartitions.setPartitions(
                       group.rowNumbers(), locator.locateKeys(table, group.keys())));
-      rows.processChunks(
-          (chunk, firstRowNumber) -> {
-            int[] partitions = storedPartitions.getPartitions(firstRowNumber, chunk.getRowCount());
-            return SplitChunk.splitRows(chunk.readChunk(), partitions);
+      rows.processPages(
+          (page, firstRowNumber) -> {
+            int[] partitions = storedPartitions.getPartitions(firstRowNumber, page.getRowCount());
+            return SplitPage.splitRows(page.readPage(), partitions);
           },
           split -> {
             batchRows.addSkippedKeys(table, split.storedKeys());
-            RowChunk unstored = split.unstoredRows();
+            RowPage unstored = split.unstoredRows();
             int[] rowIndexes = writtenKeys.addKeys(unstored.getKeys());
             batchRows.appendRows(unstored.selectRows(rowIndexes));
             appendedCount.add(rowIndexes.length);
@@ -122,33 +121,33 @@ public final class StatementKeyCheck implements AutoCloseable {
         || !Booleans.contains(getWrittenKeys(table).markKeys(keys), true)) {
       return;
     }
-    List<RowChunk> keptChunks = new ArrayList<>();
+    List<RowPage> keptPages = new ArrayList<>();
     try (ScratchMemory statementMemory = new ScratchMemory(context.spoolDirectory())) {
       KeyFingerprintSet supersededKeys = new KeyFingerprintSet(statementMemory);
       KeyFingerprintSet seenKeys = new KeyFingerprintSet(statementMemory);
       supersededKeys.addKeys(keys);
-      for (RowChunk chunk : batchRows.readRows(table).toList()) {
-        boolean[] isSuperseded = supersededKeys.markKeys(chunk.getKeys());
+      for (RowPage page : batchRows.readRows(table).toList()) {
+        boolean[] isSuperseded = supersededKeys.markKeys(page.getKeys());
         if (Booleans.contains(isSuperseded, true)) {
 
           checkKeys(
-              chunk.selectRows(
+              page.selectRows(
                   IntStream.range(0, isSuperseded.length)
                       .filter(index -> isSuperseded[index])
                       .toArray()),
               seenKeys);
-          keptChunks.add(
-              chunk.selectRows(
+          keptPages.add(
+              page.selectRows(
                   IntStream.range(0, isSuperseded.length)
                       .filter(index -> !isSuperseded[index])
                       .toArray()));
         } else {
-          keptChunks.add(chunk);
+          keptPages.add(page);
         }
       }
     }
     batchRows.clearRows(table);
-    keptChunks.forEach(batchRows::appendRows);
+    keptPages.forEach(batchRows::appendRows);
     if (!areKeysRewritten) {
       writtenKeysByTableId.remove(table.id());
     }
@@ -165,20 +164,20 @@ public final class StatementKeyCheck implements AutoCloseable {
     memory.close();
   }
 
-  private void checkKeys(RowChunk chunk, KeyFingerprintSet seenKeys) {
-    Batch keys = chunk.getKeys();
+  private void checkKeys(RowPage page, KeyFingerprintSet seenKeys) {
+    Batch keys = page.getKeys();
     int repeatedIndex =
         Arrays.mismatch(seenKeys.addKeys(keys), IntStream.range(0, keys.rowCount()).toArray());
     if (repeatedIndex >= 0) {
-      throw chunk.createKeyConflict(repeatedIndex, "it occurs earlier in this batch");
+      throw page.createKeyConflict(repeatedIndex, "it occurs earlier in this batch");
     }
-    if (chunk.onConflict() != ConflictAction.REPLACE) {
+    if (page.onConflict() != ConflictAction.REPLACE) {
       int[] partitions =
-          createLocator(chunk.table(), context.metadata().getLastKnownState())
-              .locateKeys(chunk.table(), keys);
+          createLocator(page.table(), context.metadata().getLastKnownState())
+              .locateKeys(page.table(), keys);
       for (int rowIndex = 0; rowIndex < partitions.length; rowIndex++) {
         if (partitions[rowIndex] != ABSENT) {
-          throw chunk.createKeyConflict(rowIndex, "it already exists");
+          throw page.createKeyConflict(rowIndex, "it already exists");
         }
       }
     }
@@ -190,7 +189,7 @@ public final class StatementKeyCheck implements AutoCloseable {
 
   private KeyFingerprintSet indexRows(Table table) {
     KeyFingerprintSet keys = new KeyFingerprintSet(memory);
-    batchRows.readRows(table).forEach(chunk -> keys.addKeys(chunk.getKeys()));
+    batchRows.readRows(table).forEach(page -> keys.addKeys(page.getKeys()));
     return keys;
   }
 
@@ -201,11 +200,11 @@ public final class StatementKeyCheck implements AutoCloseable {
       deletedKeys = new DeletedKeys(deletionCatalog, batchRows.getTruncatedTableIds(), memory);
       indexedDeletionCount = 0;
     }
-    for (List<DeletedKeys.Chunk> deletions = batchRows.getDeletions();
+    for (List<DeletedKeys.Page> deletions = batchRows.getDeletions();
         indexedDeletionCount < deletions.size();
         indexedDeletionCount++) {
-      DeletedKeys.Chunk chunk = deletions.get(indexedDeletionCount);
-      deletedKeys.addDeletedKeys(chunk.table(), chunk.readKeys());
+      DeletedKeys.Page page = deletions.get(indexedDeletionCount);
+      deletedKeys.addDeletedKeys(page.table(), page.readKeys());
     }
     return new KeyLocator(context, state, deletedKeys);
   }

@@ -7,7 +7,7 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.SpooledPage;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -35,9 +35,9 @@ final class TableRouter {
     if (table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)) {
       new ForeignKeyResolver(state, rows, parentKey).routeToParents(routes);
     }
-    rows.processChunks(
-        (chunk, firstRowNumber) -> {
-          routes.setPartitions(firstRowNumber, computePartitions(chunk, firstRowNumber));
+    rows.processPages(
+        (page, firstRowNumber) -> {
+          routes.setPartitions(firstRowNumber, computePartitions(page, firstRowNumber));
           return true;
         },
         _ -> {});
@@ -50,30 +50,30 @@ final class TableRouter {
       }
     }
     RowRole role = state.getRole(table);
-    rows.processChunks(
-        (chunk, firstRowNumber) -> {
-          int[] partitions = routes.getPartitions(firstRowNumber, chunk.getRowCount());
-          sink.addRows(table.id(), role, chunk.readRows(), partitions);
+    rows.processPages(
+        (page, firstRowNumber) -> {
+          int[] partitions = routes.getPartitions(firstRowNumber, page.getRowCount());
+          sink.addRows(table.id(), role, page.readRows(), partitions);
           return RoutingState.hashRoutes(partitions);
         },
         state::extendRouteDigest);
   }
 
-  private int[] computePartitions(SpooledChunk chunk, long firstRowNumber) {
+  private int[] computePartitions(SpooledPage page, long firstRowNumber) {
     return switch (table.distribution()) {
       case Distribution.Replicated _ ->
-          IntStream.generate(() -> REPLICATED_PARTITION_INDEX).limit(chunk.getRowCount()).toArray();
+          IntStream.generate(() -> REPLICATED_PARTITION_INDEX).limit(page.getRowCount()).toArray();
       case Distribution.Hashed hashed ->
-          state.computePartitions(chunk.readColumns(hashed.columnIndexes()));
+          state.computePartitions(page.readColumns(hashed.columnIndexes()));
       case Distribution.Colocated(ForeignKey parentKey) ->
           hashUnplacedRows(
-              chunk, parentKey, routes.getPartitions(firstRowNumber, chunk.getRowCount()));
+              page, parentKey, routes.getPartitions(firstRowNumber, page.getRowCount()));
     };
   }
 
   /** A row without a parent, or whose parent has a split key, is hashed on its own key. */
-  private int[] hashUnplacedRows(SpooledChunk chunk, ForeignKey parentKey, int[] partitions) {
-    Arrays.stream(state.findSplitRows(parentKey, chunk.readColumns(parentKey.columnIndexes())))
+  private int[] hashUnplacedRows(SpooledPage page, ForeignKey parentKey, int[] partitions) {
+    Arrays.stream(state.findSplitRows(parentKey, page.readColumns(parentKey.columnIndexes())))
         .forEach(rowIndex -> partitions[rowIndex] = ABSENT);
     int[] rowIndexes =
         IntStream.range(0, partitions.length)
@@ -81,7 +81,7 @@ final class TableRouter {
             .toArray();
     if (rowIndexes.length > 0) {
       Batch keys =
-          table.primaryKey().isEmpty() ? chunk.readRows() : chunk.readColumns(table.primaryKey());
+          table.primaryKey().isEmpty() ? page.readRows() : page.readColumns(table.primaryKey());
       int[] hashedPartitions = state.computePartitions(keys.selectRows(rowIndexes));
       for (int position = 0; position < rowIndexes.length; position++) {
         partitions[rowIndexes[position]] = hashedPartitions[position];

@@ -7,34 +7,33 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.context.TaskWindow;
-import dev.cohash.load.spool.RowChunk;
-import dev.cohash.load.spool.SpooledChunk;
+import dev.cohash.load.spool.RowPage;
+import dev.cohash.load.spool.SpooledPage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** The rows that a batch writes to one table, numbered from 0 across their chunks. Thread-safe. */
+/** The rows that a batch writes to one table, numbered from 0 across their pages. Thread-safe. */
 final class TableRows {
-  /** Computes a result from the chunk whose first row has {@code firstRowNumber}. */
-  interface ChunkTask<T> {
-    T processChunk(SpooledChunk chunk, long firstRowNumber);
+  /** Computes a result from the page whose first row has {@code firstRowNumber}. */
+  interface PageTask<T> {
+    T processPage(SpooledPage page, long firstRowNumber);
   }
 
   private final LoadContext context;
   private final Table table;
-  private final List<SpooledChunk> chunks;
+  private final List<SpooledPage> pages;
   private final long[] firstRowNumbers;
 
-  /** Selects the chunks of {@code table} among {@code allChunks}. */
-  TableRows(LoadContext context, Table table, Iterable<SpooledChunk> allChunks) {
+  /** Selects the pages of {@code table} among {@code allPages}. */
+  TableRows(LoadContext context, Table table, Iterable<SpooledPage> allPages) {
     this.context = context;
     this.table = table;
-    chunks =
-        Streams.stream(allChunks).filter(chunk -> chunk.getTable().id() == table.id()).toList();
-    firstRowNumbers = new long[chunks.size() + 1];
-    for (int index = 0; index < chunks.size(); index++) {
-      firstRowNumbers[index + 1] = firstRowNumbers[index] + chunks.get(index).getRowCount();
+    pages = Streams.stream(allPages).filter(page -> page.getTable().id() == table.id()).toList();
+    firstRowNumbers = new long[pages.size() + 1];
+    for (int index = 0; index < pages.size(); index++) {
+      firstRowNumbers[index + 1] = firstRowNumbers[index] + pages.get(index).getRowCount();
     }
   }
 
@@ -43,36 +42,35 @@ final class TableRows {
   }
 
   long getRowCount() {
-    return firstRowNumbers[chunks.size()];
+    return firstRowNumbers[pages.size()];
   }
 
   long estimateByteCount(List<Integer> columnIndexes) {
-    return chunks.stream().mapToLong(chunk -> chunk.estimateByteCount(columnIndexes)).sum();
+    return pages.stream().mapToLong(page -> page.estimateByteCount(columnIndexes)).sum();
   }
 
   /** Returns whether any row may replace a stored one. */
   boolean hasUpserts() {
     return !table.primaryKey().isEmpty()
-        && chunks.stream().anyMatch(chunk -> chunk.getOnConflict() == ConflictAction.REPLACE);
+        && pages.stream().anyMatch(page -> page.getOnConflict() == ConflictAction.REPLACE);
   }
 
-  /** Runs {@code task} on all chunks in parallel, and consumes the results here, in order. */
-  <T> void processChunks(ChunkTask<T> task, Consumer<T> resultConsumer) {
+  /** Runs {@code task} on all pages in parallel, and consumes the results here, in order. */
+  <T> void processPages(PageTask<T> task, Consumer<T> resultConsumer) {
     try (TaskWindow<T> tasks =
         new TaskWindow<>(context.cpuExecutor(), context.getWindowSize(), resultConsumer)) {
-      IntStream.range(0, chunks.size())
+      IntStream.range(0, pages.size())
           .forEach(
               index -> {
                 context.checkCancellation();
-                tasks.submitTask(
-                    () -> task.processChunk(chunks.get(index), firstRowNumbers[index]));
+                tasks.submitTask(() -> task.processPage(pages.get(index), firstRowNumbers[index]));
               });
       tasks.finishTasks();
     }
   }
 
   ConflictAction getOnConflict(long rowNumber) {
-    return chunks.get(findChunkIndex(rowNumber)).getOnConflict();
+    return pages.get(findPageIndex(rowNumber)).getOnConflict();
   }
 
   SqlException createViolation(
@@ -84,15 +82,15 @@ final class TableRows {
     return readRow(rowNumber).createKeyConflict(0, reason);
   }
 
-  private RowChunk readRow(long rowNumber) {
-    int chunkIndex = findChunkIndex(rowNumber);
-    return chunks
-        .get(chunkIndex)
-        .readChunk()
-        .selectRows(new int[] {(int) (rowNumber - firstRowNumbers[chunkIndex])});
+  private RowPage readRow(long rowNumber) {
+    int pageIndex = findPageIndex(rowNumber);
+    return pages
+        .get(pageIndex)
+        .readPage()
+        .selectRows(new int[] {(int) (rowNumber - firstRowNumbers[pageIndex])});
   }
 
-  private int findChunkIndex(long rowNumber) {
+  private int findPageIndex(long rowNumber) {
     int position = Arrays.binarySearch(firstRowNumbers, rowNumber);
     return position >= 0 ? position : ~position - 1;
   }

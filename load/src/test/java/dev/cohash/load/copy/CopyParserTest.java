@@ -241,14 +241,14 @@ class CopyParserTest {
             TABLE,
             List.of(0, 1),
             true,
-            chunk -> {
-              for (int rowIndex = 0; rowIndex < chunk.lineNumbers().length; rowIndex++) {
+            page -> {
+              for (int rowIndex = 0; rowIndex < page.lineNumbers().length; rowIndex++) {
                 descriptions.add(
                     "%d %s %s"
                         .formatted(
-                            chunk.lineNumbers()[rowIndex],
-                            chunk.getField(rowIndex, 0),
-                            chunk.getField(rowIndex, 1)));
+                            page.lineNumbers()[rowIndex],
+                            page.getField(rowIndex, 0),
+                            page.getField(rowIndex, 1)));
               }
             },
             error -> descriptions.add(error.getMessage()));
@@ -268,7 +268,7 @@ class CopyParserTest {
     } catch (SqlException | CharacterCodingException _) {
       isMalformed = true;
     }
-    records.flushChunk();
+    records.flushPage();
     if (isMalformed) {
       descriptions.add("malformed");
     }
@@ -298,9 +298,9 @@ class CopyParserTest {
         new FileHeader(0, ','),
         TABLE,
         "",
-        chunk ->
-            IntStream.range(0, chunk.lineNumbers().length)
-                .forEach(index -> names.add(chunk.getField(index, 1))),
+        page ->
+            IntStream.range(0, page.lineNumbers().length)
+                .forEach(index -> names.add(page.getField(index, 1))),
         error -> names.add(error.getMessage()));
     return names;
   }

@@ -9,7 +9,7 @@ import com.google.common.collect.SetMultimap;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.MetadataStore;
 import dev.cohash.rpc.Futures;
@@ -64,10 +64,10 @@ public final class BackupRunner {
       directory.createDirectories();
       readLatestBackup();
       for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
-        ReplicaCensus census = awaitAvailability();
+        ReplicaInventory inventory = awaitAvailability();
         MetadataStore.EncodedSnapshot snapshot = context.store().encodeSnapshot();
         Map<Integer, Long> contentIds = listContentIds(snapshot.state());
-        if (writePartitions(snapshot.state(), contentIds, census)
+        if (writePartitions(snapshot.state(), contentIds, inventory)
             && hasAllTables(snapshot.state())) {
           return publishBackup(
               snapshot, Maps.filterKeys(storedPartitions, contentIds::containsKey));
@@ -95,13 +95,13 @@ public final class BackupRunner {
     }
   }
 
-  private ReplicaCensus awaitAvailability() {
+  private ReplicaInventory awaitAvailability() {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (true) {
-      ReplicaCensus census = context.censusTaker().get();
-      int unavailableCount = census.computeHealth(true).getUnavailablePartitionCount();
+      ReplicaInventory inventory = context.inventorySupplier().get();
+      int unavailableCount = inventory.computeHealth(true).getUnavailablePartitionCount();
       if (unavailableCount == 0) {
-        return census;
+        return inventory;
       }
       if (stopwatch.elapsed().compareTo(AVAILABILITY_TIMEOUT) > 0) {
         throw new SqlException(
@@ -125,7 +125,7 @@ public final class BackupRunner {
 
   /** Asks each replica at most once; returns whether every partition is stored. */
   private boolean writePartitions(
-      MetadataState state, Map<Integer, Long> contentIds, ReplicaCensus census) {
+      MetadataState state, Map<Integer, Long> contentIds, ReplicaInventory inventory) {
     SetMultimap<Integer, Integer> askedNodeIds = HashMultimap.create();
     Map<Integer, SqlException> failures = new HashMap<>();
     while (true) {
@@ -140,7 +140,7 @@ public final class BackupRunner {
             state.placement().getReplicaNodeIds(partitionIndex).stream()
                 .filter(
                     id ->
-                        census.reports().containsKey(id)
+                        inventory.reports().containsKey(id)
                             && !failures.containsKey(id)
                             && !askedNodeIds.containsEntry(partitionIndex, id))
                 .min(

@@ -3,7 +3,7 @@ package dev.cohash.metadata.backup;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.repair.OpenBatches;
-import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataStore;
@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 /**
  * What a backup, a restore or a purge uses. Methods block, and fail with 57014 on cancellation.
  *
- * @param censusTaker confirms the local state with a quorum, and polls every node
+ * @param inventorySupplier confirms the local state with a quorum, and polls every node
  */
 public record MaintenanceContext(
     Consensus consensus,
@@ -32,7 +32,7 @@ public record MaintenanceContext(
     OpenBatches openBatches,
     Transport transport,
     List<Address> coordinatorAddresses,
-    Supplier<ReplicaCensus> censusTaker,
+    Supplier<ReplicaInventory> inventorySupplier,
     BooleanSupplier isCancelled) {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(50);

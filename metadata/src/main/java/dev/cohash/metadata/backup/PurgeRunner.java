@@ -5,7 +5,7 @@ import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.raft.RatisSettings;
-import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.Acknowledgement;
@@ -31,7 +31,7 @@ public record PurgeRunner(MaintenanceContext context) {
 
   /** Returns a summary for the user. Fails with 55000 if a process is down. */
   public String purgeRows() {
-    long loadVersion = context.censusTaker().get().state().getLoadVersion();
+    long loadVersion = context.inventorySupplier().get().state().getLoadVersion();
     MetadataState state;
     do {
       state = awaitReleasedDeltas(loadVersion);
@@ -53,10 +53,10 @@ public record PurgeRunner(MaintenanceContext context) {
    */
   private MetadataState awaitReleasedDeltas(long loadVersion) {
     while (true) {
-      ReplicaCensus census = context.censusTaker().get();
-      MetadataState state = census.state();
+      ReplicaInventory inventory = context.inventorySupplier().get();
+      MetadataState state = inventory.state();
       Set<Integer> downNodeIds =
-          Sets.difference(state.membership().nodes().keySet(), census.reports().keySet());
+          Sets.difference(state.membership().nodes().keySet(), inventory.reports().keySet());
       if (!downNodeIds.isEmpty()) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -69,13 +69,13 @@ public record PurgeRunner(MaintenanceContext context) {
           && state.placement().partitions().stream().noneMatch(PartitionPlacement::isMoving)) {
         return state;
       }
-      context.pauseFor(Duration.ofMillis(200 + census.reports().size()));
+      context.pauseFor(Duration.ofMillis(200 + inventory.reports().size()));
     }
   }
 
   /** A node that was already purged may have copied a replica from one that was not. */
   private boolean mayHaveCopiedReplicas(MetadataState before) {
-    MetadataState after = context.censusTaker().get().state();
+    MetadataState after = context.inventorySupplier().get().state();
     return after.placement().version() != before.placement().version()
         || !after.membership().equals(before.membership());
   }

@@ -3,7 +3,7 @@ package dev.cohash.metadata.backup;
 import com.google.common.collect.Maps;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.metadata.cluster.ClusterHealth;
-import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommitCodec;
 import dev.cohash.rpc.Futures;
@@ -34,10 +34,10 @@ public record RestoreRunner(MaintenanceContext context) {
                   .orElseThrow(() -> new IOException("it has no index file"))
               : path;
       BackupIndex index = BackupIndex.FORMAT.readRecord(indexFile);
-      ReplicaCensus census = context.censusTaker().get();
-      if (!indexFile.toString().equals(census.state().restoreSource())) {
+      ReplicaInventory inventory = context.inventorySupplier().get();
+      if (!indexFile.toString().equals(inventory.state().restoreSource())) {
         BackupDirectory.Metadata metadata = BackupDirectory.readMetadata(indexFile);
-        census.state().checkRestorable(metadata.partitionCount());
+        inventory.state().checkRestorable(metadata.partitionCount());
         List<PartitionBackup> incomplete =
             new BackupDirectory(indexFile.resolveSibling(""))
                 .findIncompletePartitions(index.partitions().values());
@@ -47,7 +47,7 @@ public record RestoreRunner(MaintenanceContext context) {
                   .formatted(incomplete.size()));
         }
         checkNodes(
-            census,
+            inventory,
             indexFile,
             "Nothing was restored. Every node must see the backup at that path.");
         commitMetadata(metadata.snapshot(), indexFile);
@@ -78,8 +78,8 @@ public record RestoreRunner(MaintenanceContext context) {
   /** Does not wait for a node that is down, if the others have its partitions. */
   private void awaitReplicas(Path indexFile) {
     while (true) {
-      ReplicaCensus census = context.censusTaker().get();
-      ClusterHealth health = census.computeHealth(true);
+      ReplicaInventory inventory = context.inventorySupplier().get();
+      ClusterHealth health = inventory.computeHealth(true);
       if (health.getUnavailablePartitionCount() == 0
           && health.nodes().stream()
               .allMatch(
@@ -87,23 +87,23 @@ public record RestoreRunner(MaintenanceContext context) {
         return;
       }
       checkNodes(
-          census,
+          inventory,
           indexFile,
           "The nodes keep trying. Remove the cause, and repeat the restore to wait for them.");
-      context.pauseFor(Duration.ofMillis(200 + census.reports().size()));
+      context.pauseFor(Duration.ofMillis(200 + inventory.reports().size()));
     }
   }
 
-  private void checkNodes(ReplicaCensus census, Path indexFile, String hint) {
+  private void checkNodes(ReplicaInventory inventory, Path indexFile, String hint) {
     Maps.toMap(
-            census.reports().keySet(),
+            inventory.reports().keySet(),
             nodeId -> context.sendRequest(nodeId, new CheckBackup(indexFile.toString())))
         .forEach(
             (nodeId, response) -> {
               try {
                 Futures.awaitResult(response);
               } catch (TransportException _) {
-                // The next census shows whether the node is down.
+                // The next inventory shows whether the node is down.
               } catch (SqlException failure) {
                 throw new SqlException(
                     failure.getSqlState(),

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * Establishes that the latest version of a partition cannot be recovered, and finds the newest
  * content that survives. See journal/lost-partitions.md.
  */
-public record LossAssessor(Transport transport, ReplicaCensus census) {
+public record LossAssessor(Transport transport, ReplicaInventory inventory) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -32,7 +32,7 @@ public record LossAssessor(Transport transport, ReplicaCensus census) {
    * the next delta, or is unreachable without having been given up by an operator.
    */
   public CompletableFuture<Optional<PartitionEntry>> assessPartition(int partitionIndex) {
-    List<PartitionPlacement> partitions = census.state().placement().partitions();
+    List<PartitionPlacement> partitions = inventory.state().placement().partitions();
     if (partitionIndex >= partitions.size()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,
@@ -45,8 +45,8 @@ public record LossAssessor(Transport transport, ReplicaCensus census) {
       NodeReport report = replica.getValue();
       bestVersion = Math.max(bestVersion, report.getLoadVersion(partitionIndex));
       // A node without the current assignment omits the partition from its report.
-      if (bestVersion >= census.state().getLoadVersion()
-          || !report.version().includesVersion(census.state().getVersion())
+      if (bestVersion >= inventory.state().getLoadVersion()
+          || !report.version().includesVersion(inventory.state().getVersion())
           || report.partitionIndexes().length == 0) {
         throw createNotLostException(partitionIndex, replica.getKey());
       }
@@ -58,7 +58,7 @@ public record LossAssessor(Transport transport, ReplicaCensus census) {
   private CompletableFuture<Void> checkNextDeltaLost(
       int partitionIndex, long bestVersion, Set<Integer> replicaIds) {
     Optional<PendingDelta> nextDelta =
-        census.state().staging().getPendingDeltas(partitionIndex).stream()
+        inventory.state().staging().getPendingDeltas(partitionIndex).stream()
             .filter(delta -> delta.loadVersion() > bestVersion)
             .findFirst();
     if (bestVersion == NodeReport.UNKNOWN || nextDelta.isEmpty()) {
@@ -85,7 +85,7 @@ public record LossAssessor(Transport transport, ReplicaCensus census) {
   /** Content from before an earlier discard counts only if that discard kept it. */
   private CompletableFuture<Optional<PartitionEntry>> findSurvivor(
       int partitionIndex, Map<Integer, NodeReport> replicas) {
-    PartitionLoss loss = census.state().losses().get(partitionIndex);
+    PartitionLoss loss = inventory.state().losses().get(partitionIndex);
     CompletableFuture<DescribeReplica.Description> newest =
         CompletableFuture.completedFuture(DescribeReplica.Description.ABSENT);
     for (Map.Entry<Integer, NodeReport> replica : replicas.entrySet()) {
@@ -108,8 +108,8 @@ public record LossAssessor(Transport transport, ReplicaCensus census) {
   /** Returns the reports of the reachable nodes; the others must be decommissioned. */
   private Map<Integer, NodeReport> selectReports(int partitionIndex, List<Integer> nodeIds) {
     for (int nodeId : nodeIds) {
-      if (!census.reports().containsKey(nodeId)
-          && !census.state().membership().decommissionedNodeIds().contains(nodeId)) {
+      if (!inventory.reports().containsKey(nodeId)
+          && !inventory.state().membership().decommissionedNodeIds().contains(nodeId)) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "partition %d may not be lost: node %d is unreachable"
@@ -118,12 +118,12 @@ public record LossAssessor(Transport transport, ReplicaCensus census) {
                 .formatted(nodeId));
       }
     }
-    return Maps.filterKeys(census.reports(), nodeIds::contains);
+    return Maps.filterKeys(inventory.reports(), nodeIds::contains);
   }
 
   private <R> CompletableFuture<R> sendRequest(int nodeId, Request<R> request) {
     return transport.sendRequest(
-        census.state().membership().getNode(nodeId).getAddress(), request, REQUEST_TIMEOUT);
+        inventory.state().membership().getNode(nodeId).getAddress(), request, REQUEST_TIMEOUT);
   }
 
   private static SqlException createNotLostException(int partitionIndex, int nodeId) {

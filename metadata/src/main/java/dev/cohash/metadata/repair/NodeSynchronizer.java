@@ -52,14 +52,15 @@ public final class NodeSynchronizer {
   private final Transport transport;
   private final RollbackDetector rollbackDetector;
   private final CoalescedTask<MetadataState> latestState;
-  private final CoalescedTask<ReplicaCensus> census;
+  private final CoalescedTask<ReplicaInventory> inventory;
   private @Nullable AssignmentIndex assignmentIndex;
 
   public NodeSynchronizer(Consensus consensus, Transport transport) {
     this.consensus = consensus;
     this.transport = transport;
     latestState = new CoalescedTask<>(() -> consensus.readLatestState(CONSENSUS_TIMEOUT));
-    census = new CoalescedTask<>(() -> pollNodes(consensus.getLocalState(), HEALTH_POLL_TIMEOUT));
+    inventory =
+        new CoalescedTask<>(() -> pollNodes(consensus.getLocalState(), HEALTH_POLL_TIMEOUT));
     rollbackDetector = new RollbackDetector(consensus, latestState, transport.getEventLoop());
     transport.registerRequestHandler(AssignmentRequest.class, this::handleAssignmentRequest);
     transport.getEventLoop().execute(this::pollUntilTrusted);
@@ -71,14 +72,14 @@ public final class NodeSynchronizer {
   }
 
   /** Polls every node. Concurrent callers share one poll, which starts after their calls. */
-  public CompletableFuture<ReplicaCensus> requestCensus() {
-    return census.requestRun();
+  public CompletableFuture<ReplicaInventory> requestInventory() {
+    return inventory.requestRun();
   }
 
   /** Brings every node to {@code state}, and returns the reports that arrive. */
-  CompletableFuture<ReplicaCensus> pollNodes(MetadataState state, Duration timeout) {
+  CompletableFuture<ReplicaInventory> pollNodes(MetadataState state, Duration timeout) {
     return collectReports(state.membership().nodes().values(), state, timeout)
-        .thenApply(reports -> new ReplicaCensus(state, reports));
+        .thenApply(reports -> new ReplicaInventory(state, reports));
   }
 
   /**

@@ -115,19 +115,20 @@ public final class RepairController {
     return eventLoop.getTimeNanos() - lastPollNanos >= interval.toNanos();
   }
 
-  private List<Command> planCommands(ReplicaCensus census) {
-    MetadataState state = census.state();
-    refresher.startRoundIfDue(census);
-    lastReports.putAll(census.reports());
+  private List<Command> planCommands(ReplicaInventory inventory) {
+    MetadataState state = inventory.state();
+    refresher.startRoundIfDue(inventory);
+    lastReports.putAll(inventory.reports());
     lastReports.keySet().retainAll(state.membership().nodes().keySet());
     List<Command> commands = new ArrayList<>();
-    Map<Integer, Long> releasableVersions = census.findReleasableVersions(lastReports);
+    Map<Integer, Long> releasableVersions = inventory.findReleasableVersions(lastReports);
     if (!releasableVersions.isEmpty()) {
       commands.add(new Command.ReleaseDeltas(releasableVersions));
     }
-    planPlacementChange(census).ifPresent(commands::add);
+    planPlacementChange(inventory).ifPresent(commands::add);
     if (state.restoreSource() != null
-        && census.computeHealth(true).healthyPartitionCount() == state.catalog().partitionCount()) {
+        && inventory.computeHealth(true).healthyPartitionCount()
+            == state.catalog().partitionCount()) {
       commands.add(new Command.EndRestore());
     }
     for (int nodeId : state.membership().decommissionedNodeIds()) {
@@ -138,10 +139,10 @@ public final class RepairController {
     return commands;
   }
 
-  private Optional<Command> planPlacementChange(ReplicaCensus census) {
-    MetadataState state = census.state();
+  private Optional<Command> planPlacementChange(ReplicaInventory inventory) {
+    MetadataState state = inventory.state();
     Placement placement = state.placement();
-    ClusterCondition condition = assessNodes(census);
+    ClusterCondition condition = assessNodes(inventory);
     Placement next = Rebalancer.planStep(placement, condition, !outages.isMassOutage());
     boolean hasNewlyLostNode =
         condition.lostNodeIds().stream()
@@ -163,15 +164,15 @@ public final class RepairController {
         condition.lostNodeIds());
     List<Integer> unreachableIds =
         List.copyOf(
-            Sets.difference(state.membership().nodes().keySet(), census.reports().keySet()));
+            Sets.difference(state.membership().nodes().keySet(), inventory.reports().keySet()));
     return Optional.of(
         new Command.ChangePlacement(placement.version(), next.cells(), changes, unreachableIds));
   }
 
-  private ClusterCondition assessNodes(ReplicaCensus census) {
-    MetadataState state = census.state();
+  private ClusterCondition assessNodes(ReplicaInventory inventory) {
+    MetadataState state = inventory.state();
     Membership membership = state.membership();
-    Set<Integer> reachableIds = census.reports().keySet();
+    Set<Integer> reachableIds = inventory.reports().keySet();
     Set<Integer> loadedIds = new HashSet<>();
     state.placement().partitions().forEach(partition -> loadedIds.addAll(partition.nodeIds()));
     // An operator who decommissions dead nodes has ruled out that the outage ends by itself.
@@ -181,7 +182,7 @@ public final class RepairController {
         loadedIds,
         eventLoop.getTimeNanos());
     Set<Integer> unwritableIds =
-        Set.copyOf(Maps.filterValues(census.reports(), NodeReport::hasWriteFailure).keySet());
+        Set.copyOf(Maps.filterValues(inventory.reports(), NodeReport::hasWriteFailure).keySet());
     Set<Integer> availableIds =
         new TreeSet<>(Sets.intersection(membership.getActiveNodeIds(), reachableIds));
     availableIds.removeAll(unwritableIds);
@@ -192,7 +193,7 @@ public final class RepairController {
         unwritableIds,
         outages.findNodesDownFor(gracePeriod),
         membership.decommissionedNodeIds(),
-        census::isCurrent,
+        inventory::isCurrent,
         index -> state.manifest().getEntry(index).statistics().countRows());
   }
 }

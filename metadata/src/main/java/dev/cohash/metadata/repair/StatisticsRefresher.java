@@ -53,12 +53,12 @@ final class StatisticsRefresher {
 
   /** Starts a round, unless one is running or pausing or nothing has drifted. */
   @SuppressWarnings("FutureReturnValueIgnored") // A later round repeats whatever failed.
-  void startRoundIfDue(ReplicaCensus census) {
+  void startRoundIfDue(ReplicaInventory inventory) {
     if (isBusy) {
       return;
     }
-    MetadataState state = census.state();
-    Map<Integer, Map<Integer, Long>> contentIdsByNode = assignPartitions(census);
+    MetadataState state = inventory.state();
+    Map<Integer, Map<Integer, Long>> contentIdsByNode = assignPartitions(inventory);
     if (contentIdsByNode.isEmpty()) {
       return;
     }
@@ -81,8 +81,8 @@ final class StatisticsRefresher {
   }
 
   /** Starts at a different partition in each round, so that the limits starve none. */
-  private static Map<Integer, Map<Integer, Long>> assignPartitions(ReplicaCensus census) {
-    MetadataState state = census.state();
+  private static Map<Integer, Map<Integer, Long>> assignPartitions(ReplicaInventory inventory) {
+    MetadataState state = inventory.state();
     Map<Integer, Map<Integer, Long>> contentIdsByNode = new TreeMap<>();
     Map<Integer, Long> rowCounts = new HashMap<>();
     int partitionCount = state.catalog().partitionCount();
@@ -95,7 +95,7 @@ final class StatisticsRefresher {
         continue;
       }
       for (int nodeId : state.placement().getReplicaNodeIds(partitionIndex).reversed()) {
-        if (census.isCurrent(nodeId, partitionIndex)
+        if (inventory.isCurrent(nodeId, partitionIndex)
             && rowCounts.getOrDefault(nodeId, 0L) < MAX_NODE_ROW_COUNT) {
           byteCount += estimateBytes(entry);
           if (byteCount > MAX_ROUND_BYTES) {

@@ -3,7 +3,7 @@ package dev.cohash.metadata.simulation;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import dev.cohash.metadata.MemoryReplicaStorage;
-import dev.cohash.metadata.repair.ReplicaCensus;
+import dev.cohash.metadata.repair.ReplicaInventory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,15 +104,15 @@ class CommitFaultSimulationTest {
   }
 
   private boolean isFullyReplicated() {
-    CompletableFuture<ReplicaCensus> census =
-        cluster.coordinators.get(0).submitter().publisher().synchronizer().requestCensus();
-    cluster.simulation.runUntil(census::isDone, TIMEOUT);
-    return census.join().computeHealth(true).healthyPartitionCount()
+    CompletableFuture<ReplicaInventory> inventory =
+        cluster.coordinators.get(0).submitter().publisher().synchronizer().requestInventory();
+    cluster.simulation.runUntil(inventory::isDone, TIMEOUT);
+    return inventory.join().computeHealth(true).healthyPartitionCount()
             == cluster.settings.partitionCount()
-        && census.join().state().getLoadVersion() == cluster.getState().getLoadVersion()
+        && inventory.join().state().getLoadVersion() == cluster.getState().getLoadVersion()
         && cluster.nodes.keySet().stream()
-            .filter(census.join().state().membership().nodes()::containsKey)
-            .map(census.join().reports()::get)
+            .filter(inventory.join().state().membership().nodes()::containsKey)
+            .map(inventory.join().reports()::get)
             .allMatch(
                 report ->
                     report != null

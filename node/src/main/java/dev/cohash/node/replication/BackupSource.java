@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads the partitions of a backup that is being restored. Thread-safe; methods block. */
 final class BackupSource {
-  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int PIECE_BYTES = 1 << 20;
 
   /** One index at most. */
   private final Cache<String, BackupIndex> indexes =
@@ -64,8 +64,8 @@ final class BackupSource {
       Path path, PartitionBackup.Piece piece, ReplicaStorage.Writer<byte[]> writer) {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
       file.seek(piece.offset());
-      for (long offset = 0; offset < piece.length(); offset += CHUNK_BYTES) {
-        byte[] bytes = new byte[(int) Math.min(CHUNK_BYTES, piece.length() - offset)];
+      for (long offset = 0; offset < piece.length(); offset += PIECE_BYTES) {
+        byte[] bytes = new byte[(int) Math.min(PIECE_BYTES, piece.length() - offset)];
         file.readFully(bytes);
         writer.appendPart(bytes);
       }

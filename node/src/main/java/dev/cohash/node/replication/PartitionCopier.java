@@ -29,7 +29,7 @@ final class PartitionCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionCopier.class);
   private static final int MAX_CONCURRENT_COPY_COUNT = 4;
   private static final long MAX_BYTES_PER_SECOND = 100L << 20;
-  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final ReplicationContext context;
@@ -39,7 +39,7 @@ final class PartitionCopier {
   private final Set<Integer> activeIndexes = new TreeSet<>();
   private final Set<Integer> delayedIndexes = new TreeSet<>();
   private final Map<NodeInfo, Long> unreachableUntilNanos = new HashMap<>();
-  private long nextChunkNanos;
+  private long nextPieceNanos;
 
   PartitionCopier(
       ReplicationContext context,
@@ -50,7 +50,7 @@ final class PartitionCopier {
     this.backupSource = backupSource;
     this.latestAssignment = latestAssignment;
     this.completionListener = completionListener;
-    nextChunkNanos = context.getEventLoop().getTimeNanos();
+    nextPieceNanos = context.getEventLoop().getTimeNanos();
   }
 
   /** Returns the partitions that a copy may replace at any moment. */
@@ -118,15 +118,15 @@ final class PartitionCopier {
     }
     NodeInfo source = sources.getFirst();
     ReadPartition request = new ReadPartition(context.random().nextLong(), partitionIndex, 0);
-    return readChunk(source, request)
+    return readPiece(source, request)
         .thenCompose(
-            chunk -> {
-              checkContent(partitionIndex, chunk.contentId());
+            piece -> {
+              checkContent(partitionIndex, piece.contentId());
               return context
                   .disk()
                   .writeParts(
                       () -> context.storage().beginImport(partitionIndex),
-                      writer -> copyChunks(source, request, chunk, writer));
+                      writer -> copyPieces(source, request, piece, writer));
             })
         .thenApply(_ -> true)
         .exceptionallyCompose(
@@ -161,35 +161,35 @@ final class PartitionCopier {
     }
   }
 
-  private CompletableFuture<Void> copyChunks(
+  private CompletableFuture<Void> copyPieces(
       NodeInfo source,
       ReadPartition request,
-      ReadPartition.Chunk chunk,
+      ReadPartition.Piece piece,
       ReplicaStorage.Writer<byte[]> writer) {
     CompletableFuture<Void> written =
-        context.disk().runWrite(() -> writer.appendPart(chunk.bytes()));
-    long nextOffset = request.offset() + chunk.bytes().length;
-    if (nextOffset == chunk.totalByteCount()) {
+        context.disk().runWrite(() -> writer.appendPart(piece.bytes()));
+    long nextOffset = request.offset() + piece.bytes().length;
+    if (nextOffset == piece.totalByteCount()) {
       return written;
     }
     ReadPartition nextRequest =
         new ReadPartition(request.exportId(), request.partitionIndex(), nextOffset);
     return written
-        .thenCompose(_ -> readChunk(source, nextRequest))
-        .thenCompose(nextChunk -> copyChunks(source, nextRequest, nextChunk, writer));
+        .thenCompose(_ -> readPiece(source, nextRequest))
+        .thenCompose(nextPiece -> copyPieces(source, nextRequest, nextPiece, writer));
   }
 
-  private CompletableFuture<ReadPartition.Chunk> readChunk(NodeInfo source, ReadPartition request) {
+  private CompletableFuture<ReadPartition.Piece> readPiece(NodeInfo source, ReadPartition request) {
     return context
         .transport()
-        .sendRequest(source.getAddress(), request, CHUNK_TIMEOUT)
-        .thenCompose(chunk -> limitRate(chunk.bytes().length).thenApply(_ -> chunk));
+        .sendRequest(source.getAddress(), request, PIECE_TIMEOUT)
+        .thenCompose(piece -> limitRate(piece.bytes().length).thenApply(_ -> piece));
   }
 
   private CompletableFuture<Void> limitRate(int byteCount) {
     long nowNanos = context.getEventLoop().getTimeNanos();
-    long delayNanos = Math.max(0, nextChunkNanos - nowNanos);
-    nextChunkNanos = nowNanos + delayNanos + byteCount * 1_000_000_000L / MAX_BYTES_PER_SECOND;
+    long delayNanos = Math.max(0, nextPieceNanos - nowNanos);
+    nextPieceNanos = nowNanos + delayNanos + byteCount * 1_000_000_000L / MAX_BYTES_PER_SECOND;
     return Futures.createDelay(context.getEventLoop(), Duration.ofNanos(delayNanos));
   }
 }

@@ -60,7 +60,7 @@ final class ReplicaSource {
     return new ReadDeltas.Page(deltas, new ReadDeltas(stagingId, remainingIndexes, deltaIndex));
   }
 
-  ReadPartition.Chunk readPartition(ReadPartition request) {
+  ReadPartition.Piece readPartition(ReadPartition request) {
     int partitionIndex = request.partitionIndex();
     if (request.offset() == 0) {
       storage
@@ -74,7 +74,7 @@ final class ReplicaSource {
     if (request.offset() + bytes.length == export.getByteCount()) {
       exports.invalidate(request.exportId());
     }
-    return new ReadPartition.Chunk(export.getContentId(), export.getByteCount(), bytes);
+    return new ReadPartition.Piece(export.getContentId(), export.getByteCount(), bytes);
   }
 
   MeasureFamilies.Measurement measureFamilies(MeasureFamilies request) {

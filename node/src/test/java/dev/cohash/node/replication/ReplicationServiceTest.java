@@ -1,156 +1,207 @@
 package dev.cohash.node.replication;
 
-import static dev.cohash.node.ReplicaFixture.computeContentId;
-import static dev.cohash.node.ReplicaFixture.stageDelta;
-import static dev.cohash.node.ReplicaFixture.encodeInsertion;
 import static dev.cohash.node.ReplicaFixture.CATALOG;
 import static dev.cohash.node.ReplicaFixture.TABLE_ID;
-import dev.cohash.node.ReplicaFixture;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static dev.cohash.node.ReplicaFixture.computeContentId;
+import static dev.cohash.node.ReplicaFixture.encodeInsertion;
+import static dev.cohash.node.ReplicaFixture.stageDelta;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AfterEach;
-import dev.cohash.rpc.replication.NodeAssignment;
-import java.util.List;
-import dev.cohash.rpc.replication.AssignmentRequest;
-import dev.cohash.rpc.Address;
-import dev.cohash.simulation.Simulation;
-import java.util.Set;
-import java.util.stream.LongStream;
-import dev.cohash.rpc.replication.SyncRequest;
-import java.nio.file.Path;
-import dev.cohash.rpc.replication.MetadataVersion;
-import dev.cohash.rpc.Transport;
-import java.util.stream.Collectors;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
 import dev.cohash.common.catalog.DistributionKeys;
+import dev.cohash.node.ReplicaFixture;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.MetadataVersion;
+import dev.cohash.rpc.replication.NodeAssignment;
+import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReplicaAssignment;
-import dev.cohash.rpc.cluster.NodeInfo;
-import com.google.common.io.MoreFiles;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import dev.cohash.rpc.replication.SyncRequest;
+import dev.cohash.simulation.Simulation;
 import dev.cohash.storage.ReplicaStore;
-import dev.cohash.rpc.replication.NodeReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Two replicas of one partition on real stores, with a scripted coordinator. Batch n adds key n. */
+/**
+ * Two replicas of one partition on real stores, with a scripted coordinator. Batch n adds key n.
+ */
 class ReplicationServiceTest {
-private static final List<NodeInfo> NODES = List.of(new NodeInfo(0, "node-0", 1), new NodeInfo(1, "node-1", 1));
+  private static final List<NodeInfo> NODES =
+      List.of(new NodeInfo(0, "node-0", 1), new NodeInfo(1, "node-1", 1));
 
-@TempDir Path directory;
-private final Simulation simulation = new Simulation(1);
-private final ReplicaFixture fixture = new ReplicaFixture(simulation);
-private final Transport coordinator = simulation.startProcess(new Address("coordinator", 1));
-private final ReplicaStore[] stores = new ReplicaStore[NODES.size()];
-private final Transport[] transports = new Transport[NODES.size()];
-private long loadVersion;
-private long releasedVersion;
+  @TempDir Path directory;
+  private final Simulation simulation = new Simulation(1);
+  private final ReplicaFixture fixture = new ReplicaFixture(simulation);
+  private final Transport coordinator = simulation.startProcess(new Address("coordinator", 1));
+  private final ReplicaStore[] stores = new ReplicaStore[NODES.size()];
+  private final Transport[] transports = new Transport[NODES.size()];
+  private long loadVersion;
+  private long releasedVersion;
 
-@BeforeEach void startProcesses() {
-coordinator.registerBlockingHandler(AssignmentRequest.class, this::createAssignment);
-startNode(0);
-startNode(1);
-}
+  @BeforeEach
+  void startProcesses() {
+    coordinator.registerBlockingHandler(AssignmentRequest.class, this::createAssignment);
+    startNode(0);
+    startNode(1);
+  }
 
-@AfterEach void stopNodes() { stopNode(0); stopNode(1); }
+  @AfterEach
+  void stopNodes() {
+    stopNode(0);
+    stopNode(1);
+  }
 
-@Test void appliesAStagedBatchOnlyAfterItsCommit() {
-stageDelta(stores[0], 1, encodeInsertion(1));
-assertReplicaVersion(0, 0);
-assertThat(stores[0].getReplicaStates()).isEmpty();
+  @Test
+  void appliesAStagedBatchOnlyAfterItsCommit() {
+    stageDelta(stores[0], 1, encodeInsertion(1));
+    assertReplicaVersion(0, 0);
+    assertThat(stores[0].getReplicaStates()).isEmpty();
 
-loadVersion = 1;
+    loadVersion = 1;
 
-assertReplicaVersion(0, 1);
-}
+    assertReplicaVersion(0, 1);
+  }
 
-@Test void fetchesMissedDeltasFromTheirHolder() {
-commitBatches(3);
+  @Test
+  void fetchesMissedDeltasFromTheirHolder() {
+    commitBatches(3);
 
-assertReplicaVersion(1, 3);
-assertThat(stores[1].listStagingIds()).containsExactlyInAnyOrder(1L, 2L, 3L);
-}
+    assertReplicaVersion(1, 3);
+    assertThat(stores[1].listStagingIds()).containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
 
-@Test void wipedNodeCopiesThePartitionAfterItsDeltasAreReleased() throws IOException {
-commitBatches(3);
-assertReplicaVersion(0, 3);
-releasedVersion = 3;
-assertReplicaVersion(0, 3);
-assertThat(stores[0].listStagingIds()).isEmpty();
+  @Test
+  void wipedNodeCopiesThePartitionAfterItsDeltasAreReleased() throws IOException {
+    commitBatches(3);
+    assertReplicaVersion(0, 3);
+    releasedVersion = 3;
+    assertReplicaVersion(0, 3);
+    assertThat(stores[0].listStagingIds()).isEmpty();
 
-stopNode(1);
-MoreFiles.deleteRecursively(directory.resolve("1"));
-startNode(1);
+    stopNode(1);
+    MoreFiles.deleteRecursively(directory.resolve("1"));
+    startNode(1);
 
-assertReplicaVersion(1, 3);
-}
+    assertReplicaVersion(1, 3);
+  }
 
-@Test void reportsAnOldVersionUntilItReachesTheHolder() {
-commitBatches(1);
-assertReplicaVersion(1, 1);
-simulation.setNetworkPartition((_, destination) -> destination.equals(NODES.getFirst().getAddress()));
-commitBatches(1);
-assertReplicaVersion(1, 1);
+  @Test
+  void reportsAnOldVersionUntilItReachesTheHolder() {
+    commitBatches(1);
+    assertReplicaVersion(1, 1);
+    simulation.setNetworkPartition(
+        (_, destination) -> destination.equals(NODES.getFirst().getAddress()));
+    commitBatches(1);
+    assertReplicaVersion(1, 1);
 
-simulation.setNetworkPartition((_, _) -> false);
+    simulation.setNetworkPartition((_, _) -> false);
 
-assertReplicaVersion(1, 2);
-}
+    assertReplicaVersion(1, 2);
+  }
 
-@Test void restartedNodeIgnoresACoordinatorThatLags() {
-commitBatches(2);
-assertReplicaVersion(1, 2);
-stopNode(1);
-loadVersion = 1;
-startNode(1);
+  @Test
+  void restartedNodeIgnoresACoordinatorThatLags() {
+    commitBatches(2);
+    assertReplicaVersion(1, 2);
+    stopNode(1);
+    loadVersion = 1;
+    startNode(1);
 
-assertThat(requestReport(1).version().loadVersion()).isEqualTo(2);
-assertThat(stores[1].getReplicaStates().get(0).contentId()).isEqualTo(computeContentId(2));
-}
+    assertThat(requestReport(1).version().loadVersion()).isEqualTo(2);
+    assertThat(stores[1].getReplicaStates().get(0).contentId()).isEqualTo(computeContentId(2));
+  }
 
-@Test void refusesTheDirectoryOfAnotherNode() {
-assertReplicaVersion(0, 0);
+  @Test
+  void refusesTheDirectoryOfAnotherNode() {
+    assertReplicaVersion(0, 0);
 
-assertThatThrownBy(new DiskReplicaStorage(1, directory.resolve("0/identity"), stores[0])::readVersion).hasMessageContaining("belongs to node 0, not to node 1");
-}
+    assertThatThrownBy(
+            new DiskReplicaStorage(1, directory.resolve("0/identity"), stores[0])::readVersion)
+        .hasMessageContaining("belongs to node 0, not to node 1");
+  }
 
-/** Stages the batches on node 0 only. */
-private void commitBatches(int batchCount) {
-for (int index = 0; index < batchCount; index++) {
-loadVersion++;
-stageDelta(stores[0], loadVersion, encodeInsertion(loadVersion));
-}}
+  /** Stages the batches on node 0 only. */
+  private void commitBatches(int batchCount) {
+    for (int index = 0; index < batchCount; index++) {
+      loadVersion++;
+      stageDelta(stores[0], loadVersion, encodeInsertion(loadVersion));
+    }
+  }
 
-private NodeAssignment createAssignment(AssignmentRequest request) {
-List<PendingDelta> deltas = LongStream.rangeClosed(releasedVersion + 1, loadVersion).mapToObj(version -> new PendingDelta(version, version, computeContentId(version - 1), List.of(0))).toList();
-ReplicaAssignment replica = new ReplicaAssignment(0, computeContentId(loadVersion), deltas, false, List.of(1 - request.node().id()));
-return new NodeAssignment(new MetadataVersion(1, 1, 1, loadVersion), getRevision(), List.of(replica), NODES, Set.of(TABLE_ID), DistributionKeys.fromCatalog(CATALOG), TABLE_ID, loadVersion, deltas.stream().map(PendingDelta::stagingId).collect(Collectors.toSet()), null);
-}
+  private NodeAssignment createAssignment(AssignmentRequest request) {
+    List<PendingDelta> deltas =
+        LongStream.rangeClosed(releasedVersion + 1, loadVersion)
+            .mapToObj(
+                version ->
+                    new PendingDelta(version, version, computeContentId(version - 1), List.of(0)))
+            .toList();
+    ReplicaAssignment replica =
+        new ReplicaAssignment(
+            0, computeContentId(loadVersion), deltas, false, List.of(1 - request.node().id()));
+    return new NodeAssignment(
+        new MetadataVersion(1, 1, 1, loadVersion),
+        getRevision(),
+        List.of(replica),
+        NODES,
+        Set.of(TABLE_ID),
+        DistributionKeys.fromCatalog(CATALOG),
+        TABLE_ID,
+        loadVersion,
+        deltas.stream().map(PendingDelta::stagingId).collect(Collectors.toSet()),
+        null);
+  }
 
-private long getRevision() { return 1 + loadVersion + releasedVersion; }
+  private long getRevision() {
+    return 1 + loadVersion + releasedVersion;
+  }
 
-/** First leaves the node time to fetch its assignment and to catch up. */
-private NodeReport requestReport(int nodeId) {
-simulation.runFor(Duration.ofMinutes(2));
-return fixture.sendRequest(transports[nodeId], new SyncRequest(nodeId, getRevision(), coordinator.getLocalAddress(), 1_000));
-}
+  /** First leaves the node time to fetch its assignment and to catch up. */
+  private NodeReport requestReport(int nodeId) {
+    simulation.runFor(Duration.ofMinutes(2));
+    return fixture.sendRequest(
+        transports[nodeId],
+        new SyncRequest(nodeId, getRevision(), coordinator.getLocalAddress(), 1_000));
+  }
 
-private void assertReplicaVersion(int nodeId, long expected) {
-assertThat(requestReport(nodeId).getLoadVersion(0)).isEqualTo(expected);
-assertThat(stores[nodeId].findSnapshot(0, computeContentId(expected)).orElseThrow().getRowCount()).isEqualTo(expected);
-}
+  private void assertReplicaVersion(int nodeId, long expected) {
+    assertThat(requestReport(nodeId).getLoadVersion(0)).isEqualTo(expected);
+    assertThat(
+            stores[nodeId].findSnapshot(0, computeContentId(expected)).orElseThrow().getRowCount())
+        .isEqualTo(expected);
+  }
 
-private void startNode(int nodeId) {
-Path nodeDirectory = directory.resolve(String.valueOf(nodeId));
-stores[nodeId] = ReplicaStore.open(nodeDirectory);
-transports[nodeId] = simulation.startProcess(NODES.get(nodeId).getAddress());
-ReplicaStorage storage = new DiskReplicaStorage(nodeId, nodeDirectory.resolve("identity"), stores[nodeId]);
-var _ = ReplicationService.start(new ReplicationContext(nodeId, transports[nodeId], storage, transports[nodeId].getEventLoop(), simulation.getRandom()), List.of(coordinator.getLocalAddress()));
-}
+  private void startNode(int nodeId) {
+    Path nodeDirectory = directory.resolve(String.valueOf(nodeId));
+    stores[nodeId] = ReplicaStore.open(nodeDirectory);
+    transports[nodeId] = simulation.startProcess(NODES.get(nodeId).getAddress());
+    ReplicaStorage storage =
+        new DiskReplicaStorage(nodeId, nodeDirectory.resolve("identity"), stores[nodeId]);
+    var _ =
+        ReplicationService.start(
+            new ReplicationContext(
+                nodeId,
+                transports[nodeId],
+                storage,
+                transports[nodeId].getEventLoop(),
+                simulation.getRandom()),
+            List.of(coordinator.getLocalAddress()));
+  }
 
-private void stopNode(int nodeId) {
-transports[nodeId].close();
-stores[nodeId].close();
-}
+  private void stopNode(int nodeId) {
+    transports[nodeId].close();
+    stores[nodeId].close();
+  }
 }

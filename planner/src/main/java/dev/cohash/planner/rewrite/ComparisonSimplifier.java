@@ -49,7 +49,10 @@ final class ComparisonSimplifier {
     }
     if (call.arguments().getFirst() instanceof Literal) {
       return simplifyComparison(
-          new Call(call.type(), call.function().mirrorComparison(), List.copyOf(call.arguments().reversed())));
+          new Call(
+              call.type(),
+              call.function().mirrorComparison(),
+              List.copyOf(call.arguments().reversed())));
     }
     if (!(call.arguments().getFirst() instanceof Call operand)
         || !(call.arguments().getLast() instanceof Literal constant)) {

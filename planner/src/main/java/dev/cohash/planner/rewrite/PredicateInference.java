@@ -121,8 +121,7 @@ final class PredicateInference {
       List<Expression> comparisons) {
     for (Expression conjunct : conjuncts) {
       if (conjunct instanceof Call call
-          && (call.function() == ScalarFunction.IN
-              || call.function().isComparison())
+          && (call.function() == ScalarFunction.IN || call.function().isComparison())
           && call.arguments().getFirst().equals(variable)
           && call.arguments().stream().skip(1).allMatch(Literal.class::isInstance)) {
         comparisons.add(Expressions.substituteVariables(call, Map.of(variable, replacement)));

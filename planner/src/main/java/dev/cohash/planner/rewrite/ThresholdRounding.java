@@ -29,8 +29,7 @@ final class ThresholdRounding {
     Expression second = Expressions.stripLosslessCasts(call.arguments().getLast());
     return hasVariableScale(second)
         ? compareWithRounded(call.function(), first, second, precompute)
-        : compareWithRounded(
-            call.function().mirrorComparison(), second, first, precompute);
+        : compareWithRounded(call.function().mirrorComparison(), second, first, precompute);
   }
 
   private static Optional<Expression> compareWithRounded(

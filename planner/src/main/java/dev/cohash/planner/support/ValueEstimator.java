@@ -1,10 +1,10 @@
 package dev.cohash.planner.support;
 
-import dev.cohash.common.expression.ConstantComparison;
 import com.google.common.collect.Range;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.expression.Call;
+import dev.cohash.common.expression.ConstantComparison;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
@@ -35,7 +35,8 @@ record ValueEstimator(PlanProperties properties, PlannerContext context) {
     Map<Variable, Selection> selections = new HashMap<>();
     double selectivity = 1;
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
-      Optional<Selection> selection = ConstantComparison.matchPredicate(conjunct).flatMap(this::findSelection);
+      Optional<Selection> selection =
+          ConstantComparison.matchPredicate(conjunct).flatMap(this::findSelection);
       if (selection.isPresent()) {
         selections.merge(selection.get().variable(), selection.get(), Selection::intersectWith);
       } else {
@@ -94,15 +95,20 @@ record ValueEstimator(PlanProperties properties, PlannerContext context) {
   }
 
   /** Returns empty unless {@code comparison} bounds a column on one side. */
-private Optional<Selection> findSelection(ConstantComparison comparison) {
-Variable variable = comparison.findVariable().orElse(null);
-if (variable == null || comparison.isLowerBound() == comparison.isUpperBound()) {
-return Optional.empty();
-}
-return findFraction(variable, comparison.constant()).map(fraction -> comparison.isLowerBound() ? new Selection(variable, fraction, 1) : new Selection(variable, 0, fraction));
-}
+  private Optional<Selection> findSelection(ConstantComparison comparison) {
+    Variable variable = comparison.findVariable().orElse(null);
+    if (variable == null || comparison.isLowerBound() == comparison.isUpperBound()) {
+      return Optional.empty();
+    }
+    return findFraction(variable, comparison.constant())
+        .map(
+            fraction ->
+                comparison.isLowerBound()
+                    ? new Selection(variable, fraction, 1)
+                    : new Selection(variable, 0, fraction));
+  }
 
-/** Returns the fraction of the range of {@code variable} that is below {@code literal}. */
+  /** Returns the fraction of the range of {@code variable} that is below {@code literal}. */
   private Optional<Double> findFraction(Variable variable, Literal literal) {
     double value =
         switch (literal.value()) {

@@ -6,10 +6,10 @@ import dev.cohash.rpc.Request;
 /**
  * Reads part of a whole replica. Offset 0 starts an export of the source's current content.
  *
- * @param exportId random, chosen by the reader, and the same for all chunks
+ * @param exportId random, chosen by the reader, and the same for all pieces
  */
 public record ReadPartition(long exportId, int partitionIndex, long offset)
-    implements Request<ReadPartition.Chunk>, Bulk {
+    implements Request<ReadPartition.Piece>, Bulk {
 
-  public record Chunk(long contentId, long totalByteCount, byte[] bytes) {}
+  public record Piece(long contentId, long totalByteCount, byte[] bytes) {}
 }

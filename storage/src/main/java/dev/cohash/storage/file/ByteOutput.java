@@ -84,7 +84,7 @@ public final class ByteOutput implements AutoCloseable {
     }
   }
 
-  /** Starts the checksum of a frame or a column chunk. Checksums do not nest. */
+  /** Starts the checksum of a frame or a column stream. Checksums do not nest. */
   public void beginChecksum() {
     checksum.reset();
     checksummedPosition = buffer.position();

@@ -1,6 +1,6 @@
 package dev.cohash.storage.segment;
 
-/** How the chunk of a column is stored. The order of the constants is part of the format. */
+/** How the stream of a column is stored. The order of the constants is part of the format. */
 public enum ColumnEncoding {
   /** A sequence of {@link PackedLongsWriter}. */
   LONGS,

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 
 /**
  * The segments that {@link RunWriter} wrote together. The directory is verified on opening, and
- * each chunk before its first use. Thread-safe.
+ * each stream before its first use. Thread-safe.
  */
 public final class Run {
   private final MemorySegment memory;
@@ -21,7 +21,7 @@ public final class Run {
   private final List<Segment> segments;
 
   /**
-   * Error messages name {@code source}; {@code corruptionListener} learns of each corrupt chunk.
+   * Error messages name {@code source}; {@code corruptionListener} learns of each corrupt stream.
    */
   public Run(
       MemorySegment memory,
@@ -56,15 +56,15 @@ public final class Run {
   /** Computes every checksum again, whether or not it was verified before. */
   public void verifyChecksums() {
     verifyDirectory();
-    segments.forEach(Segment::verifyChunks);
+    segments.forEach(Segment::verifyStreams);
   }
 
-  /** Verifies the directory, and each chunk before its next use, if a page of it was evicted. */
+  /** Verifies the directory, and each stream before its next use, if a page of it was evicted. */
   public void expireEvictedPages(Predicate<MemorySegment> isResident) {
     if (!isResident.test(memory.asSlice(directoryOffset))) {
       verifyDirectory();
     }
-    segments.forEach(segment -> segment.closeEvictedChunks(isResident));
+    segments.forEach(segment -> segment.closeEvictedStreams(isResident));
   }
 
   MemorySegment getMemory() {
@@ -75,8 +75,8 @@ public final class Run {
     return dictionaries;
   }
 
-  void verifyChunk(MemorySegment chunk, int expectedChecksum) {
-    reportCorruption(() -> Bytes.verifyChecksum(chunk, expectedChecksum, source));
+  void verifyStream(MemorySegment stream, int expectedChecksum) {
+    reportCorruption(() -> Bytes.verifyChecksum(stream, expectedChecksum, source));
   }
 
   private void verifyDirectory() {

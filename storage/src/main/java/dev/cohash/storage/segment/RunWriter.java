@@ -23,17 +23,17 @@ import org.jspecify.annotations.Nullable;
  * run, so it can be copied anywhere. All numbers are little-endian.
  *
  * <pre>
- * run        = chunk* frame(directory)
+ * run        = stream* frame(directory)
  * directory  = segmentCount:i32 segment*
- * segment    = kind:u8 rowCount:i32 firstChunkOffset:i64 chunkCount:i16 tailSize:i32
- *              chunkEntry* tail
+ * segment    = kind:u8 rowCount:i32 firstStreamOffset:i64 streamCount:i16 tailSize:i32
+ *              streamEntry* tail
  * tail       = layout [for the kind BUCKETED: the first row of each bucket, and rowCount, as i32]
- * chunkEntry = endOffset:i64 crc32c:i32 encoding:u8 hasNulls:u8 parentColumn:i16
+ * streamEntry = endOffset:i64 crc32c:i32 encoding:u8 hasNulls:u8 parentColumn:i16
  * </pre>
  *
- * <p>A segment has one chunk per column, in a {@link ColumnEncoding}, and then the join index if it
- * is stored and has a parent, and then the key index if it is stored and its layout has one. Format
- * version 1 has no key indexes. {@link TableLayout} describes the layout.
+ * <p>A segment has one stream per column, in a {@link ColumnEncoding}, and then the join index if
+ * it is stored and has a parent, and then the key index if it is stored and its layout has one.
+ * Format version 1 has no key indexes. {@link TableLayout} describes the layout.
  */
 public final class RunWriter {
   /** Supplies the rows of one column. */
@@ -56,7 +56,7 @@ public final class RunWriter {
     ColumnSource openColumn(int columnIndex);
   }
 
-  private record Chunk(
+  private record Stream(
       long endOffset, int checksum, ColumnEncoding encoding, boolean hasNulls, int parentColumn) {}
 
   private record SegmentEntry(
@@ -64,7 +64,7 @@ public final class RunWriter {
       TableLayout layout,
       int rowCount,
       long offset,
-      List<Chunk> chunks,
+      List<Stream> streams,
       ImmutableIntArray bucketStarts) {}
 
   private final ByteOutput output;
@@ -104,23 +104,24 @@ public final class RunWriter {
     }
     long offset = output.getPosition() - runStart;
     long[] buffer = new long[Math.min(rowCount, BLOCK_ROW_COUNT)];
-    List<Chunk> chunks = new ArrayList<>();
+    List<Stream> streams = new ArrayList<>();
     boolean isStored = kind == SegmentKind.STORED || kind == SegmentKind.BUCKETED;
     boolean hasJoinIndex = isStored && layout.hasParent();
     for (int columnIndex = 0; columnIndex < layout.types().size(); columnIndex++) {
       int parentColumn = hasJoinIndex ? layout.findOmittedKeySource(columnIndex) : TableLayout.NONE;
       DataType type = layout.types().get(columnIndex);
-      chunks.add(writeChunk(type, parentColumn, rowCount, source.openColumn(columnIndex), buffer));
+      streams.add(
+          writeStream(type, parentColumn, rowCount, source.openColumn(columnIndex), buffer));
     }
     if (hasJoinIndex) {
       ColumnSource parents = source.openColumn(TableLayout.PARENT_COLUMN);
-      chunks.add(writeChunk(DataType.INTEGER, TableLayout.NONE, rowCount, parents, buffer));
+      streams.add(writeStream(DataType.INTEGER, TableLayout.NONE, rowCount, parents, buffer));
     }
     if (isStored && layout.hasKeyIndex()) {
       ColumnSource entries = source.openColumn(TableLayout.KEY_INDEX_COLUMN);
-      chunks.add(writeChunk(DataType.BIGINT, TableLayout.NONE, rowCount, entries, buffer));
+      streams.add(writeStream(DataType.BIGINT, TableLayout.NONE, rowCount, entries, buffer));
     }
-    segments.add(new SegmentEntry(kind, layout, rowCount, offset, chunks, bucketStarts));
+    segments.add(new SegmentEntry(kind, layout, rowCount, offset, streams, bucketStarts));
   }
 
   public boolean isEmpty() {
@@ -134,15 +135,15 @@ public final class RunWriter {
     for (SegmentEntry segment : segments) {
       output.writeByte(segment.kind.ordinal()).writeInt(segment.rowCount).writeLong(segment.offset);
       output
-          .writeShort(segment.chunks.size())
+          .writeShort(segment.streams.size())
           .writeInt(
               segment.layout.getEncodedSize() + segment.bucketStarts.length() * Integer.BYTES);
-      for (Chunk chunk : segment.chunks) {
+      for (Stream stream : segment.streams) {
         output
-            .writeLong(chunk.endOffset)
-            .writeInt(chunk.checksum)
-            .writeByte(chunk.encoding.ordinal());
-        output.writeByte(chunk.hasNulls ? 1 : 0).writeShort(chunk.parentColumn);
+            .writeLong(stream.endOffset)
+            .writeInt(stream.checksum)
+            .writeByte(stream.encoding.ordinal());
+        output.writeByte(stream.hasNulls ? 1 : 0).writeShort(stream.parentColumn);
       }
       segment.layout.writeLayout(output);
       segment.bucketStarts.forEach(output::writeInt);
@@ -150,7 +151,7 @@ public final class RunWriter {
     output.finishFrame(FrameKind.RUN_DIRECTORY);
   }
 
-  private Chunk writeChunk(
+  private Stream writeStream(
       DataType type, int parentColumn, int rowCount, ColumnSource source, long[] buffer) {
     ColumnEncoding encoding =
         parentColumn == TableLayout.NONE ? chooseEncoding(type, source) : ColumnEncoding.PARENT_KEY;
@@ -171,7 +172,7 @@ public final class RunWriter {
       }
       values.writeHeaders();
     }
-    return new Chunk(
+    return new Stream(
         output.getPosition() - runStart,
         output.finishChecksum(),
         encoding,

@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Segment {
   private static final int ROW_COUNT_OFFSET = 1;
-  private static final int FIRST_CHUNK_OFFSET = 5;
-  private static final int CHUNK_COUNT_OFFSET = 13;
+  private static final int FIRST_STREAM_OFFSET = 5;
+  private static final int STREAM_COUNT_OFFSET = 13;
   private static final int TAIL_SIZE_OFFSET = 15;
-  private static final int CHUNK_ENTRIES_OFFSET = 19;
+  private static final int STREAM_ENTRIES_OFFSET = 19;
 
-  private static final int CHUNK_ENTRY_SIZE = 16;
+  private static final int STREAM_ENTRY_SIZE = 16;
   private static final int CHECKSUM_OFFSET = 8;
   private static final int ENCODING_OFFSET = 12;
   private static final int HAS_NULLS_OFFSET = 13;
@@ -38,13 +38,13 @@ public final class Segment {
   private final MemorySegment memory;
   private final long offset;
   private final int columnCount;
-  private final @Nullable StoredColumn[] chunks;
+  private final @Nullable StoredColumn[] streams;
 
   Segment(Run run, long offset) {
     this.run = run;
     this.memory = run.getMemory();
     this.offset = offset;
-    this.chunks = new StoredColumn[memory.get(SHORT, offset + CHUNK_COUNT_OFFSET)];
+    this.streams = new StoredColumn[memory.get(SHORT, offset + STREAM_COUNT_OFFSET)];
     this.columnCount = memory.get(SHORT, getLayoutOffset() + TableLayout.COLUMN_COUNT_OFFSET);
   }
 
@@ -112,15 +112,15 @@ public final class Segment {
 
   /** Returns the verified entries of the key index, if the segment has one. */
   public @Nullable PackedLongs findKeyIndex() {
-    int chunkIndex = getParentTableId() == TableLayout.NONE ? columnCount : columnCount + 1;
-    return chunkIndex < chunks.length ? getColumn(chunkIndex).values() : null;
+    int streamIndex = getParentTableId() == TableLayout.NONE ? columnCount : columnCount + 1;
+    return streamIndex < streams.length ? getColumn(streamIndex).values() : null;
   }
 
-  private StoredColumn getColumn(int chunkIndex) {
-    StoredColumn column = chunks[chunkIndex];
+  private StoredColumn getColumn(int streamIndex) {
+    StoredColumn column = streams[streamIndex];
     if (column == null) {
-      column = openChunk(chunkIndex);
-      chunks[chunkIndex] = column;
+      column = openStream(streamIndex);
+      streams[streamIndex] = column;
     }
     return column;
   }
@@ -129,25 +129,25 @@ public final class Segment {
     return getLayoutOffset() + memory.get(INT, offset + TAIL_SIZE_OFFSET);
   }
 
-  void verifyChunks() {
-    for (int chunkIndex = 0; chunkIndex < chunks.length; chunkIndex++) {
-      verifyChunk(chunkIndex);
+  void verifyStreams() {
+    for (int streamIndex = 0; streamIndex < streams.length; streamIndex++) {
+      verifyStream(streamIndex);
     }
   }
 
-  void closeEvictedChunks(Predicate<MemorySegment> isResident) {
-    for (int chunkIndex = 0; chunkIndex < chunks.length; chunkIndex++) {
-      if (chunks[chunkIndex] != null && !isResident.test(getChunk(chunkIndex))) {
-        chunks[chunkIndex] = null;
+  void closeEvictedStreams(Predicate<MemorySegment> isResident) {
+    for (int streamIndex = 0; streamIndex < streams.length; streamIndex++) {
+      if (streams[streamIndex] != null && !isResident.test(getStream(streamIndex))) {
+        streams[streamIndex] = null;
       }
     }
   }
 
-  private StoredColumn openChunk(int chunkIndex) {
-    verifyChunk(chunkIndex);
-    long end = memory.get(LONG, getEntryOffset(chunkIndex));
-    boolean hasNulls = memory.get(BYTE, getEntryOffset(chunkIndex) + HAS_NULLS_OFFSET) != 0;
-    ColumnEncoding encoding = getEncoding(chunkIndex);
+  private StoredColumn openStream(int streamIndex) {
+    verifyStream(streamIndex);
+    long end = memory.get(LONG, getEntryOffset(streamIndex));
+    boolean hasNulls = memory.get(BYTE, getEntryOffset(streamIndex) + HAS_NULLS_OFFSET) != 0;
+    ColumnEncoding encoding = getEncoding(streamIndex);
     if (encoding != ColumnEncoding.TEXT && encoding != ColumnEncoding.DECIMAL_TEXT) {
       return new StoredColumn(
           encoding, new PackedLongs(memory, end, getRowCount(), hasNulls), null, null, null);
@@ -162,32 +162,33 @@ public final class Segment {
     if (encoding == ColumnEncoding.DECIMAL_TEXT) {
       return new StoredColumn(encoding, codes, entries, null, null);
     }
-    SharedDictionary dictionary = run.getDictionaries().getDictionary(getTableId(), chunkIndex);
+    SharedDictionary dictionary = run.getDictionaries().getDictionary(getTableId(), streamIndex);
     return new StoredColumn(
         encoding, codes, entries, dictionary, dictionary.internEntries(entries));
   }
 
-  private void verifyChunk(int chunkIndex) {
-    run.verifyChunk(
-        getChunk(chunkIndex), memory.get(INT, getEntryOffset(chunkIndex) + CHECKSUM_OFFSET));
+  private void verifyStream(int streamIndex) {
+    run.verifyStream(
+        getStream(streamIndex), memory.get(INT, getEntryOffset(streamIndex) + CHECKSUM_OFFSET));
   }
 
-  private MemorySegment getChunk(int chunkIndex) {
-    long entry = getEntryOffset(chunkIndex);
+  private MemorySegment getStream(int streamIndex) {
+    long entry = getEntryOffset(streamIndex);
     long start =
-        memory.get(LONG, chunkIndex == 0 ? offset + FIRST_CHUNK_OFFSET : entry - CHUNK_ENTRY_SIZE);
+        memory.get(
+            LONG, streamIndex == 0 ? offset + FIRST_STREAM_OFFSET : entry - STREAM_ENTRY_SIZE);
     return memory.asSlice(start, memory.get(LONG, entry) - start);
   }
 
-  private ColumnEncoding getEncoding(int chunkIndex) {
-    return ENCODINGS.get(memory.get(BYTE, getEntryOffset(chunkIndex) + ENCODING_OFFSET));
+  private ColumnEncoding getEncoding(int streamIndex) {
+    return ENCODINGS.get(memory.get(BYTE, getEntryOffset(streamIndex) + ENCODING_OFFSET));
   }
 
-  private long getEntryOffset(int chunkIndex) {
-    return offset + CHUNK_ENTRIES_OFFSET + (long) chunkIndex * CHUNK_ENTRY_SIZE;
+  private long getEntryOffset(int streamIndex) {
+    return offset + STREAM_ENTRIES_OFFSET + (long) streamIndex * STREAM_ENTRY_SIZE;
   }
 
   private long getLayoutOffset() {
-    return getEntryOffset(chunks.length);
+    return getEntryOffset(streams.length);
   }
 }

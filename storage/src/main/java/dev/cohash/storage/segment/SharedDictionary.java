@@ -1,8 +1,8 @@
 package dev.cohash.storage.segment;
 
 import dev.cohash.common.memory.ArrayAllocator;
-import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.vector.TextDictionary;
+import dev.cohash.common.vector.TextInterner;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package dev.cohash.storage.segment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verified chunk of one column in one segment.
+ * The verified stream of one column in one segment.
  *
  * @param values the values, or for the text encodings the codes of {@code entries}
  * @param sharedCodes the code in {@code sharedDictionary} of each entry, if it holds them all

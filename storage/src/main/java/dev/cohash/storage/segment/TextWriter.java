@@ -1,10 +1,10 @@
 package dev.cohash.storage.segment;
 
-import dev.cohash.common.memory.ArrayAllocator;
-import dev.cohash.common.vector.TextInterner;
 import static dev.cohash.storage.segment.PackedLongs.BLOCK_ROW_COUNT;
 
+import dev.cohash.common.memory.ArrayAllocator;
 import dev.cohash.common.vector.TextDictionary;
+import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.storage.file.ByteOutput;
 import org.jspecify.annotations.Nullable;

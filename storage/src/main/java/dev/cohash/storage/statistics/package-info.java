@@ -1,6 +1,6 @@
 /**
- * Computes the manifest statistics of deltas and replicas. A <i>family</i> is a root row and all of
- * its descendants in one partition.
+ * Computes the manifest statistics of deltas and replicas. {@link
+ * dev.cohash.common.manifest.TableStatistics} defines a family.
  */
 @NullMarked
 package dev.cohash.storage.statistics;

@@ -55,7 +55,7 @@ final class CoverageSweepTest {
     "1019, 15, 5, the share of rows that vanish",
     "1020, 6, 99.9, a linearized value that is proven",
     "1021, 6, 90, the scaling of sparse groups",
-    "2016, 15, 50, one enormous row in an extreme",
+    "2016, 15, 50, one outlier row in an extreme",
     "2017, 0, 50, a divisor that large missing root keys inflate",
     "2018, 20, 5, unseen values in a percentile of uncertain rows"
   })

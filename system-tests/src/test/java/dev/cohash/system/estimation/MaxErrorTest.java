@@ -46,7 +46,7 @@ final class MaxErrorTest {
       assertThat(tally.getShareWithin(0.021)).isEqualTo(1);
       assertThat(meanIncludedCount).isLessThan(0.75 * PARTITION_COUNT);
 
-      checkEnormousRows(connection);
+      checkOutlierRows(connection);
 
       Sql.execute(connection, "SET cohash.max_error = off");
       assertThat(LabeledAnswer.runQuery(connection, SQL).exact()).isTrue();
@@ -59,7 +59,7 @@ final class MaxErrorTest {
    * Five rows hold 1% of the total each. The pilot includes them; a sample that a user sized does
    * not grow.
    */
-  private static void checkEnormousRows(Connection connection) throws SQLException {
+  private static void checkOutlierRows(Connection connection) throws SQLException {
     String sql = "SELECT sum(spiked_amount) AS total FROM even_sales WHERE store >= 0";
     Sql.execute(connection, "SET cohash.max_error = off; SET cohash.sample_percent = 10");
     assertThat(LabeledAnswer.runQuery(connection, sql).includedPartitionCount()).isEqualTo(50);

@@ -164,7 +164,7 @@ class LoadTest {
   }
 
   @Test
-  void findsKeyViolationsAcrossTheChunksOfALargeBatch() throws SQLException, IOException {
+  void findsKeyViolationsAcrossThePagesOfALargeBatch() throws SQLException, IOException {
     String rows =
         IntStream.range(2, 200_002)
             .mapToObj(position -> "1," + position + ",old,1\n")

@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A {@link RowChunk} in a spool file, whose columns can be read separately. Thread-safe. */
-public final class SpooledChunk {
+/** A {@link RowPage} in a spool file, whose columns can be read separately. Thread-safe. */
+public final class SpooledPage {
   private final SpoolFile spool;
   private final Table table;
   private final ConflictAction onConflict;
@@ -22,16 +22,16 @@ public final class SpooledChunk {
   /** Where each column starts in {@code extent}, and then the line numbers, and then its end. */
   private final int[] columnOffsets;
 
-  /** Writes {@code chunk}, which has at least one row, to {@code spool}. */
-  public SpooledChunk(RowChunk chunk, SpoolFile spool) {
+  /** Writes {@code page}, which has at least one row, to {@code spool}. */
+  public SpooledPage(RowPage page, SpoolFile spool) {
     this.spool = spool;
-    table = chunk.table();
-    onConflict = chunk.onConflict();
-    rowCount = chunk.rows().rowCount();
-    List<DataType> types = new ArrayList<>(chunk.rows().types());
-    List<Vector> columns = new ArrayList<>(chunk.rows().columns());
+    table = page.table();
+    onConflict = page.onConflict();
+    rowCount = page.rows().rowCount();
+    List<DataType> types = new ArrayList<>(page.rows().types());
+    List<Vector> columns = new ArrayList<>(page.rows().columns());
     types.add(DataType.BIGINT);
-    long[] lines = chunk.lineNumbers();
+    long[] lines = page.lineNumbers();
     columns.add(new LongVector(lines, null, Longs.min(lines), Longs.max(lines)));
     int[] rowIndexes = IntStream.range(0, rowCount).toArray();
     ColumnPacker packer = new ColumnPacker(rowCount * columns.size() * Integer.BYTES);
@@ -82,10 +82,10 @@ public final class SpooledChunk {
     return readRange(table.getColumnTypes(), 0);
   }
 
-  public RowChunk readChunk() {
+  public RowPage readPage() {
     Vector lineNumbers =
         readRange(List.of(DataType.BIGINT), table.columns().size()).columns().getFirst();
-    return new RowChunk(table, onConflict, readRows(), ((LongVector) lineNumbers).values());
+    return new RowPage(table, onConflict, readRows(), ((LongVector) lineNumbers).values());
   }
 
   private Batch readRange(List<DataType> types, int firstColumnIndex) {

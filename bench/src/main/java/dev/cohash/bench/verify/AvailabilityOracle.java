@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * its refusal says. If the run injected the faults, they decide. Otherwise the answers and health
  * probes that the same coordinator served around that time do.
  */
-final class AvailabilityEvidence {
+final class AvailabilityOracle {
   /** A fault that something else injects is assumed to last this long at least. */
   private static final Duration MIN_OUTAGE = Duration.ofSeconds(3);
 
@@ -24,31 +24,31 @@ final class AvailabilityEvidence {
   private final NavigableMap<Long, Event.Fault> faultsByTime = new TreeMap<>();
 
   /** By coordinator, the spans in which 1% of the partitions responded, ordered by start. */
-  private final Map<Integer, List<Event.Span>> witnesses = new HashMap<>();
+  private final Map<Integer, List<Event.Span>> responses = new HashMap<>();
 
-  AvailabilityEvidence(History history, int partitionCount) {
+  AvailabilityOracle(History history, int partitionCount) {
     this.partitionCount = partitionCount;
     history
         .getEvents(Event.Fault.class)
         .forEach(fault -> faultsByTime.put(fault.timeMicros(), fault));
     for (Event.Probe probe : history.getEvents(Event.Probe.class)) {
       if (isSufficient(probe.availablePartitionCount())) {
-        addWitness(probe.coordinatorIndex(), probe.span());
+        addResponse(probe.coordinatorIndex(), probe.span());
       }
     }
     for (Event.Query query : history.getEvents(Event.Query.class)) {
       if (query.answer() != null) {
-        addWitness(query.coordinatorIndex(), query.span());
+        addResponse(query.coordinatorIndex(), query.span());
       }
     }
-    witnesses
+    responses
         .values()
         .forEach(spans -> spans.sort(Comparator.comparingLong(Event.Span::startMicros)));
   }
 
   /** Returns why the query could have been answered, if the history proves it. */
   Optional<String> findProof(Event.Query query) {
-    return faultsByTime.isEmpty() ? findProofInWitnesses(query) : findProofInFaults(query);
+    return faultsByTime.isEmpty() ? findProofInResponses(query) : findProofInFaults(query);
   }
 
   private Optional<String> findProofInFaults(Event.Query query) {
@@ -72,27 +72,28 @@ final class AvailabilityEvidence {
   }
 
   /**
-   * An outage contains no whole witness, so it lies between the start of one and the end of a later
-   * one. The proof is a chain of witnesses across the query in which every such gap is too short.
+   * An outage contains no whole response, so it lies between the start of one and the end of a
+   * later one. The proof is a chain of responses across the query in which every such gap is too
+   * short.
    */
-  private Optional<String> findProofInWitnesses(Event.Query query) {
+  private Optional<String> findProofInResponses(Event.Query query) {
     long maxGapMicros = MIN_OUTAGE.toNanos() / 1_000;
     Event.Span previous = null;
-    for (Event.Span witness : witnesses.getOrDefault(query.coordinatorIndex(), List.of())) {
-      if (witness.endMicros() < query.span().startMicros()) {
-        previous = witness;
-      } else if (previous != null && witness.endMicros() - previous.startMicros() < maxGapMicros) {
-        if (witness.startMicros() > query.span().endMicros()) {
+    for (Event.Span response : responses.getOrDefault(query.coordinatorIndex(), List.of())) {
+      if (response.endMicros() < query.span().startMicros()) {
+        previous = response;
+      } else if (previous != null && response.endMicros() - previous.startMicros() < maxGapMicros) {
+        if (response.startMicros() > query.span().endMicros()) {
           return Optional.of("partitions responded to its coordinator before, during and after it");
         }
-        previous = witness;
+        previous = response;
       }
     }
     return Optional.empty();
   }
 
-  private void addWitness(int coordinatorIndex, Event.Span span) {
-    witnesses.computeIfAbsent(coordinatorIndex, _ -> new ArrayList<>()).add(span);
+  private void addResponse(int coordinatorIndex, Event.Span span) {
+    responses.computeIfAbsent(coordinatorIndex, _ -> new ArrayList<>()).add(span);
   }
 
   private boolean isSufficient(int availableCount) {

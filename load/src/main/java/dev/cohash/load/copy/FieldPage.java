@@ -3,14 +3,14 @@ package dev.cohash.load.copy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records that are split into fields but not yet converted. The arrays are reused once the chunk's
+ * Records that are split into fields but not yet converted. The arrays are reused once the page's
  * consumer returns.
  *
  * @param text all fields, in row-major order
  * @param fieldEnds the end of each field in {@code text}; its complement for NULL
  * @param lineNumbers the line of the input on which each record starts
  */
-public record FieldChunk(int fieldsPerRecord, char[] text, int[] fieldEnds, long[] lineNumbers) {
+public record FieldPage(int fieldsPerRecord, char[] text, int[] fieldEnds, long[] lineNumbers) {
   public @Nullable String getField(int rowIndex, int fieldIndex) {
     int start = getStart(rowIndex, fieldIndex);
     int end = getEnd(rowIndex, fieldIndex);

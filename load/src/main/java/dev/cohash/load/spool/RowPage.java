@@ -12,23 +12,23 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /** Rows with all columns of {@code table}, and the input line of each. */
-public record RowChunk(Table table, ConflictAction onConflict, Batch rows, long[] lineNumbers) {
-  /** Returns a chunk in which row n is line n. */
-  public static RowChunk numberRows(Table table, ConflictAction onConflict, Batch rows) {
-    return new RowChunk(
+public record RowPage(Table table, ConflictAction onConflict, Batch rows, long[] lineNumbers) {
+  /** Returns a page in which row n is line n. */
+  public static RowPage numberRows(Table table, ConflictAction onConflict, Batch rows) {
+    return new RowPage(
         table, onConflict, rows, LongStream.rangeClosed(1, rows.rowCount()).toArray());
   }
 
-  public RowChunk fillDefaults(ColumnDefaults defaults) {
-    return new RowChunk(table, onConflict, defaults.fillRows(rows), lineNumbers);
+  public RowPage fillDefaults(ColumnDefaults defaults) {
+    return new RowPage(table, onConflict, defaults.fillRows(rows), lineNumbers);
   }
 
   public Batch getKeys() {
     return rows.selectColumns(table.primaryKey());
   }
 
-  public RowChunk selectRows(int[] rowIndexes) {
-    return new RowChunk(
+  public RowPage selectRows(int[] rowIndexes) {
+    return new RowPage(
         table,
         onConflict,
         rows.selectRows(rowIndexes),

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** The reports that one poll collected after {@code state} was read, by node id. */
-public record ReplicaCensus(MetadataState state, Map<Integer, NodeReport> reports) {
+public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> reports) {
   /** Deltas kept for a replica that is down. Beyond them it copies the whole partition. */
   static final int MAX_DELTA_COUNT_WHILE_DOWN = 32;
 
