@@ -110,6 +110,14 @@ class RangeMergeSimulationTest {
   }
 
   @Test
+  void exactQueryWaitsForASlowHolder() {
+    SimulatedCluster cluster = createCluster(1, 40, 8 << 20);
+    cluster.backends[4].rangeNanos = ofMillis(600).toNanos();
+    assertThat(runWithFault(cluster, true, () -> {}).getIncludedCount()).isEqualTo(80);
+    assertThat(cluster.getExecutionCount()).isEqualTo(80);
+  }
+
+  @Test
   void ownerThatReachesOnlyTheCoordinatorDoesNotCostItsCell() {
     SimulatedCluster cluster = createCluster(1, 40, 8 << 20);
     Address owner = cluster.nodes[5].getLocalAddress();

@@ -110,7 +110,7 @@ public final class RangeClient {
     boolean isDown =
         ageNanos > 2 * PROBE_NANOS && requester.getDetector().isDown(peer, budget.getDownTimeout());
     boolean isStraggler =
-        request.task().policy().goal() != Goal.REQUIRE_EXACT
+        !request.task().policy().goal().requiresExact()
             && request.tree().children().isEmpty()
             && slowestNanos > 0
             && ageNanos > Math.max(budget.getHalfTimeNanos(), 3 * slowestNanos);
