@@ -47,7 +47,7 @@ record HeldAggregateBounder(
     BoundingContext context) {
   /** Returns empty unless all other inputs of the Aggregate are certain. */
   Optional<BoundedPlan> boundAggregate(PlanNode site, HeldGroups groups) {
-    return readEstimates(aggregate)
+    return readEstimates(aggregate, groups)
         .map(
             plan -> {
               // The owners work while this thread runs the replicates.
@@ -67,7 +67,7 @@ record HeldAggregateBounder(
             });
   }
 
-  private Optional<PlanNode> readEstimates(PlanNode node) {
+  private Optional<PlanNode> readEstimates(PlanNode node, HeldGroups groups) {
     Source source = sources.apply(node);
     if (source != null) {
       return source
@@ -78,13 +78,13 @@ record HeldAggregateBounder(
                   Optional.of(source.boundRows(context))
                       .filter(BoundedPlan::isCertain)
                       .map(BoundedPlan::node))
-          .map(rows -> Plans.selectOutputs(rows, node.getOutputs()));
+          ;
     }
     List<PlanNode> inputs =
-        node.getInputs().stream().flatMap(input -> readEstimates(input).stream()).toList();
+        node.getInputs().stream().flatMap(input -> readEstimates(input, groups).map(rows -> node instanceof PlanNode.UnionAll ? Plans.selectOutputs(rows, input.getOutputs()) : rows).stream()).toList();
     return inputs.size() < node.getInputs().size()
         ? Optional.empty()
-        : Optional.of(node.replaceInputs(inputs));
+        : Optional.of(groups.adaptOperator(node.replaceInputs(inputs)));
   }
 
   /** Returns, for each reliable row, its keys, TRUE, and the two margins of each result or NULL. */

@@ -124,12 +124,7 @@ final class HeldSelectionBounder {
     if (inputs.size() < node.getInputs().size()) {
       return Optional.empty();
     }
-    if (node instanceof PlanNode.Project project) {
-      List<Assignment> assignments = new ArrayList<>(project.assignments());
-      assignments.addAll(Plans.createIdentityAssignments(groups.mergedColumns()));
-      return Optional.of(new PlanNode.Project(inputs.getFirst(), assignments));
-    }
-    return Optional.of(node.replaceInputs(inputs));
+    return Optional.of(groups.adaptOperator(node.replaceInputs(inputs)));
   }
 
   private boolean readsSite(PlanNode node) {

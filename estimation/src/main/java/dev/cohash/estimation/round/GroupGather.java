@@ -216,7 +216,7 @@ final class GroupGather implements GatherTask {
   /**
    * Returns each output as an expression over the merged rows, if it is an estimate of that form.
    */
-  Optional<Map<Variable, Expression>> findPointEstimates(FragmentResult result) {
+  Optional<Map<Expression, Expression>> findPointEstimates(FragmentResult result) {
     if (design == null
         || bounder != null
         || decomposition.hasValueSets()

@@ -96,7 +96,7 @@ final class HeldGroupSource implements Source {
 
   private Optional<HeldGroups> sampleGroups(
       long maxGatheredCount,
-      Map<Variable, Expression> estimates,
+      Map<Expression, Expression> estimates,
       int keyCount,
       VariableAllocator variables) {
     Batch probe = executor.mergeRanges(rows.input(), PROBE_DIVISOR);
@@ -111,17 +111,10 @@ final class HeldGroupSource implements Source {
     PlanNode merged =
         Plans.transformBottomUp(
             rows, node -> Plans.mapVariables(node, output -> requireNonNull(copies.get(output))));
-    List<Assignment> assignments =
-        estimates.entrySet().stream()
-            .map(
-                entry ->
-                    new Assignment(
-                        entry.getKey(), Expressions.substituteVariables(entry.getValue(), copies)))
-            .toList();
-    return Optional.of(
-        new HeldGroups(
-            Plans.appendAssignments(merged, assignments),
-            merged.getOutputs(),
+    Map<Expression, Variable> columns = Maps.toMap(estimates.keySet(), value -> value instanceof Variable output ? output : variables.createVariable("smooth", value.type()));
+    List<Assignment> assignments = estimates.entrySet().stream()
+        .map(entry -> new Assignment(requireNonNull(columns.get(entry.getKey())), Expressions.substituteVariables(entry.getValue(), copies))).toList();
+    return Optional.of(new HeldGroups(Plans.appendAssignments(merged, assignments), Maps.filterKeys(columns, value -> !(value instanceof Variable)), merged.getOutputs(),
             keyCount,
             divisor == PROBE_DIVISOR ? probe : executor.mergeRanges(rows.input(), divisor),
             1.0 / divisor,

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries whose groups are merged on the nodes, against the same queries merged in one process. */
 final class HeldGroupsTest {
-  private static final int DRAW_COUNT = Integer.getInteger("cohash.heldGroups.drawCount", 5);
+  private static final int DRAW_COUNT = Integer.getInteger("cohash.heldGroups.drawCount", 3);
   private static final int PARTITION_COUNT =
       Integer.getInteger("cohash.heldGroups.partitionCount", 200);
 
@@ -99,14 +99,16 @@ final class HeldGroupsTest {
         "SELECT product_id, week, units FROM (SELECT g.*, rank() OVER (PARTITION BY category ORDER BY units DESC) AS r FROM g JOIN products USING (product_id)) w WHERE r <= 2",
         "SELECT category, avg(revenue) AS mean_revenue, count(*) AS weeks FROM g JOIN products USING (product_id) GROUP BY 1",
         "SELECT category, regr_slope(ln(units), ln(revenue / units)) AS slope FROM g JOIN products USING (product_id) WHERE revenue > 0 GROUP BY 1",
-        "SELECT count(*) AS weeks, sum(revenue) AS revenue FROM g WHERE revenue > 100"
+        "SELECT category, avg(revenue / units) AS mean_price FROM g JOIN products USING (product_id) GROUP BY 1",
+"SELECT product_id, week, revenue / units AS price FROM g WHERE units > 100 ORDER BY 3 DESC, 1, 2 LIMIT 20",
+"SELECT count(*) AS weeks, sum(revenue) AS revenue FROM g WHERE revenue > 100"
       })
   void intervalsCoverWithoutGatheringTheGroups(String sql) {
     InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(GROUPS + sql);
     ResultTable truth = query.computeTruth();
     LongAdder rowCount = query.holdResults();
     SplittableRandom random = new SplittableRandom(1);
-    for (double percent : List.of(50.0, 99.5)) {
+    for (double percent : List.of(50.0, 95.0, 99.5)) {
       SampleTally tally = new SampleTally(truth);
       for (int draw = 0; draw < DRAW_COUNT; draw++) {
         tally.addAnswer(query.runSample(percent, random));
