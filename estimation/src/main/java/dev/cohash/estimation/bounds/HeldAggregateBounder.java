@@ -77,11 +77,20 @@ record HeldAggregateBounder(
               () ->
                   Optional.of(source.boundRows(context))
                       .filter(BoundedPlan::isCertain)
-                      .map(BoundedPlan::node))
-          ;
+                      .map(BoundedPlan::node));
     }
     List<PlanNode> inputs =
-        node.getInputs().stream().flatMap(input -> readEstimates(input, groups).map(rows -> node instanceof PlanNode.UnionAll ? Plans.selectOutputs(rows, input.getOutputs()) : rows).stream()).toList();
+        node.getInputs().stream()
+            .flatMap(
+                input ->
+                    readEstimates(input, groups)
+                        .map(
+                            rows ->
+                                node instanceof PlanNode.UnionAll
+                                    ? Plans.selectOutputs(rows, input.getOutputs())
+                                    : rows)
+                        .stream())
+            .toList();
     return inputs.size() < node.getInputs().size()
         ? Optional.empty()
         : Optional.of(groups.adaptOperator(node.replaceInputs(inputs)));

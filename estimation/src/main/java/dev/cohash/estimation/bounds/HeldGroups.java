@@ -2,16 +2,16 @@ package dev.cohash.estimation.bounds;
 
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.plan.Plans;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.vector.Batch;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Estimated groups that stay on the nodes, because they are too many to be bounded one by one.
@@ -23,7 +23,8 @@ import java.util.function.Function;
  * @param subsets returns the relation of some groups, given their merged columns
  */
 public record HeldGroups(
-    PlanNode estimates, Map<Expression, Variable> smoothColumns,
+    PlanNode estimates,
+    Map<Expression, Variable> smoothColumns,
     List<Variable> mergedColumns,
     int keyCount,
     Batch sample,
@@ -37,8 +38,15 @@ public record HeldGroups(
     if (!(adapted instanceof PlanNode.Project project)) {
       return adapted;
     }
-    List<Variable> passed = Stream.concat(smoothColumns.values().stream(), mergedColumns.stream()).filter(available::contains).toList();
-    return new PlanNode.Project(project.input(), Stream.concat(project.assignments().stream(), Plans.createIdentityAssignments(passed).stream()).toList());
+    List<Variable> passed =
+        Stream.concat(smoothColumns.values().stream(), mergedColumns.stream())
+            .filter(available::contains)
+            .toList();
+    return new PlanNode.Project(
+        project.input(),
+        Stream.concat(
+                project.assignments().stream(), Plans.createIdentityAssignments(passed).stream())
+            .toList());
   }
 
   /** Where a column is NULL, the guards in its expression decide. */

@@ -111,10 +111,26 @@ final class HeldGroupSource implements Source {
     PlanNode merged =
         Plans.transformBottomUp(
             rows, node -> Plans.mapVariables(node, output -> requireNonNull(copies.get(output))));
-    Map<Expression, Variable> columns = Maps.toMap(estimates.keySet(), value -> value instanceof Variable output ? output : variables.createVariable("smooth", value.type()));
-    List<Assignment> assignments = estimates.entrySet().stream()
-        .map(entry -> new Assignment(requireNonNull(columns.get(entry.getKey())), Expressions.substituteVariables(entry.getValue(), copies))).toList();
-    return Optional.of(new HeldGroups(Plans.appendAssignments(merged, assignments), Maps.filterKeys(columns, value -> !(value instanceof Variable)), merged.getOutputs(),
+    Map<Expression, Variable> columns =
+        Maps.toMap(
+            estimates.keySet(),
+            value ->
+                value instanceof Variable output
+                    ? output
+                    : variables.createVariable("smooth", value.type()));
+    List<Assignment> assignments =
+        estimates.entrySet().stream()
+            .map(
+                entry ->
+                    new Assignment(
+                        requireNonNull(columns.get(entry.getKey())),
+                        Expressions.substituteVariables(entry.getValue(), copies)))
+            .toList();
+    return Optional.of(
+        new HeldGroups(
+            Plans.appendAssignments(merged, assignments),
+            Maps.filterKeys(columns, value -> !(value instanceof Variable)),
+            merged.getOutputs(),
             keyCount,
             divisor == PROBE_DIVISOR ? probe : executor.mergeRanges(rows.input(), divisor),
             1.0 / divisor,

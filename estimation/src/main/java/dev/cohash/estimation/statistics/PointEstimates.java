@@ -1,8 +1,5 @@
 package dev.cohash.estimation.statistics;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.estimation.bounds.DoubleExpressions;
-import java.util.HashMap;
 import static dev.cohash.common.expression.Expressions.createCast;
 import static dev.cohash.common.expression.Expressions.createCoalesce;
 import static dev.cohash.common.expression.Expressions.createDouble;
@@ -15,6 +12,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 
+import dev.cohash.common.expression.Call;
 import dev.cohash.common.expression.Expression;
 import dev.cohash.common.expression.Expressions;
 import dev.cohash.common.expression.Literal;
@@ -24,9 +22,11 @@ import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.estimation.bounds.DoubleExpressions;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -41,8 +41,8 @@ public final class PointEstimates {
   private PointEstimates() {}
 
   /**
-   * Returns the estimate of each output and smooth expression; empty unless every output is a scaled
-   * number or its seen value.
+   * Returns the estimate of each output and smooth expression; empty unless every output is a
+   * scaled number or its seen value.
    */
   public static Optional<Map<Expression, Expression>> createEstimates(
       AggregateDecomposition decomposition, MomentDesign design, PartitionSample sample) {
@@ -53,7 +53,7 @@ public final class PointEstimates {
       return Optional.empty();
     }
     Map<Expression, Expression> estimates = new LinkedHashMap<>();
-Map<Expression, Expression> unroundedTotals = new HashMap<>();
+    Map<Expression, Expression> unroundedTotals = new HashMap<>();
     for (Variable output : aggregate.getOutputs()) {
       Measure measure = decomposition.findMeasure(output).orElse(null);
       if (measure == null) {
@@ -62,15 +62,16 @@ Map<Expression, Expression> unroundedTotals = new HashMap<>();
         Covariate covariate =
             design.isLinearized(output) ? design.rowCovariate() : measure.covariate();
         Expression total = scaleTotal(measure, sample.getWeights(covariate).ratio());
-unroundedTotals.put(output, total);
-estimates.put(output, convertDouble(total, output.type()));
+        unroundedTotals.put(output, total);
+        estimates.put(output, convertDouble(total, output.type()));
       } else {
         return Optional.empty();
       }
     }
     for (Expression smooth : design.smoothExpressions()) {
       if (unroundedTotals.keySet().containsAll(Expressions.getVariables(smooth))) {
-        estimates.put(smooth, convertDouble(evaluateSmooth(smooth, unroundedTotals), smooth.type()));
+        estimates.put(
+            smooth, convertDouble(evaluateSmooth(smooth, unroundedTotals), smooth.type()));
       }
     }
     return Optional.of(estimates);
@@ -82,14 +83,18 @@ estimates.put(output, convertDouble(total, output.type()));
     if (!(core instanceof Call call)) {
       return totals.getOrDefault(core, ValueEncoding.encodeExpression(core));
     }
-    Expression[] operands = call.arguments().stream().map(argument -> evaluateSmooth(argument, totals)).toArray(Expression[]::new);
+    Expression[] operands =
+        call.arguments().stream()
+            .map(argument -> evaluateSmooth(argument, totals))
+            .toArray(Expression[]::new);
     Expression last = operands[operands.length - 1];
-    Expression isInDomain = switch (call.function()) {
-      case DIVIDE -> Expressions.createNot(DoubleExpressions.isEqual(last, ZERO));
-      case LN -> isLess(ZERO, last);
-      case SQRT -> DoubleExpressions.isAtMost(ZERO, last);
-      default -> Literal.TRUE;
-    };
+    Expression isInDomain =
+        switch (call.function()) {
+          case DIVIDE -> Expressions.createNot(DoubleExpressions.isEqual(last, ZERO));
+          case LN -> isLess(ZERO, last);
+          case SQRT -> DoubleExpressions.isAtMost(ZERO, last);
+          default -> Literal.TRUE;
+        };
     operands[operands.length - 1] = keepWhere(isInDomain, last);
     return applyFunction(call.function(), operands);
   }
@@ -113,10 +118,15 @@ estimates.put(output, convertDouble(total, output.type()));
     Expression units = createProduct(estimate, createDouble(Math.pow(10, unitType.scale())));
     Expression unit = new Literal(unitType, BigDecimal.ONE.movePointLeft(unitType.scale()));
     Expression magnitude = applyFunction(ScalarFunction.ABS, units);
-    Expression fits = Expressions.createAnd(isLess(magnitude, createDouble(0x1p62)),
-        type.hasLongEncoding() ? Literal.TRUE : isLess(createDouble(MIN_QUOTIENT_UNITS), magnitude));
+    Expression fits =
+        Expressions.createAnd(
+            isLess(magnitude, createDouble(0x1p62)),
+            type.hasLongEncoding()
+                ? Literal.TRUE
+                : isLess(createDouble(MIN_QUOTIENT_UNITS), magnitude));
     Expression rounded = createCast(keepWhere(fits, units), DataType.BIGINT);
-    return selectCase(fits,
+    return selectCase(
+        fits,
         createCast(Expressions.createArithmetic(ScalarFunction.MULTIPLY, rounded, unit), type),
         createCast(keepWhere(Expressions.createNot(fits), estimate), type));
   }

@@ -40,7 +40,7 @@ public final class DeltaStager {
   /**
    * Fewer bytes of replicated tables, over all nodes, are sent faster than a relay adds its hop.
    */
-  private static final long MIN_RELAYED_BYTES = 16 << 20;
+  private static final long MIN_RELAYED_BYTES = 128 << 20;
 
   private final LoadContext context;
   private final long stagingId;

@@ -4,7 +4,6 @@ import dev.cohash.common.query.RoundBudget;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
-import dev.cohash.rpc.query.SchedulingPolicy.Goal;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -100,8 +100,8 @@ final class HeldGroupsTest {
         "SELECT category, avg(revenue) AS mean_revenue, count(*) AS weeks FROM g JOIN products USING (product_id) GROUP BY 1",
         "SELECT category, regr_slope(ln(units), ln(revenue / units)) AS slope FROM g JOIN products USING (product_id) WHERE revenue > 0 GROUP BY 1",
         "SELECT category, avg(revenue / units) AS mean_price FROM g JOIN products USING (product_id) GROUP BY 1",
-"SELECT product_id, week, revenue / units AS price FROM g WHERE units > 100 ORDER BY 3 DESC, 1, 2 LIMIT 20",
-"SELECT count(*) AS weeks, sum(revenue) AS revenue FROM g WHERE revenue > 100"
+        "SELECT product_id, week, revenue / units AS price FROM g WHERE units > 100 ORDER BY 3 DESC, 1, 2 LIMIT 20",
+        "SELECT count(*) AS weeks, sum(revenue) AS revenue FROM g WHERE revenue > 100"
       })
   void intervalsCoverWithoutGatheringTheGroups(String sql) {
     InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(GROUPS + sql);

@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.function.IntUnaryOperator;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -55,14 +55,16 @@ class RangeMergeTest {
         connection, "COPY events FROM STDIN", formatRows(2 * GROUP_COUNT, id -> id % GROUP_COUNT));
     // Large enough to reach three of the nodes through a relay.
     Sql.copyIn(
-        connection, "COPY names FROM STDIN", formatRows(GROUP_COUNT, id -> 1_000_000_000 + id));
+        connection,
+        "COPY names FROM STDIN",
+        formatRows(GROUP_COUNT, id -> "%010d".formatted(id).repeat(10)));
     cluster.awaitReplication();
     execute(connection, "SET cohash.deadline = '60s'");
   }
 
-  private static String formatRows(int rowCount, IntUnaryOperator values) {
+  private static String formatRows(int rowCount, IntFunction<Object> values) {
     return IntStream.range(0, rowCount)
-        .mapToObj(id -> id + "\t" + values.applyAsInt(id) + "\n")
+        .mapToObj(id -> id + "\t" + values.apply(id) + "\n")
         .collect(Collectors.joining());
   }
 
@@ -105,6 +107,6 @@ class RangeMergeTest {
   private static void assertEveryEventOnce(LabeledAnswer answer) {
     assertThat(answer.exact()).isTrue();
     assertThat(answer.table().rows().getFirst())
-        .startsWith(String.valueOf(GROUP_COUNT), "2", "2", String.valueOf(10 * GROUP_COUNT));
+        .startsWith(String.valueOf(GROUP_COUNT), "2", "2", String.valueOf(100 * GROUP_COUNT));
   }
 }
