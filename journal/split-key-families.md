@@ -27,3 +27,16 @@ Pricing mix with two heavy keys, seed 5. The ratio is the median over the querie
 | 100 million lines, a quarter of the buckets of 8 partitions | 6 | 208 | 10.7 | 3 of 59 | 25 of 57 |
 
 The second run omits `product_revenue` and `category_elasticity`, whose true errors exceed 5%.
+
+## Rows from before the split
+
+An independent test then found that a count of orders with `row_number() > 100` per customer covered 46 to 87%. The rows of split keys are gathered for a window and scaled like a
+sample in clusters of the *typical* largest family, a few orders. But the 500 orders that each key had before its split are one cluster. The cluster size is now Σs²/Σs over the largest families that
+the seen rows could fill, and the largest missing family may precede any row. On `late_split.sql`:
+
+| Included | Coverage before | After | Half-width per true error, after |
+|---|---:|---:|---:|
+| 50% | 88% | 100% | 2.9 |
+| 90% | 27% | 100% | 1.9 |
+
+Not scaling the rows of outlier partitions, as totals do, would be narrower. It would not have been enough: with a split at 100 orders, coverage was still 86% at half.

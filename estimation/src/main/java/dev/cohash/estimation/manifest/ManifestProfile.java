@@ -72,6 +72,11 @@ public final class ManifestProfile {
     return overallSummary;
   }
 
+  /** See {@link PartitionRanking#getSummary}; the ranking is that of all partitions. */
+  public PartitionSummary getRankedSummary(int rank) {
+    return overallRanking.getSummary(rank);
+  }
+
   /** Returns the median statistics of the partitions in which {@code covariate} is positive. */
   public PartitionSummary getTypicalSummary(Covariate covariate) {
     long positiveCount =

@@ -38,15 +38,22 @@ public final class UnseenRowEstimator {
 
   /** Describes the missing rows of a Gather that returned {@code seenCount} rows. */
   public UnseenRows describeRows(List<Variable> outputs, int seenCount) {
-    // Rows can be no more clustered than they are numerous.
-    double clusterSize = Math.min(getRowsPerRootKey(), Math.max(1, seenCount / 4.0));
+    // The rows that a split key had before its split are missing together, and precede its others.
+    double largestFamily =
+        interval == null || interval.isRare(sample.getRowWeights().getMissingShare())
+            ? 0
+            : source.getMaxRowCount(sample.getRankedMissingSummary(1), Extent.ROOT_KEY) - 1;
     double outlierCount =
         sample.getMissingOutliers().stream()
             .mapToDouble(outlier -> source.getMaxRowCount(outlier, Extent.ROOT_KEY))
             .sum();
     return new UnseenRows(
         describeValues(outputs, sample.getMissingSummary()),
-        estimateFrequency(seenCount, clusterSize, outlierCount, true),
+        estimateFrequency(
+            seenCount,
+            boundClusterSize(seenCount),
+            outlierCount + Math.max(0, largestFamily),
+            true),
         null);
   }
 
@@ -63,7 +70,8 @@ public final class UnseenRowEstimator {
     // Only the missing units take rows in clusters, of which the sample has its share.
     double unitRatio = sample.getRowWeights().ratio();
     double ratio = (1 + unitRatio) / share - 1;
-    double clusterSize = 1 + share * (getRowsPerRootKey() - 1) * unitRatio / (1 + unitRatio);
+    double clusterSize =
+        1 + share * (boundClusterSize(seenCount / share) - 1) * unitRatio / (1 + unitRatio);
     double outlierCount = describeRows(outputs, seenCount).frequency().outlierCount();
     double maxCount = interval.computeCountLimit(seenCount, ratio, clusterSize) + outlierCount;
     return new UnseenRows(
@@ -72,6 +80,29 @@ public final class UnseenRowEstimator {
                 maxCount, seenCount * ratio, ratio, outlierCount, clusterSize, true)
             .limitCount(hardCount),
         null);
+  }
+
+  /**
+   * Returns the factor Σs²/Σs by which families of s rows raise the variance of {@code rowCount}
+   * rows, if those are the largest families. It also covers the scaling of an included outlier.
+   */
+  private double boundClusterSize(double rowCount) {
+    double squares = 0;
+    double remainingCount = rowCount;
+    // A rank that is a power of two stands for the ranks up to the next one.
+    for (int rank = 1;
+        remainingCount > 0 && rank <= source.getManifest().partitions().size() / 2;
+        rank *= 2) {
+      double size =
+          Math.min(
+              remainingCount,
+              source.getMaxRowCount(source.getProfile().getRankedSummary(rank), Extent.ROOT_KEY));
+      double count = Math.min(remainingCount, rank * size);
+      squares += count * size;
+      remainingCount -= count;
+    }
+    squares += remainingCount * Math.min(remainingCount, getRowsPerRootKey());
+    return Math.max(1, squares / Math.max(1, rowCount));
   }
 
   private double getRowsPerRootKey() {

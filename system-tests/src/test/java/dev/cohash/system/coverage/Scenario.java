@@ -48,6 +48,7 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
           "guest_median",
           "having_average",
           "huge_order_join",
+          "late_split",
           "margin_percent",
           "nearly_equal_totals",
           "rare_penalties",
