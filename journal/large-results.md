@@ -72,4 +72,4 @@ replace its hedges.
 | Moments as 4-byte floats | Would save about 40% of a cell's bytes, but the residual variance is a difference of nearly equal moments, so each would have to be rounded in the conservative direction. |
 | Exact columns first, moments only if a partition is missing | Saves three quarters of the cells' bytes in exact answers, but an approximate answer would need a second transfer after its wait for the missing partitions, when it has least time. |
 | A second tier of aggregators inside the cell | Six sub-results with moments are larger than the cell's per-partition rows. |
-| Each member merges one key range of the cell (reduce-scatter) | The only option that divides the aggregator's work. But a result would no longer be one value with one set of partitions, on which exactly-once merging rests, and every member's failure would touch every partition of the cell. It is the next step if such queries matter. |
+| Each member merges one key range of the cell (reduce-scatter) | The only option that divides the aggregator's work. But a result would no longer be one value with one set of partitions, on which exactly-once merging rests, and every member's failure would touch every partition of the cell. It was built later, and replaced `EarlyMerger`: [range-merge.md](range-merge.md). |

@@ -74,10 +74,16 @@ by up to 0.48 s, counted when the client had read all 94,000 rows. One more refu
 a coordinator that had started 70 s before and already had both merge changes. Its warm-up does not compile the estimation
 of 350,000 distinct values; that is the likely cause, and it is not fixed.
 
-**With half of the partitions gone, the median was 2.3 s**, the round's whole timeout, although with 5% left it was 0.7 s. Not diagnosed.
+**With half of the partitions gone, the median was 2.3 s**, the round's whole timeout, although with 5% left it was 0.7 s.
+A later simulation of 400 nodes found a likely cause. A coordinator distrusted an aggregator that saw most of its cell as down, and so went through
+all survivors, each of which waited a third of the round for every lost node. With half of the nodes cut off, the median of 25 queries over 20 s was 810 ms; with 95%
+there were few survivors to try, and it was 60 ms. Real replacements also have no connections and no compiled code. The coordinator now
+checks the report by its own pings, and both medians are 60 ms (`LostMachinesTest`).
 
 **Replicated tables load slowly.** One coordinator sends them to every node: 8 s at 250 nodes and 46 s at 2,000, for 100,000
-products, on cold JVMs. Forwarding inside the cell would remove that.
+products, on cold JVMs. Now one node in 14 gets the bytes, and the others copy its staged deltas before they acknowledge, so a commit means what it did.
+On 48 processes of one busy machine, the coordinator wrote 28 MB instead of 190 for 100,000 rows, but the batch took 2.3 to 2.7 s instead of 1.1 to 1.2 s. Relays are therefore used only from
+128 MiB over all nodes.
 
 **Loads wait for a pair.** Two of the 35 batches took 43 and 47 s, about the length of a pause, while queries lacked partitions. Presumably both
 nodes of a pair were down, which [placement.md](placement.md) predicts for 9% of the time. The others took 1.2 to 7.4 s; that was not profiled.

@@ -20,16 +20,21 @@ import java.util.Set;
  * in each cell, of which one is the owner. Only holders merge, since they have just answered.
  */
 final class MergeLayout {
-  /** Each range costs every holder a request, so none has less than this in the largest cell. */
+  /** Each range costs every holder a request, so none has less than this. */
   private static final long MIN_RANGE_BYTES = 32 * SplitBatches.MIN_BYTE_COUNT;
 
-  /** This many ranges occupy the cores of a cell. Further ones only bound memory and messages. */
+  /**
+   * Ranges beyond this many, or beyond this many requests in a cell, do not speed up a merge. They only
+   * bound its memory and messages.
+   */
   private static final int PARALLEL_RANGE_COUNT = 32;
+
+  private static final int PARALLEL_REQUEST_COUNT = 384;
 
   /** The decoded bytes of one range before any merge, in one cell and in all. */
   private static final long MAX_CELL_RANGE_BYTES = 32 << 20;
 
-  private static final long MAX_RANGE_BYTES = 256 << 20;
+  private static final long MAX_RANGE_BYTES = 512 << 20;
   private static final int MAX_RANGE_COUNT = 4096;
 
   /** The holders in one cell, as the leaves of a tree. */
@@ -45,6 +50,7 @@ final class MergeLayout {
 
   MergeLayout(Topology topology, List<PartialResult> results) {
     long maxCellBytes = 0;
+int maxHolderCount = 1;
     for (Cell cell : topology.getCells()) {
       Map<Address, MergeTree> leaves = new LinkedHashMap<>();
       long cellBytes = 0;
@@ -64,11 +70,12 @@ final class MergeLayout {
         cells.add(new CellHolders(cell, List.copyOf(leaves.values())));
       }
       maxCellBytes = Math.max(maxCellBytes, cellBytes);
-      byteCount += cellBytes;
+      maxHolderCount = Math.max(maxHolderCount, leaves.size());
+byteCount += cellBytes;
     }
     long minCount =
         Longs.max(
-            Math.min(maxCellBytes / MIN_RANGE_BYTES, PARALLEL_RANGE_COUNT),
+            Longs.min(byteCount / MIN_RANGE_BYTES, PARALLEL_RANGE_COUNT, PARALLEL_REQUEST_COUNT / maxHolderCount),
             maxCellBytes / MAX_CELL_RANGE_BYTES,
             byteCount / MAX_RANGE_BYTES);
     rangeCount = IntMath.ceilingPowerOfTwo(Math.clamp(minCount, 1, MAX_RANGE_COUNT));

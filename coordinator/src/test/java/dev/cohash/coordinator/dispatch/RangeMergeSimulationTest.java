@@ -170,7 +170,7 @@ class RangeMergeSimulationTest {
               random.ints(50, 0, 10_000).forEach(nodeId -> cluster.nodes[nodeId].close());
             });
     assertThat(query.getIncludedCount()).isGreaterThan(19_990);
-    assertThat(requireNonNull(query.getResult().heldRows()).getRangeCount()).isEqualTo(4);
+    assertThat(requireNonNull(query.getResult().heldRows()).getRangeCount()).isEqualTo(16);
   }
 
   @Test
