@@ -70,7 +70,7 @@ aggregates are open, where their worst case was 8,000 times the true error.
   Ratios now have their own unrounded column.
 - The probes of a regression's replicates converted each exact term to a boxed numeric, which was over half of the coordinator's 4 s. They now use doubles.
 - A cast from double to numeric in the untaken branch of a CASE took a fifth of the nodes' time.
-- The repeated round first asked the slow holder again, and missed the deadline in simulation. A lost holder is now asked last.
+- The repeated round first asked the slow holder again, and missed the deadline in simulation. A lost holder is now asked last, and gets no duplicate to warm it up.
 
 ## Not solved
 

@@ -24,8 +24,8 @@ final class MergeLayout {
   private static final long MIN_RANGE_BYTES = 32 * SplitBatches.MIN_BYTE_COUNT;
 
   /**
-   * Ranges beyond this many, or beyond this many requests in a cell, do not speed up a merge. They only
-   * bound its memory and messages.
+   * Ranges beyond this many, or beyond this many requests in a cell, do not speed up a merge. They
+   * only bound its memory and messages.
    */
   private static final int PARALLEL_RANGE_COUNT = 32;
 
@@ -50,7 +50,7 @@ final class MergeLayout {
 
   MergeLayout(Topology topology, List<PartialResult> results) {
     long maxCellBytes = 0;
-int maxHolderCount = 1;
+    int maxHolderCount = 1;
     for (Cell cell : topology.getCells()) {
       Map<Address, MergeTree> leaves = new LinkedHashMap<>();
       long cellBytes = 0;
@@ -71,11 +71,14 @@ int maxHolderCount = 1;
       }
       maxCellBytes = Math.max(maxCellBytes, cellBytes);
       maxHolderCount = Math.max(maxHolderCount, leaves.size());
-byteCount += cellBytes;
+      byteCount += cellBytes;
     }
     long minCount =
         Longs.max(
-            Longs.min(byteCount / MIN_RANGE_BYTES, PARALLEL_RANGE_COUNT, PARALLEL_REQUEST_COUNT / maxHolderCount),
+            Longs.min(
+                byteCount / MIN_RANGE_BYTES,
+                PARALLEL_RANGE_COUNT,
+                PARALLEL_REQUEST_COUNT / maxHolderCount),
             maxCellBytes / MAX_CELL_RANGE_BYTES,
             byteCount / MAX_RANGE_BYTES);
     rangeCount = IntMath.ceilingPowerOfTwo(Math.clamp(minCount, 1, MAX_RANGE_COUNT));

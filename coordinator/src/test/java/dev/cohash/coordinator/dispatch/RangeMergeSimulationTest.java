@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Large groupings under faults. {@link SimulatedGroups} checks that all ranges of an answer count
@@ -58,7 +59,7 @@ class RangeMergeSimulationTest {
   void closingTheQueryReleasesItsResults() {
     SimulatedCluster cluster = createCluster(1, 100, 8 << 20);
     SimulatedQuery query = runWithFault(cluster, false, () -> {});
-    assertThat(requireNonNull(query.getResult().heldRows()).getRangeCount()).isEqualTo(32);
+    assertThat(requireNonNull(query.getResult().heldRows()).getRangeCount()).isEqualTo(16);
     assertThat(query.getIncludedCount()).isEqualTo(200);
     cluster.simulation.runFor(ofMillis(5));
     assertReleased(cluster);
@@ -102,9 +103,10 @@ class RangeMergeSimulationTest {
     assertThat(query.getIncludedCount()).isEqualTo(199);
   }
 
-  @Test
-  void ownerThatRespondsButDoesNotMergeIsLeftOut() {
-    SimulatedCluster cluster = createCluster(1, 100, 8 << 20);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void ownerThatRespondsButDoesNotMergeIsLeftOut(long seed) {
+    SimulatedCluster cluster = createCluster(seed, 100, 8 << 20);
     cluster.backends[0].rangeNanos = ofSeconds(10).toNanos();
     assertThat(runWithFault(cluster, false, () -> {}).getIncludedCount()).isEqualTo(200);
   }

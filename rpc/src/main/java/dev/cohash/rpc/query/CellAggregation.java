@@ -285,6 +285,7 @@ public final class CellAggregation implements ResultSource {
       skippedMembers.set(
           memberIndex,
           detector.isWarm(member)
+              || layout.avoidedMemberIndexes().contains(memberIndex)
               || group.getPeerStatus(member) != PeerStatus.RESPONSIVE
               || group.getAllAttempts().stream()
                   .anyMatch(attempt -> attempt.getPeer().equals(member)));
