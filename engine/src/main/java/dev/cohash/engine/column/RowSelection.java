@@ -43,11 +43,23 @@ public final class RowSelection {
   }
 
   /**
-   * Selects those of {@code count} rows whose value lies in {@code [min, max]}, which is not empty.
+   * Selects those of {@code count} rows whose value is {@code expected}.
    */
-  public void selectRange(int[] values, int min, int max, int count) {
-    setFlags(count, Kernels.getCurrent().flagInts(values, min, max, count, getFlagBuffer()));
-  }
+  public void selectEqual(int[] values, int expected, int count) {
+Kernels kernels = Kernels.getCurrent();
+if (kernels.prefersFlags()) {
+setFlags(count, kernels.flagInts(values, expected, expected, count, getFlagBuffer()));
+return;
+}
+int[] output = getPositionBuffer();
+int selectedCount = 0;
+for (int row = 0; row < count; row++) {
+int bits = values[row] ^ expected;
+output[selectedCount] = row;
+selectedCount += ~(bits | -bits) >>> 31;
+}
+setPositions(count, selectedCount);
+}
 
   /** Selects the rows whose match is not negative, and moves those matches to the front. */
   public void selectMatches(int[] matches, int count) {

@@ -72,8 +72,7 @@ public final class ExpressionCompiler {
       if (flags == null) {
         selection.selectRange((LongVector) root.evaluateOrThrow(), 1, 1, rowCount);
       } else {
-        int trueOffset = (int) (1 - flags.min());
-        selection.selectRange(flags.values(), trueOffset, trueOffset, rowCount);
+        selection.selectEqual(flags.values(), (int) (1 - flags.min()), rowCount);
       }
     }
   }

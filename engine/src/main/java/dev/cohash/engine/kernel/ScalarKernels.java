@@ -277,8 +277,8 @@ final class ScalarKernels implements Kernels {
     long max = initialMax;
     for (int row = start; row < end; row++) {
       long bits = Double.doubleToRawLongBits(values[row]) & Long.MAX_VALUE;
-      min = Math.min(min, bits | ((bits - 1) >> 63 >>> 1));
-      max = Math.max(max, bits);
+      min = bits < min && bits != 0 ? bits : min;
+max = bits > max ? bits : max;
     }
     return new Bounds(min, max);
   }
