@@ -63,6 +63,6 @@ That replaced a test in `DistinctAccumulator` that skipped chunks of NULLs (1220
 Rejected without building: a set per group as an opaque value (RoaringBitmap). It needs a new column type, and an object per group.
 
 ## Not done
-Fused, generated loops. On a quiet machine the plain joins cost 2 to 5 ns per line (`top_stores` 0.44 s, `overall_margin` 0.51 s,
+Fused, generated loops, which [came later](generated-loops.md). On a quiet machine the plain joins cost 2 to 5 ns per line (`top_stores` 0.44 s, `overall_margin` 0.51 s,
 `category_region_margin` 1.18 s), against about 0.5 ns for reading 5 bytes a line at 10 GB/s. The profiles are flat: unpacking,
 scattering sums and gathers each take 10 to 30%. JFR attributes the inlined SIMD kernels to `SimdTiering.chooseSimd`, which looks like a hot spot and is not one.

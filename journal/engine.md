@@ -166,7 +166,7 @@ close that gap. With 500 partitions of 4,000 lines, `daily_orders` takes 7 micro
 - **`median_line` is level with DuckDB.** It groups by value so that a missing partition can be bounded, and
   ships about 100,000 groups where DuckDB selects in one array.
 - Plain scans are only 1.4 to 3 times faster than DuckDB, which has no join to lose there. Fused loops per query
-  (2.5 times on the grouped scan in the prototype) need generated code.
+  (2.5 times on the grouped scan in the prototype) need generated code; [generated-loops.md](generated-loops.md) has what that gained.
 - Through the protocol a large grouping takes up to three times its in-process CPU, because each worker
   builds and merges its own table. Partitioning the groups between workers was not tried.
 - TPC-H: q20 ships a million groups and all of `partsupp`, since no semi join reduces them; q9 hashes all of

@@ -4,7 +4,8 @@
 Every line item passes through a filter and some arithmetic, and the CPU target leaves a few
 nanoseconds per line for the whole query. The results must still be PostgreSQL's: overflow errors,
 exact numerics, and a CASE that does not fail for rows that skip a branch. Every node compiles every
-query, so compiling has to cost microseconds, which rules out code generation.
+query, so compiling has to cost microseconds, which rules out code generation for small inputs
+(large ones [now use it](generated-loops.md)).
 
 ## Design
 - **One definition, optional kernels.** `engine.expression.scalar` defines each function on boxed
