@@ -49,9 +49,11 @@ class RandomPlanTest {
     }
     database.loadBatch(3, 600);
     database.loadBatch(3, 30);
+    database.deleteOrders(3);
     database.loadBatch(4, 1);
     database.loadBatch(LARGE_PARTITION, 20_000);
     database.loadBatch(LARGE_PARTITION, 20_000);
+    database.deleteOrders(LARGE_PARTITION);
   }
 
   @AfterAll

@@ -11,6 +11,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.staging.StagingWriter;
@@ -20,9 +21,11 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +139,22 @@ final class TestDatabase implements AutoCloseable {
     loadRows(partitionIndex, Map.of(CUSTOMERS, customers, ORDERS, orders, LINES, lines));
   }
 
+  /** Deletes a random tenth of the orders, with their lines. */
+  void deleteOrders(int partitionIndex) {
+    Set<List<@Nullable Object>> keys = new LinkedHashSet<>();
+    for (List<@Nullable Object> order : getRows(partitionIndex, ORDERS.id())) {
+      if (random.nextInt(10) == 0) {
+        keys.add(order.subList(0, 1));
+      }
+    }
+    for (Table table : List.of(ORDERS, LINES)) {
+      getRows(partitionIndex, table.id()).removeIf(row -> keys.contains(row.subList(0, 1)));
+    }
+    Batch deletedKeys = Batch.fromRows(List.of(DataType.BIGINT), List.copyOf(keys));
+    applyDelta(
+        partitionIndex, encoder.encodeDelta(Map.of(), Set.of(), Map.of(ORDERS.id(), deletedKeys)));
+  }
+
   PartitionSnapshot getSnapshot(int partitionIndex) {
     return store
         .findSnapshot(partitionIndex, contentIds.getOrDefault(partitionIndex, 0L))
@@ -193,9 +212,13 @@ final class TestDatabase implements AutoCloseable {
           batches.put(table.id(), Batch.fromRows(table.getColumnTypes(), rows));
           getRows(partitionIndex, table.id()).addAll(rows);
         });
+    applyDelta(partitionIndex, encoder.encodeDelta(batches));
+  }
+
+  private void applyDelta(int partitionIndex, Delta delta) {
     long stagingId = ++loadVersion;
     try (StagingWriter writer = store.beginStaging(stagingId)) {
-      writer.appendDelta(partitionIndex, encoder.encodeDelta(batches).bytes());
+      writer.appendDelta(partitionIndex, delta.bytes());
       writer.finishStaging();
     }
     long contentId =

@@ -42,24 +42,22 @@ public final class RowSelection {
     }
   }
 
-  /**
-   * Selects those of {@code count} rows whose value is {@code expected}.
-   */
+  /** Selects those of {@code count} rows whose value is {@code expected}. */
   public void selectEqual(int[] values, int expected, int count) {
-Kernels kernels = Kernels.getCurrent();
-if (kernels.prefersFlags()) {
-setFlags(count, kernels.flagInts(values, expected, expected, count, getFlagBuffer()));
-return;
-}
-int[] output = getPositionBuffer();
-int selectedCount = 0;
-for (int row = 0; row < count; row++) {
-int bits = values[row] ^ expected;
-output[selectedCount] = row;
-selectedCount += ~(bits | -bits) >>> 31;
-}
-setPositions(count, selectedCount);
-}
+    Kernels kernels = Kernels.getCurrent();
+    if (kernels.prefersFlags()) {
+      setFlags(count, kernels.flagInts(values, expected, expected, count, getFlagBuffer()));
+      return;
+    }
+    int[] output = getPositionBuffer();
+    int selectedCount = 0;
+    for (int row = 0; row < count; row++) {
+      int bits = values[row] ^ expected;
+      output[selectedCount] = row;
+      selectedCount += ~(bits | -bits) >>> 31;
+    }
+    setPositions(count, selectedCount);
+  }
 
   /** Selects the rows whose match is not negative, and moves those matches to the front. */
   public void selectMatches(int[] matches, int count) {

@@ -138,7 +138,9 @@ public final class IndexLookup implements RowLookup {
       leftRows.setPositions(rowCount, 0);
       return;
     }
-    if (survivorCount == positionCount) {
+    // No left row refers to a deleted row.
+    boolean matchesAllRows = survivorCount == scan.getLiveRowCount();
+    if (survivorCount == positionCount || (matchesAllRows && !writesMatches)) {
       if (writesMatches) {
         readOrdinals(left, min, rowCount, rightRows);
       }
@@ -157,7 +159,11 @@ public final class IndexLookup implements RowLookup {
       readOrdinals(left, min, rowCount, rightRows);
       Chunks.gatherInts(outputRows, rightRows, rowCount, rightRows);
     }
-    leftRows.selectMatches(rightRows, rowCount);
+    if (matchesAllRows) {
+      leftRows.selectAll(rowCount);
+    } else {
+      leftRows.selectMatches(rightRows, rowCount);
+    }
   }
 
   /** Looks up {@link #ordinals}, of which the negative ones match nothing. */

@@ -278,7 +278,7 @@ final class ScalarKernels implements Kernels {
     for (int row = start; row < end; row++) {
       long bits = Double.doubleToRawLongBits(values[row]) & Long.MAX_VALUE;
       min = bits < min && bits != 0 ? bits : min;
-max = bits > max ? bits : max;
+      max = bits > max ? bits : max;
     }
     return new Bounds(min, max);
   }

@@ -25,6 +25,11 @@ public final class IndexScan extends TableScan {
     pendingRowCount = chunk.loadRows(table, ordinals, count);
   }
 
+  /** Returns how many of the rows sought are not deleted. */
+  public int getLiveRowCount() {
+    return chunk.getLiveRowCount();
+  }
+
   /** Returns the position of each row among those sought. Valid only if some were discarded. */
   public int[] getRetainedPositions() {
     return chunk.getRetainedPositions();

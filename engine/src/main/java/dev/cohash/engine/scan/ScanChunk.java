@@ -43,6 +43,7 @@ final class ScanChunk {
   private TableSnapshot table;
   private int @Nullable [] ordinals;
   private int start;
+  private int liveRowCount;
   private boolean hasRetainedOrdinals;
 
   ScanChunk(ScanFilter filter, TableSnapshot table) {
@@ -60,12 +61,8 @@ final class ScanChunk {
     this.start = start;
     resetRows(table, null, count);
     if (table.hasDeletedRows()) {
-      int[] selection = acceptedRows.getPositionBuffer();
-      int liveCount = table.selectLiveRows(start, count, selection);
-      for (int row = 0; row < liveCount; row++) {
-        selection[row] -= start;
-      }
-      retainRows(selection, liveCount);
+      liveRowCount = table.flagLiveRows(start, count, rows.getFlagBuffer());
+      rows.setFlags(count, liveRowCount);
     }
     return applyRanges();
   }
@@ -74,6 +71,11 @@ final class ScanChunk {
   int loadRows(TableSnapshot table, int[] ordinals, int count) {
     resetRows(table, ordinals, count);
     return applyRanges();
+  }
+
+  /** Returns how many of the loaded rows are not deleted. */
+  int getLiveRowCount() {
+    return liveRowCount;
   }
 
   /** Returns the position of each row among those loaded. Valid only if some were discarded. */
@@ -113,6 +115,7 @@ final class ScanChunk {
     this.table = table;
     this.ordinals = ordinals;
     rows.selectAll(count);
+    liveRowCount = count;
     invalidateRetainedRows();
     for (Column column : columns) {
       column.wholeValues = null;

@@ -1,6 +1,7 @@
 package dev.cohash.storage.file;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /** An off-heap set of ordinals, as little-endian 64-bit words. Bits past its end are clear. */
 public record Bitmap(MemorySegment memory) {
@@ -37,6 +38,21 @@ public record Bitmap(MemorySegment memory) {
         wordIndex++) {
       memory.setAtIndex(Bytes.LONG, wordIndex, getWord(wordIndex) | other.getWord(wordIndex));
     }
+  }
+
+  /** Sets {@code flags[i]} to whether bit {@code start + i} is clear, and returns how many are. */
+  public int flagClearBits(int start, int count, boolean[] flags) {
+    Arrays.fill(flags, 0, count, true);
+    int clearCount = count;
+    for (int offset = -(start % Long.SIZE); offset < count; offset += Long.SIZE) {
+      long word = getWord((start + offset) >>> 6);
+      word &= -1L << Math.max(0, -offset) & -1L >>> Math.max(0, offset + Long.SIZE - count);
+      clearCount -= Long.bitCount(word);
+      for (; word != 0; word &= word - 1) {
+        flags[offset + Long.numberOfTrailingZeros(word)] = false;
+      }
+    }
+    return clearCount;
   }
 
   /** Returns the first set bit in {@code [start, end)}, or -1. */

@@ -85,6 +85,11 @@ public final class TableSnapshot {
     return deletedRows.isSet(ordinal);
   }
 
+  /** Flags the live rows of {@code [start, start + count)} from index 0; returns their count. */
+  public int flagLiveRows(int start, int count, boolean[] flags) {
+    return deletedRows.flagClearBits(start, count, flags);
+  }
+
   /**
    * Writes the live ordinals in {@code [start, start + count)} to {@code ordinals}; returns their
    * count.
