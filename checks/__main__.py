@@ -43,7 +43,7 @@ def check_local_cluster(arguments):
     arguments.directory.mkdir(parents=True)
     arguments.history, arguments.timeline = arguments.directory / "history.jsonl", arguments.directory / "timeline.txt"
     arguments.backup_directory = str(arguments.directory.resolve() / "backups")
-    cluster = LocalCluster(arguments.cohash, arguments.directory / "cluster", arguments.bucket_rows)
+    cluster = create_cluster(arguments, "cluster")
     old_cluster = arguments.upgrade_from and LocalCluster(arguments.upgrade_from, arguments.directory / "cluster")
     start_options = ("--nodes", arguments.nodes, "--partitions", arguments.partitions)
     with open(arguments.history, "x", encoding="utf-8") as history_file, open(arguments.timeline, "x") as timeline_file:
@@ -69,9 +69,15 @@ def record_restores(recorder, arguments):
     earlier_files, last_files = recorder.backups.index_files[:-1], recorder.backups.index_files[-1:]
     Random(arguments.seed).shuffle(earlier_files)
     for node_count, index_file in zip((2, 3), last_files + earlier_files):
-        cluster = LocalCluster(arguments.cohash, arguments.directory / f"restored-{node_count}", arguments.bucket_rows)
+        cluster = create_cluster(arguments, f"restored-{node_count}")
         with cluster.run_processes("--nodes", node_count, "--partitions", arguments.partitions, "--coordinators", 1):
             recorder.record_restore(cluster.get_endpoints()[0], index_file)
+
+
+def create_cluster(arguments, directory_name):
+    properties = {"minBucketedRowCount": arguments.bucket_rows, "minSplitBytes": arguments.split_bytes}
+    java_options = [f"-Dcohash.{name}={value}" for name, value in properties.items() if value]
+    return LocalCluster(arguments.cohash, arguments.directory / directory_name, java_options)
 
 
 def print_verdicts(verdicts):
@@ -170,6 +176,7 @@ def parse_arguments():
     local.add_argument("--nodes", type=int, default=6, help="data nodes")
     local.add_argument("--partitions", type=int, default=400, help="partitions")
     local.add_argument("--bucket-rows", type=int, help="put partitions of this many rows in bucket order")
+    local.add_argument("--split-bytes", type=int, help="merge groupings of this many bytes by hash ranges")
     local.add_argument("--aim-at-commits", action="store_true", help="start each fault at a step of a commit")
     local.add_argument(
         "--upgrade-from", type=Path, help="the executable of storage format 1, which loads the initial data"

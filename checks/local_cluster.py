@@ -14,13 +14,10 @@ COMMAND_TIMEOUT_SECONDS = 300
 
 
 class LocalCluster:
-    def __init__(self, executable, directory, min_bucketed_row_count=None):
+    def __init__(self, executable, directory, java_options=()):
         self._executable, self._directory = executable, directory
-        self._environment = dict(os.environ)
-        if min_bucketed_row_count:
-            options = os.environ.get("COHASH_JAVA_OPTIONS", "")
-            options += f" -Dcohash.minBucketedRowCount={min_bucketed_row_count}"
-            self._environment["COHASH_JAVA_OPTIONS"] = options
+        all_options = " ".join([os.environ.get("COHASH_JAVA_OPTIONS", ""), *java_options])
+        self._environment = os.environ | {"COHASH_JAVA_OPTIONS": all_options}
 
     @contextlib.contextmanager
     def run_processes(self, *start_options):

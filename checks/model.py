@@ -1,10 +1,12 @@
 """The oracle: SQLite applies the committed batches in version order, and runs each query at its version."""
 
+import json
 import multiprocessing
 import os
 import sqlite3
 from dataclasses import dataclass
 from functools import partial
+from statistics import median_low
 
 from queries import ALL_TEMPLATES, bind_parameters
 from schema import TABLES, get_conflict_clause, get_create_statement, get_search_statement
@@ -42,6 +44,7 @@ class Model:
         self._batches = batches
         self._database = sqlite3.connect(":memory:", isolation_level=None)
         self._database.execute("PRAGMA foreign_keys = ON")
+        self._database.create_function("median_low", 1, lambda json_array: median_low(json.loads(json_array)))
         for name in TABLES:
             self._database.execute(get_create_statement(name, "", for_sqlite=True))
         self._database.execute("CREATE INDEX shipments_by_shipper ON shipments (shipper_code, ship_date)")

@@ -1,4 +1,4 @@
-"""Query templates. Cohash and SQLite run the same text, except for `_SLOW_PREDICATE`."""
+"""Query templates. Cohash and SQLite run the same text, except for `_SQLITE_REPLACEMENTS`."""
 
 import re
 from collections.abc import Callable
@@ -10,6 +10,8 @@ from schema import TABLES, format_literal
 # Holds for every shipper, after up to 216,000 comparisons, so that the nodes run out of time. The oracle omits it.
 _SLOW_PREDICATE = """NOT EXISTS (SELECT 1 FROM {prefix}lanes x, {prefix}lanes y, {prefix}lanes z
                                  WHERE z.lane_id < $3 AND (x.lane_id + y.lane_id + z.lane_id) % credit < 0)"""
+_MEDIAN_WEIGHT = "percentile_disc(0.5) WITHIN GROUP (ORDER BY weight_grams)"
+_SQLITE_REPLACEMENTS = {_SLOW_PREDICATE: "TRUE", _MEDIAN_WEIGHT: "median_low(json_group_array(weight_grams))"}
 
 
 @dataclass(frozen=True)
@@ -31,8 +33,12 @@ class Template:
     def get_sql(self, prefix, select_rows=True, for_sqlite=False):
         sort_keys = [self.order] if self.order else []
         sort_keys += [f"{position} NULLS FIRST" for position in range(1, self.key_count + 1)]
+        sql = self.sql
+        if for_sqlite:
+            for text, replacement in _SQLITE_REPLACEMENTS.items():
+                sql = sql.replace(text, replacement)
         clauses = [
-            (self.sql.replace(_SLOW_PREDICATE, "TRUE") if for_sqlite else self.sql).format(prefix=prefix),
+            sql.format(prefix=prefix),
             self.selection if select_rows else "",
             f"ORDER BY {', '.join(sort_keys)}" if sort_keys else "",
             f"LIMIT {self.limit}" if self.limit and select_rows else "",
@@ -185,6 +191,29 @@ TEMPLATES = {
             WHERE {_IN_PERIOD}""",
         0,
         lambda random: _create_dates(random, 60),
+    ),
+    # The join keys are not those of the hierarchy, so one input is broadcast.
+    "same_lane_pairs": Template(
+        f"""SELECT count(*) AS pair_count FROM {{prefix}}shipments s JOIN {{prefix}}shipments t
+              ON t.lane_id = s.lane_id AND t.ship_date = s.ship_date AND t.shipment_id > s.shipment_id
+            WHERE {_IN_PERIOD}""",
+        0,
+        lambda random: _create_dates(random, 30),
+    ),
+    # The nodes divide the rows of the split keys among themselves, by weight.
+    "repeated_weights": Template(
+        f"""SELECT count(*) AS parcel_count, sum(weight_grams) AS weight
+            FROM (SELECT weight_grams, row_number() OVER (PARTITION BY shipper_code, weight_grams
+                                                          ORDER BY s.shipment_id, parcel_number) AS ordinal
+                  FROM {_PARCELS} WHERE {_IN_PERIOD}) numbered WHERE ordinal > 1""",
+        0,
+        lambda random: _create_dates(random, 60),
+    ),
+    # An exact percentile may take further rounds after its histogram.
+    "median_weight": Template(
+        f"SELECT handling, {_MEDIAN_WEIGHT} AS weight FROM {_PARCELS} WHERE {_IN_PERIOD} GROUP BY handling",
+        1,
+        _create_dates,
     ),
 }
 

@@ -23,7 +23,10 @@ public final class JvmOptions {
           "-XX:CompileCommand=inline,*.SimdKernels::loadInts",
           "-XX:CompileCommand=inline,*.SimdKernels::storeInts");
 
-  private static final String MIN_BUCKETED_ROW_COUNT_PROPERTY = "cohash.minBucketedRowCount";
+  /** Thresholds that a test lowers, so that small data takes the code paths of large data. */
+  private static final List<String> FORWARDED_PROPERTIES =
+      List.of("cohash.minBucketedRowCount", "cohash.minSplitBytes");
+
   private static final long MIN_NODE_HEAP_MIB = 256;
   private static final long MIN_COORDINATOR_HEAP_MIB = 1024;
   private static final long MAX_HEAP_MIB = 8192;
@@ -129,10 +132,11 @@ public final class JvmOptions {
     } else {
       options.addAll(VECTOR_OPTIONS);
     }
-    // A test puts small partitions in bucket order with this property.
-    String minBucketedRowCount = System.getProperty(MIN_BUCKETED_ROW_COUNT_PROPERTY);
-    if (minBucketedRowCount != null) {
-      options.add("-D%s=%s".formatted(MIN_BUCKETED_ROW_COUNT_PROPERTY, minBucketedRowCount));
+    for (String name : FORWARDED_PROPERTIES) {
+      String value = System.getProperty(name);
+      if (value != null) {
+        options.add("-D%s=%s".formatted(name, value));
+      }
     }
     return options;
   }
