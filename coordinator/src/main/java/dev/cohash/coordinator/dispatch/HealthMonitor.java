@@ -41,6 +41,7 @@ public final class HealthMonitor {
   private final Transport transport;
   private final FailureDetector detector;
   private final Map<Address, CellStatus> statuses = new HashMap<>();
+  private final Map<Integer, Long> lastDownNanosByNodeId = new HashMap<>();
   private @Nullable Topology topology;
   private long heartbeatTimeNanos;
   private volatile Set<Integer> downNodeIds = Set.of();
@@ -74,6 +75,16 @@ public final class HealthMonitor {
     return topology;
   }
 
+  /** Returns whether {@code node} was down within the last {@link #RECOVERY_PERIOD}. */
+  boolean wasRecentlyDown(NodeInfo node) {
+    return lastDownNanosByNodeId.containsKey(node.id()) || hasRecentlyRecovered(node.getAddress());
+  }
+
+  /** Like {@link #wasRecentlyDown}, but by this process's own observations, without summaries. */
+  boolean hasRecentlyRecovered(Address address) {
+    return detector.hasRecoveredWithin(address, RECOVERY_PERIOD);
+  }
+
   /** Returns the members that may aggregate {@code cell} now; none if all are silent. */
   List<Address> findAggregators(Cell cell, Duration timeout) {
     return findAggregators(cell, timeout, Set.of());
@@ -85,9 +96,7 @@ public final class HealthMonitor {
     List<Address> others = new ArrayList<>();
     for (Address member : cell.aggregatorOrder()) {
       if (detector.getStatus(member, timeout) == PeerStatus.RESPONSIVE) {
-        (isPreferred(member, cell)
-                    && !detector.hasRecoveredWithin(member, RECOVERY_PERIOD)
-                    && !avoided.contains(member)
+        (isPreferred(member, cell) && !hasRecentlyRecovered(member) && !avoided.contains(member)
                 ? preferred
                 : others)
             .add(member);
@@ -98,7 +107,7 @@ public final class HealthMonitor {
 
   /**
    * A member that sees most of its cell as down may itself be cut off from it, unless those nodes
-   * are silent to this process too.
+   * are, or recently were, silent to this process too.
    */
   private boolean isPreferred(Address member, Cell cell) {
     CellStatus status = statuses.get(member);
@@ -111,7 +120,8 @@ public final class HealthMonitor {
     return countResponsive(
         cell.members().stream()
             .filter(member -> status.downNodeIds().contains(member.id()))
-            .map(NodeInfo::getAddress));
+            .map(NodeInfo::getAddress)
+            .filter(address -> !hasRecentlyRecovered(address)));
   }
 
   private long countResponsive(Stream<Address> members) {
@@ -162,6 +172,10 @@ public final class HealthMonitor {
     statuses.clear();
     statuses.putAll(retainedStatuses);
     downNodeIds = Set.copyOf(down);
+    down.forEach(nodeId -> lastDownNanosByNodeId.put(nodeId, heartbeatTimeNanos));
+    lastDownNanosByNodeId
+        .values()
+        .removeIf(downNanos -> heartbeatTimeNanos - downNanos > RECOVERY_PERIOD.toNanos());
   }
 
   /** Returns the members that are silent to this process, or to every responsive aggregator. */

@@ -6,6 +6,7 @@ import dev.cohash.rpc.query.PartitionSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,8 +132,16 @@ final class PlannedSample {
 
   /** Makes further partitions come from random nodes in turn, {@code blockSize} from each. */
   void reorderRemainder(Placement placement, int blockSize, RandomGenerator random) {
-    List<Integer> remainder = Ints.asList(permutation).subList(prefixLength, permutation.length);
-    orderByNode(remainder, placement, blockSize, random);
+    orderByNode(getRemainder(), placement, blockSize, random);
+  }
+
+  /** Makes further partitions satisfy {@code isDeferred} only after all others were selected. */
+  void deferPartitions(IntPredicate isDeferred) {
+    getRemainder().sort(Comparator.comparing(isDeferred::test));
+  }
+
+  private List<Integer> getRemainder() {
+    return Ints.asList(permutation).subList(prefixLength, permutation.length);
   }
 
   private void swapPositions(int first, int second) {

@@ -92,7 +92,7 @@ final class TreeDispatch implements Dispatch {
 
   @Override
   public boolean isFinished() {
-    PartitionSet awaited = group.getPending().minus(unavailable.getPartitions());
+    PartitionSet awaited = getAwaited();
     if (awaited.isEmpty()) {
       return true;
     }
@@ -105,6 +105,10 @@ final class TreeDispatch implements Dispatch {
             && getStalled().minus(group.getRunning()).containsAll(awaited);
     return awaitsOnlyFewStalled
         || (nowNanos - budget.getEndNanos(group.getResultBytes()) > 0 && !awaitsDueResults());
+  }
+
+  private PartitionSet getAwaited() {
+    return group.getPending().minus(unavailable.getPartitions());
   }
 
   private PartitionSet getStalled() {
@@ -182,10 +186,7 @@ final class TreeDispatch implements Dispatch {
     responsiveAttempts.removeIf(
         attempt -> group.getPeerStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE);
     PartitionSet unassigned =
-        group
-            .getPending()
-            .minus(unavailable.getPartitions())
-            .minus(PartitionSet.collectUnion(responsiveAttempts, Attempt::getPartitions));
+        getAwaited().minus(PartitionSet.collectUnion(responsiveAttempts, Attempt::getPartitions));
     PartitionSet unreachable = PartitionSet.EMPTY;
     for (Cell cell : query.topology().getCells()) {
       PartitionSet partitions = unassigned.intersectWith(cell.partitions());
@@ -218,15 +219,41 @@ final class TreeDispatch implements Dispatch {
         && !requiresExact
         && !query.admission().isCongested()) {
       hasCheckedShortfall = true;
+      replaceAggregators();
       coverShortfall();
     }
     requestSample();
   }
 
   /**
+   * Keeps an aggregator that was only the last resort from causing a refusal. It may respond to
+   * every poll, and still be too busy recovering to merge any result.
+   */
+  private void replaceAggregators() {
+    if (!hasTooFewPartitions()) {
+      return;
+    }
+    for (Cell cell : query.topology().getCells()) {
+      List<Address> aggregators = findAggregators(cell);
+      PartitionSet assigned =
+          PartitionSet.collectUnion(
+              group.getActiveAttempts(),
+              attempt ->
+                  aggregators.contains(attempt.getPeer())
+                          || !query.health().hasRecentlyRecovered(attempt.getPeer())
+                      ? attempt.getPartitions()
+                      : PartitionSet.EMPTY);
+      PartitionSet partitions = getAwaited().intersectWith(cell.partitions()).minus(assigned);
+      if (!partitions.isEmpty()) {
+        assignPartitions(cell, partitions);
+      }
+    }
+  }
+
+  /**
    * Keeps the slow nodes of a small sample from causing a refusal, by adding partitions of other
    * nodes. A sample at its requested size replaces its late partitions instead; a running one only
-   * if the included ones show that the remaining time suffices.
+   * if its node is recovering, or the included ones show that the remaining time suffices.
    */
   private void coverShortfall() {
     int shortfallCount = minIncludedCount - countContributing();
@@ -235,6 +262,7 @@ final class TreeDispatch implements Dispatch {
     }
     sample.reorderRemainder(
         query.state().placement(), Math.ceilDiv(shortfallCount, 2), query.requester().getRandom());
+    sample.deferPartitions(this::isOnRecoveringNode);
     Set<Integer> lateNodeIds = new HashSet<>();
     for (int partitionIndex : group.getPending().toIndexes()) {
       lateNodeIds.add(getFirstReplicaId(partitionIndex));
@@ -247,9 +275,16 @@ final class TreeDispatch implements Dispatch {
     } else {
       PartitionSet late = group.getPending().minus(group.getContributing());
       sample.replacePartitions(
+          late.filterIndexes(this::isOnRecoveringNode),
+          isEligible.and(index -> !isOnRecoveringNode(index)));
+      sample.replacePartitions(
           getIncludedCount() > 0 ? late : late.minus(group.getRunning()), isEligible);
       interrupted = group.getRunning().minus(sample.getPartitions());
     }
+  }
+
+  private boolean isOnRecoveringNode(int partitionIndex) {
+    return query.health().wasRecentlyDown(query.state().getNode(getFirstReplicaId(partitionIndex)));
   }
 
   private int getFirstReplicaId(int partitionIndex) {
@@ -296,8 +331,7 @@ final class TreeDispatch implements Dispatch {
         silentAttempts.stream()
             .filter(attempt -> group.getPeerStatus(attempt.getPeer()) == PeerStatus.LATE)
             .count();
-    List<Address> aggregators =
-        query.health().findAggregators(cell, group.getDownTimeout(), query.lostHolders());
+    List<Address> aggregators = findAggregators(cell);
     if (aggregators.isEmpty()) {
       cell.addresses().forEach(detector::probePeer);
       return !cell.addresses().stream()
@@ -309,6 +343,10 @@ final class TreeDispatch implements Dispatch {
       group.startAttempt(aggregator, partitions, polled -> createLayout(cell, polled));
     }
     return true;
+  }
+
+  private List<Address> findAggregators(Cell cell) {
+    return query.health().findAggregators(cell, group.getDownTimeout(), query.lostHolders());
   }
 
   private CellLayout createLayout(Cell cell, PartitionSet partitions) {
