@@ -186,7 +186,10 @@ public final class GroupEstimator {
           }
           return supports[group] == 0
               ? total.getUnseenRange(interval)
-              : clampRange(sampled.apply(group), hardRanges.apply(group));
+              : clampRange(
+                  sampled.apply(group),
+                  allowForRounding(
+                      hardRanges.apply(group), call.output().type(), total.getSeenTotal(group)));
         };
     totals.put(call.output(), new Total(measure, total, recorded, intervals));
     Vector seen = groups.getVector(call.output());
@@ -223,6 +226,16 @@ public final class GroupEstimator {
                   selectedExtremes.contains(AggregateFunction.MIN) ? changes.low() : 0,
                   selectedExtremes.contains(AggregateFunction.MAX) ? changes.high() : 0));
     };
+  }
+
+  /** A floating-point sum depends on the order of its terms, so its seen part is no exact limit. */
+  private static Range allowForRounding(Range hardRange, DataType type, double seenTotal) {
+    double error = ROUNDING_ERROR * Math.abs(seenTotal);
+    return type.kind().isFloatingPoint()
+            && hardRange.low() < hardRange.high()
+            && Double.isFinite(error)
+        ? hardRange.addRange(new Range(-error, error))
+        : hardRange;
   }
 
   private static OptionalDouble findMidpoint(Range range) {
