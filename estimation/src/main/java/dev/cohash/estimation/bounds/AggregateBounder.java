@@ -92,7 +92,10 @@ public final class AggregateBounder {
       plainKeys.add(key);
     }
     hasCertainKeys = inputColumns.bindExpression(createAnd(certainties));
-    rowState = inputColumns.bindState(input.state().restrictRows(Literal.TRUE, hasCertainKeys));
+    // The pool of rows with uncertain keys is added to every group, so it cannot hold estimates.
+    RowState inputState =
+        certainties.isEmpty() ? input.state() : input.state().limitDeviations(PLUS_INFINITY);
+    rowState = inputColumns.bindState(inputState.restrictRows(Literal.TRUE, hasCertainKeys));
     Reduction reduction =
         new Reduction(
             this::reduceTerm, rowState, input.unseenRows(), unseenGroups.findExclusions());

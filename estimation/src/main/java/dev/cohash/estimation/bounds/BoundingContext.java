@@ -148,6 +148,15 @@ public final class BoundingContext {
     return found;
   }
 
+  /** Returns whether an Aggregate of the query reads the rows of {@code logicalPlan}. */
+  boolean isAggregated(PlanNode logicalPlan) {
+    return Plans.containsMatch(
+        facts.query(),
+        node ->
+            node instanceof PlanNode.Aggregate aggregate
+                && Plans.containsMatch(aggregate.input(), logicalPlan::equals));
+  }
+
   boolean canExecute() {
     return executor != null;
   }

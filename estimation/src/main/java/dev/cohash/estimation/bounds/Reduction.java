@@ -118,6 +118,14 @@ public final class Reduction {
             : negatePredicate(
                 holdsForAnyRow(
                     createAnd(state.certain(), negatePredicate(value.isNullPossible())), Side.LOW));
+    if (function == AggregateFunction.SUM && !state.deviationLimit().equals(PLUS_INFINITY)) {
+      // Any one term may be NULL, but not all of them if the bounds exclude zero.
+      mayBeNull =
+          createAnd(
+              mayBeNull,
+              negatePredicate(
+                  isTrue(createOr(isLess(ZERO, bounds.low()), isLess(bounds.high(), ZERO)))));
+    }
     Expression contributes =
         createAnd(state.estimated(), negatePredicate(isAbsent(value.estimate())));
     Expression isSeen =

@@ -61,7 +61,11 @@ public record UnseenRows(
      * Returns whether a given seen row is unlikely to have an unseen row beside it in any order.
      */
     boolean isSparse() {
-      return Math.min(ratio, expectedCount) < BoundingContext.ERROR_RATE / 2;
+      return ratio < BoundingContext.ERROR_RATE / 2 || isLikelyEmpty();
+    }
+
+    boolean isLikelyEmpty() {
+      return expectedCount < BoundingContext.ERROR_RATE / 2;
     }
 
     public Frequency limitCount(double limit) {

@@ -4,7 +4,6 @@ import static dev.cohash.common.expression.Expressions.createDouble;
 import static dev.cohash.common.expression.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
-import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
@@ -102,7 +101,7 @@ final class WindowBounder {
         new BoundedPlan(
             after.buildPlan(node),
             values,
-            input.state().limitDeviations(PLUS_INFINITY),
+            input.state().limitDeviations(createDouble(countDisplacedRows())),
             input.unseenRows(),
             List.of());
     return input.unseenRows().isEmpty() || !context.canExecute()
@@ -274,10 +273,36 @@ final class WindowBounder {
     return margin;
   }
 
+  /**
+   * Returns how many rows unseen rows may give another LAG or LEAD; infinity with any other call.
+   */
+  private double countDisplacedRows() {
+    double offsetSum = input.hasCertainRows() ? 0 : Double.POSITIVE_INFINITY;
+    for (WindowCall call : window.calls()) {
+      offsetSum +=
+          (call.function() == WindowCall.Function.LAG
+                      || call.function() == WindowCall.Function.LEAD)
+                  && call.arguments().get(1) instanceof Literal(_, Long offset)
+              ? Math.abs((double) offset)
+              : Double.POSITIVE_INFINITY;
+    }
+    return Double.isFinite(offsetSum) && hasSparseUnseenRows()
+        ? offsetSum
+            * input.unseenRows().stream().mapToDouble(rows -> rows.frequency().maxCount()).sum()
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private boolean hasSparseUnseenRows() {
+    return input.unseenRows().stream().allMatch(rows -> rows.frequency().isSparse());
+  }
+
   /** Returns whether the neighbors of a row among the estimated rows are its true neighbors. */
   private Expression hasTrueNeighbors() {
-    if (hasUncertainOrder
-        || !input.unseenRows().stream().allMatch(rows -> rows.frequency().isSparse())) {
+    // What is rare for each row is not rare in their aggregate.
+    boolean isAnyNeighborLikelyWrong =
+        context.isAggregated(window)
+            && !input.unseenRows().stream().allMatch(rows -> rows.frequency().isLikelyEmpty());
+    if (hasUncertainOrder || !hasSparseUnseenRows() || isAnyNeighborLikelyWrong) {
       return Literal.FALSE;
     }
     return input.state().isCertain()
@@ -309,8 +334,11 @@ final class WindowBounder {
       parts.add(part.type().equals(DataType.BOOLEAN) ? isTrue(shifted) : shifted);
     }
     BoundedValue neighbor = BoundedValue.fromParts(parts);
+    // Among certain rows, a rare unseen neighbor resembles some seen row of its window partition.
+    boolean resemblesSeenRows = input.hasCertainRows() && hasSparseUnseenRows();
     Range unseenRange =
         input.unseenRows().stream()
+            .filter(_ -> !resemblesSeenRows)
             .map(rows -> rows.getRange(call.arguments().getFirst()))
             .reduce(Range.EMPTY, Range::spanRange);
     BoundedValue unseen =

@@ -46,6 +46,7 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
           "bulk_orders",
           "distinct_products",
           "guest_median",
+          "false_neighbors",
           "having_average",
           "huge_order_join",
           "late_split",
