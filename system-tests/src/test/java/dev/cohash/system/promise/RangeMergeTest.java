@@ -91,6 +91,19 @@ class RangeMergeTest {
     cluster.restartProcesses(OWNER_IDS.getFirst());
   }
 
+  @Test
+  void loadsReplicatedTablesWhileTheirRelayIsPaused() throws IOException, SQLException {
+    execute(connection, "CREATE TABLE notes (note_id integer PRIMARY KEY, note text) DISTRIBUTED REPLICATED");
+    execute(connection, "BEGIN");
+    Sql.copyIn(connection, "COPY notes FROM STDIN", formatRows(GROUP_COUNT, id -> "%010d".formatted(id).repeat(10)));
+    cluster.processes().signalProcesses(Signal.STOP, OWNER_IDS);
+    execute(connection, "COMMIT");
+    assertThat(Sql.queryRows(connection, "SELECT count(*) FROM events JOIN notes ON note_id = group_id").getFirst())
+        .containsEntry("count", String.valueOf(2 * GROUP_COUNT)).containsEntry("_answer", "exact");
+    cluster.resumeProcesses(OWNER_IDS);
+    cluster.awaitReplication();
+  }
+
   /** Leaves the query waiting for the other nodes, after the owner has reported its results. */
   private static Future<LabeledAnswer> startQueryOnOwner() throws Exception {
     cluster.awaitReplication();
