@@ -67,7 +67,8 @@ aggregates are open, where their worst case was 8,000 times the true error.
 
 - **A slope covered 48% with 95% of the partitions.** The owners rounded each scaled total to its type, so a count of 1 stayed 1 while its amount
   grew by 5%, and their ratio was biased. Replicates, which take ratios before rounding, could not see that. The test had only levels of 50 and 99.5%.
-  Ratios now have their own unrounded column.
+  Ratios now have their own unrounded column. Afterwards 11 queries covered 100% in 20 draws each at 85, 95 and 99.5%, of 200 partitions and of
+  the buckets of 8; at 85% most aggregates were open. The hash is fixed, so all draws sampled nearly the same groups.
 - The probes of a regression's replicates converted each exact term to a boxed numeric, which was over half of the coordinator's 4 s. They now use doubles.
 - A cast from double to numeric in the untaken branch of a CASE took a fifth of the nodes' time.
 - The repeated round first asked the slow holder again, and missed the deadline in simulation. A lost holder is now asked last, and gets no duplicate to warm it up.

@@ -93,13 +93,22 @@ class RangeMergeTest {
 
   @Test
   void loadsReplicatedTablesWhileTheirRelayIsPaused() throws IOException, SQLException {
-    execute(connection, "CREATE TABLE notes (note_id integer PRIMARY KEY, note text) DISTRIBUTED REPLICATED");
+    execute(
+        connection,
+        "CREATE TABLE notes (note_id integer PRIMARY KEY, note text) DISTRIBUTED REPLICATED");
     execute(connection, "BEGIN");
-    Sql.copyIn(connection, "COPY notes FROM STDIN", formatRows(GROUP_COUNT, id -> "%010d".formatted(id).repeat(10)));
+    Sql.copyIn(
+        connection,
+        "COPY notes FROM STDIN",
+        formatRows(GROUP_COUNT, id -> "%010d".formatted(id).repeat(10)));
     cluster.processes().signalProcesses(Signal.STOP, OWNER_IDS);
     execute(connection, "COMMIT");
-    assertThat(Sql.queryRows(connection, "SELECT count(*) FROM events JOIN notes ON note_id = group_id").getFirst())
-        .containsEntry("count", String.valueOf(2 * GROUP_COUNT)).containsEntry("_answer", "exact");
+    assertThat(
+            Sql.queryRows(
+                    connection, "SELECT count(*) FROM events JOIN notes ON note_id = group_id")
+                .getFirst())
+        .containsEntry("count", String.valueOf(2 * GROUP_COUNT))
+        .containsEntry("_answer", "exact");
     cluster.resumeProcesses(OWNER_IDS);
     cluster.awaitReplication();
   }
