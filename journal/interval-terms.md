@@ -6,7 +6,7 @@ Most terms of an interval overlap: on ordinary data any one can be deleted and t
 
 ## Method
 
-Each row below is one edit of the source, compiled and run against all 72 tests of the estimation module, which take about 30 s on one core.
+Each row below is one edit of the source, compiled and run against all tests of the estimation module, then about 70, which took 27 s on one core.
 The terms of aggregates of estimates are in [replicates.md](replicates.md).
 
 | Removed | Failing tests | One of them |
@@ -31,6 +31,7 @@ The terms of aggregates of estimates are in [replicates.md](replicates.md).
 | All but the first of them | 1 | `allowsForCustomersWhoDominateAGroup` |
 | Their division among groups | 1 | `sharesOneCustomerAmongManyGroups` |
 | Their effect on x | 1 | `allowsForACustomerThatTheFilterRejects` |
+| That this effect is shared by all groups | 1 | `allowsInEveryGroupForAMissingCustomerOfAnother` |
 | Seen dominant contributions | 1 | `learnsFromTheCustomersWhoDominateOtherGroups` |
 | The sampling error beside an unseen amount | 6 | `addsTheSamplingErrorToAnUnseenContribution` |
 | The wider margin of unaffected intervals | 3 | `missesAtMostAtTheLimitAndNotFarBelowIt` |
@@ -47,3 +48,10 @@ The terms of aggregates of estimates are in [replicates.md](replicates.md).
 Two removals at first failed nothing: the inflated share and an outlier partition's excess. Writing the test for the first showed that the term was wrong. If missing customers
 hold the share s of the estimated divisor and nothing of the true one, the quotient's error grows by 1/(1 − s). The code had 1 + s, its first-order approximation, and
 the new test fails with it at s = 0.43.
+
+Removal does not find a term that is present but too small. Fresh seeds and an independent test found two, each confirmed with 1,000 draws:
+
+| Case | Coverage | Cause | After |
+|---|---:|---|---:|
+| Sums of 10 regions with five heavy keys, at half | 89.5% | A missing customer's effect on x was divided among the groups like its contribution, but it inflates all of them | 97.3% |
+| A sum with refunds and 40 outlying customers, at 75% | 80.7% | Two shared a partition, and its excess was ignored for signed sums and products. It is now counted per column, in largest families. | 100% |

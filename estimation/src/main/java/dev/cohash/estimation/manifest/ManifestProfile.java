@@ -33,8 +33,10 @@ public final class ManifestProfile {
    * The values of one covariate, by partition index.
    *
    * @param outliers the partitions that no sample of the others represents
+   * @param outlierCounts for each outlier partition, its excess over the median partition in units
+   *     of its largest family, since it may hold several outlying ones
    */
-  public record Distribution(double[] values, BitSet outliers) {}
+  public record Distribution(double[] values, BitSet outliers, double[] outlierCounts) {}
 
   private final List<PartitionEntry> partitions;
   private final Map<Integer, TableStatistics[]> tables = new ConcurrentHashMap<>();
@@ -91,27 +93,47 @@ public final class ManifestProfile {
   private Distribution computeDistribution(Covariate covariate) {
     BitSet outliers = new BitSet();
     double[] values = new double[partitions.size()];
+    double[] outlierCounts = new double[values.length];
     switch (covariate) {
       case Covariate.BucketCount _ -> Arrays.fill(values, Buckets.COUNT);
       case Covariate.RowCount(List<Integer> tableIds) -> {
         for (int tableId : tableIds) {
           double[] rowCounts = collectValues(tableId, table -> (double) table.rowCount());
           Arrays.setAll(values, partition -> values[partition] + rowCounts[partition]);
-          markOutliers(
-              collectValues(tableId, table -> (double) table.maxFamilyRowCount()), outliers);
+          double[] families = collectValues(tableId, table -> (double) table.maxFamilyRowCount());
+          BitSet tableOutliers = new BitSet();
+          markOutliers(families, tableOutliers);
+          countOutliers(tableOutliers, rowCounts, families, outlierCounts);
+          outliers.or(tableOutliers);
         }
       }
       case Covariate.ColumnSum(int tableId, int index) -> {
         TableStatistics[] statistics = getTables(tableId);
         Arrays.setAll(values, partition -> statistics[partition].getColumn(index).sum());
-        markOutliers(
-            collectValues(tableId, table -> table.getColumn(index).maxFamilyAbsoluteSum()),
-            outliers);
+        double[] families =
+            collectValues(tableId, table -> table.getColumn(index).maxFamilyAbsoluteSum());
+        markOutliers(families, outliers);
         markOutliers(
             collectValues(tableId, table -> getMagnitude(table.getColumn(index))), outliers);
+        countOutliers(
+            outliers,
+            collectValues(tableId, table -> table.getColumn(index).sum()),
+            families,
+            outlierCounts);
       }
     }
-    return new Distribution(values, outliers);
+    return new Distribution(values, outliers, outlierCounts);
+  }
+
+  private static void countOutliers(
+      BitSet outliers, double[] totals, double[] families, double[] counts) {
+    double median = Quantiles.median().compute(totals);
+    outliers.stream()
+        .forEach(
+            partition -> {
+              double count = Math.abs(totals[partition] - median) / families[partition];
+              counts[partition] = count > counts[partition] ? count : counts[partition];
+            });
   }
 
   private static double getMagnitude(ColumnStatistics column) {

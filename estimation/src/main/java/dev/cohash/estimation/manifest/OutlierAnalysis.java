@@ -14,12 +14,17 @@ import java.util.Set;
 record OutlierAnalysis(PlanFacts facts, RowCountBounds rowCounts, ManifestProfile profile) {
 
   BitSet findOutliers(PlanNode plan, Collection<? extends Expression> arguments) {
+    BitSet outliers = new BitSet();
+    findCovariates(plan, arguments)
+        .forEach(covariate -> outliers.or(profile.getDistribution(covariate).outliers()));
+    return outliers;
+  }
+
+  Set<Covariate> findCovariates(PlanNode plan, Collection<? extends Expression> arguments) {
     Set<Covariate> covariates = new HashSet<>();
     covariates.add(new Covariate.RowCount(List.copyOf(rowCounts.findSizeTables(plan))));
     arguments.forEach(argument -> collectCovariates(argument, covariates));
-    BitSet outliers = new BitSet();
-    covariates.forEach(covariate -> outliers.or(profile.getDistribution(covariate).outliers()));
-    return outliers;
+    return covariates;
   }
 
   private void collectCovariates(Expression expression, Set<Covariate> covariates) {

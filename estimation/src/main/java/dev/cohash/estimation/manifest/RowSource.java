@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -186,6 +187,11 @@ public final class RowSource {
         .findValueTable(plan, argument)
         .<Covariate>map(tableId -> new Covariate.RowCount(List.of(tableId)))
         .orElseGet(this::getRowCovariate);
+  }
+
+  /** Returns the row counts and column sums on which a sum of {@code argument} depends. */
+  public Set<Covariate> findCovariates(Expression argument) {
+    return new OutlierAnalysis(facts, rowCounts, profile).findCovariates(plan, List.of(argument));
   }
 
   /** Returns the partitions that are outliers by their row counts or by {@code arguments}. */

@@ -79,9 +79,9 @@ final class FunctionEstimator {
     TotalBounds covariate = TotalBounds.getBounds(totals.getFirst().getCovariate(), sample);
     List<UnseenAllowance> allowances = new ArrayList<>();
     totals.forEach(total -> allowances.add(total.createAllowance(interval)));
+    // A root key adds to one group, but through the covariate it inflates the estimates of all.
     allowances.add(
-        new UnseenAllowance(
-            covariate, sample.getRowWeights(), supports.length, new double[0], interval));
+        new UnseenAllowance(covariate, sample.getRowWeights(), 1, new double[0], interval));
     Range covariateStep = covariate.sumLargestContributions(1);
     // Missing root keys that are large but add nothing to a divisor make up this share of it.
     double inflatedShare =

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,25 @@ public final class PartitionSample {
         .toList();
   }
 
+  /** Returns the sum of a quantity over the outlying families of the missing outlier partitions. */
+  Range sumMissingOutliers(
+      BiFunction<PartitionSummary, Extent, Range> rangeOfRows, Set<Covariate> sizes) {
+    ManifestProfile profile = source.getProfile();
+    Range sum = Range.ZERO;
+    for (int partition : outliers.stream().filter(missing::get).toArray()) {
+      double familyCount =
+          sizes.stream()
+              .mapToDouble(size -> profile.getDistribution(size).outlierCounts()[partition])
+              .reduce(1, Math::max);
+      sum =
+          sum.addRange(
+              rangeOfRows
+                  .apply(profile.getSummary(partition), Extent.ESTIMATED_ROOT_KEY)
+                  .scaleRange(familyCount));
+    }
+    return sum;
+  }
+
   UnitWeights getRowWeights() {
     return rowWeights;
   }
@@ -151,8 +171,9 @@ public final class PartitionSample {
   }
 
   /** Returns the bounds of the quantity {@code key}, given its range in any rows. */
-  TotalBounds getBounds(Object key, BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
-    return bounds.computeIfAbsent(key, _ -> new TotalBounds(this, rangeOfRows));
+  TotalBounds getBounds(
+      Object key, Set<Covariate> sizes, BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
+    return bounds.computeIfAbsent(key, _ -> new TotalBounds(this, sizes, rangeOfRows));
   }
 
   /**

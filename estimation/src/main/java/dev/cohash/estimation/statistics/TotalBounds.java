@@ -11,6 +11,7 @@ import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
@@ -25,7 +26,11 @@ final class TotalBounds {
   private final Range unrepresentedRange;
   private final Map<Integer, Range> contributionsByRank = new HashMap<>();
 
-  TotalBounds(PartitionSample sample, BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
+  /** {@code sizes} are the statistics that show how many outlying families a partition has. */
+  TotalBounds(
+      PartitionSample sample,
+      Set<Covariate> sizes,
+      BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
     this.sample = sample;
     this.rangeOfRows = rangeOfRows;
     hardRange = sample.getHardRange(rangeOfRows);
@@ -39,9 +44,7 @@ final class TotalBounds {
                 .scaleRange(sample.getCutOffCount())
             : Range.ZERO;
     unrepresentedRange =
-        sample.getMissingOutliers().stream()
-            .map(this::boundOutlier)
-            .reduce(cutOffContributions, Range::addRange);
+        sample.sumMissingOutliers(rangeOfRows, sizes).addRange(cutOffContributions);
   }
 
   /** Returns the bounds of a SUM or COUNT over the plan of {@code sample}. */
@@ -50,6 +53,7 @@ final class TotalBounds {
     boolean isCount = call.function() == AggregateFunction.COUNT;
     return sample.getBounds(
         call,
+        source.findCovariates(isCount ? ONE : call.arguments().getFirst()),
         (summary, extent) ->
             isCount && call.distinct()
                 ? new Range(
@@ -58,7 +62,7 @@ final class TotalBounds {
   }
 
   static TotalBounds getBounds(Covariate covariate, PartitionSample sample) {
-    return sample.getBounds(covariate, covariate::getRange);
+    return sample.getBounds(covariate, Set.of(covariate), covariate::getRange);
   }
 
   /** Returns what everything that is missing may add. */
@@ -101,21 +105,5 @@ final class TotalBounds {
         rangeOfRows.apply(sample.getMissingSummary(), Extent.ROOT_KEY).getMagnitude()
             / rangeOfRows.apply(sample.getIncludedSummary(), Extent.ROOT_KEY).getMagnitude();
     return Double.isFinite(ratio) ? ratio : 1;
-  }
-
-  /**
-   * A partition may hold several outlying root keys, which only its total reveals. That requires a
-   * tight bound, which a sum with both signs or with an estimated contribution lacks.
-   */
-  private Range boundOutlier(PartitionSummary outlier) {
-    Range largest = rangeOfRows.apply(outlier, Extent.ESTIMATED_ROOT_KEY);
-    Range total = rangeOfRows.apply(outlier, Extent.TOTAL);
-    if ((total.low() < 0 && total.high() > 0)
-        || !largest.equals(rangeOfRows.apply(outlier, Extent.ROOT_KEY))) {
-      return largest;
-    }
-    double ordinary = rangeOfRows.apply(sample.getTypicalSummary(), Extent.TOTAL).getMagnitude();
-    return largest.spanRange(
-        new Range(Math.min(0, total.low() + ordinary), Math.max(0, total.high() - ordinary)));
   }
 }

@@ -203,8 +203,17 @@ final class GroupEstimatorTest {
   }
 
   @Test
+  void allowsInEveryGroupForAMissingCustomerOfAnother() {
+    addOrdinaryCustomers(8000, 20);
+    addCustomers(1, _ -> createSale(0, 1500, 20));
+    assertCovers(sumByProduct(storeSales()).drawSamples(50));
+  }
+
+  /** Refunds make the sum signed, so that the partition's total is no bound of it. */
+  @Test
   void allowsForSeveralOutliersInOnePartition() {
     addOrdinaryCustomers(2000, 2);
+    addCustomers(1000, _ -> createSale(0, -1, 1));
     for (int outlier = 0; outlier < 3; outlier++) {
       while (SimulatedSales.getPosition(customerCount, PARTITION_COUNT) >= Buckets.COUNT) {
         customerCount++;
