@@ -80,7 +80,7 @@ result: 1 for a total, 0 for a mean. What remained in the regression was one eva
 ## Tests of the terms
 
 I removed each term from the source and ran `SecondLevelTest`. A test fails without each of these: independent errors, the common shift, the common loss, bias,
-sparse groups, emptied totals, unseen customers (also in formulas, and in noisy groups), turnover, its centering, vanishing rows, rows beyond a percentile, simultaneous quantiles,
+sparse groups, emptied totals, unseen customers (also in formulas, in noisy groups and spread over all), turnover, its centering, vanishing rows, rows beyond a percentile, simultaneous quantiles,
 a customer in an extreme, summed extremes, summed percentiles, and a percentile's deviation, unseen rows, outlier weight and bin.
 `GroupReplicatorTest` and `QuantileBounderTest` assert mirroring, rounding and a percentile's step directly, since other terms covered for them on my data.
 The factor 1 + z²q of a spread has no test in the module.

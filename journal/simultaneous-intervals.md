@@ -77,9 +77,19 @@ That allowance was a variant of the replicate plan, so it was also absent wherev
 for the maximum of means and for an outer percentile. Each covered 50% at 50%. It is now part of each group's interval when the query selects an extreme, and they cover 96% or more.
 A fourth search, of 26 queries on the retail data, found nothing.
 
-The independent tester then found two more:
+The independent tester then found four more:
 
 | Query | Lowest coverage | Cause | Fix | After |
 |---|---:|---|---|---:|
 | Median spend per customer, with guests | 0% | The first phase counts each value; scaled by 4/3 and rounded, 1 stays 1 but 2 becomes 3 | Weights are doubles | 95.8% |
 | Median revenue per product | 51% | A missing customer was added as the fewest rows, which cannot move a median | A variant that spreads it over all groups | 100% |
+| Sum of the differences of two joined counts per product | 82% | A common shift of both inputs cancels, and rounding undid a shift of 0.2 rows | Shift each input too; carry the remainders | 100% |
+| 97th percentile of a column, with 40 fleet accounts | 86% | The variance f(1 − f)·Σn² assumes that large customers are on either side | Put them all in the shorter tail; medians are unchanged | 97.5% |
+
+## The final sweep
+
+One of 1,024 random queries covered 92.5% at 99.9%. The replicates had a constant seed, and with one partition missing their input hardly changes, so the
+12% error of a deviation from 32 replicates was the same in every sample. The seed is now a hash of the estimates, and the query covers 96.7%.
+
+`corr(units, price)` over 300 products covered 79% with 75% of the buckets of `bulk_orders.sql`. Each total drew its noisy groups by its own variance; with one draw for all totals it covers 94%.
+That relies on the revenue being in the same query. The variants still choose groups at random, so they can miss one large row in the few groups that decide a correlation.

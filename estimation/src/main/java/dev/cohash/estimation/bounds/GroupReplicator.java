@@ -206,13 +206,12 @@ final class GroupReplicator {
 
   /** Raises every value by {@code quantile} standard errors, as if all errors were one. */
   Batch shiftValues(double quantile) {
-    return createRows(
+    return createShiftedRows(
         column ->
             IntStream.range(0, errors.getGroupCount())
                 .mapToDouble(
                     group -> column.estimates()[group] + quantile * column.standardErrors()[group])
-                .toArray(),
-        _ -> true);
+                .toArray());
   }
 
   /** Drops as many groups as would be lost at {@code quantile} if all losses were one event. */
@@ -236,6 +235,7 @@ final class GroupReplicator {
    *     contributions recur where they were seen
    */
   Batch addUnseenAmounts(boolean isHigh, boolean prefersNoisyGroups, long seed) {
+    double[] weights = accumulateWeights(prefersNoisyGroups);
     return changeTotals(
         column -> {
           double[] values = column.estimates().clone();
@@ -244,21 +244,35 @@ final class GroupReplicator {
           int rowCount =
               Math.clamp((long) (Math.abs(amount) / column.unseen().perRow()), 1, values.length);
           // The same seed puts the rows of all totals into the same groups.
-          drawGroups(column, prefersNoisyGroups, new SplittableRandom(seed).doubles(rowCount))
+          drawGroups(weights, new SplittableRandom(seed).doubles(rowCount))
               .forEach(group -> values[group] += amount / rowCount);
           return values;
         });
   }
 
-  private static IntStream drawGroups(
-      GroupErrors.Column column, boolean prefersNoisyGroups, DoubleStream fractions) {
-    double[] weights =
-        Arrays.stream(column.standardErrors())
-            .map(error -> prefersNoisyGroups && error > 0 ? error * error : Double.MIN_NORMAL)
-            .toArray();
+  /**
+   * Returns the running sum of equal weights, or of the groups' shares of each total's variance.
+   */
+  private double[] accumulateWeights(boolean prefersNoisyGroups) {
+    double[] weights = new double[errors.getGroupCount()];
+    Arrays.fill(weights, Double.MIN_NORMAL);
+    for (GroupErrors.Column column : columns) {
+      if (prefersNoisyGroups && column.isTotal()) {
+        double[] variances =
+            Arrays.stream(column.standardErrors())
+                .map(error -> error > 0 ? error * error : 0)
+                .toArray();
+        double sum = Math.max(Double.MIN_NORMAL, Arrays.stream(variances).sum());
+        Arrays.setAll(weights, group -> weights[group] + variances[group] / sum);
+      }
+    }
     for (int group = 1; group < weights.length; group++) {
       weights[group] += weights[group - 1];
     }
+    return weights;
+  }
+
+  private static IntStream drawGroups(double[] weights, DoubleStream fractions) {
     return fractions
         .mapToInt(fraction -> Arrays.binarySearch(weights, fraction * weights[weights.length - 1]))
         .map(index -> Math.min(index < 0 ? ~index : index, weights.length - 1));
@@ -279,12 +293,11 @@ final class GroupReplicator {
   }
 
   private Batch changeTotals(Function<GroupErrors.Column, double[]> change) {
-    return createRows(
+    return createShiftedRows(
         column ->
             column.isTotal()
                 ? change.apply(column)
-                : column.formula().apply(total -> change.apply(getColumn(total))),
-        _ -> true);
+                : column.formula().apply(total -> change.apply(getColumn(total))));
   }
 
   /** Returns the probability that all the units in which a group was seen are missing. */
@@ -331,6 +344,25 @@ final class GroupReplicator {
       probability *= (support - count) / (count + 1) * share / (1 - share);
     }
     return count;
+  }
+
+  /** Integers carry their remainders to the next group, or rounding would undo a small shift. */
+  private Batch createShiftedRows(Function<GroupErrors.Column, double[]> shift) {
+    List<Variable> outputs = List.copyOf(variables.values());
+    return createRows(
+        column -> {
+          double[] values = shift.apply(column);
+          if (outputs.get(columns.indexOf(column)).type().kind().isInteger()) {
+            double remainder = 0;
+            for (int group = 0; group < values.length; group++) {
+              double exact = values[group] + remainder;
+              values[group] = Math.rint(exact);
+              remainder = Double.isFinite(exact) ? exact - values[group] : remainder;
+            }
+          }
+          return values;
+        },
+        _ -> true);
   }
 
   private Batch createRows(Function<GroupErrors.Column, double[]> values, IntPredicate isKept) {

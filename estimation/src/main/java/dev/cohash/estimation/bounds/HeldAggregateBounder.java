@@ -118,9 +118,7 @@ record HeldAggregateBounder(
     }
     ReplicateEnvelope envelope =
         ReplicateBounder.runVariants(
-                () ->
-                    new ReplicateEnvelope(
-                        plan.ignoreExtremes(), groups.sampledShare(), context, random))
+                () -> new ReplicateEnvelope(plan.ignoreExtremes(), groups.sampledShare(), context))
             .orElse(null);
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (int rowIndex = 0;

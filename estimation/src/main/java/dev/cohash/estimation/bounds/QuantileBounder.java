@@ -43,7 +43,7 @@ public final class QuantileBounder {
    *
    * @param ratio the rows missing at random per seen row
    * @param quantile the critical value of the interval
-   * @param clusterSize the rows that are missing together, unless {@link Ranks} measures that
+   * @param clusterSize the most rows that are missing together
    * @param extraRowCount the other rows that may be missing
    * @param isSummedAgain whether the bounds of many groups are added, so that no loss is rare
    * @param range the values of the missing rows
@@ -231,6 +231,27 @@ public final class QuantileBounder {
     return createSum(rank, createDouble(interpolates ? 1 - fraction : 0.5));
   }
 
+  /**
+   * Returns the sum of the squared rank shifts of the clusters. A row in the shorter tail shifts
+   * the rank most, and that tail may consist of the largest clusters.
+   */
+  private Expression getRankSquares(Ranks ranks) {
+    double tailShare = Math.min(fraction, 1 - fraction);
+    Expression squares = getClusterSquares(ranks);
+    Expression tailSquares =
+        createGreatest(
+            createProduct(squares, createDouble(tailShare)),
+            createLeast(
+                createDifference(
+                    squares, createProduct(getRowCount(ranks), createDouble(1 - tailShare))),
+                createProduct(
+                    getRowCount(ranks),
+                    createDouble(tailShare == 0 ? 0 : tailShare * missing.clusterSize()))));
+    return createSum(
+        createProduct(squares, createDouble(tailShare * tailShare)),
+        createProduct(tailSquares, createDouble(1 - 2 * tailShare)));
+  }
+
   /** Returns the margin on the side where one more row moves the rank by {@code shift}. */
   private Expression getMargin(Ranks ranks, double shift) {
     double share = missing.ratio() / (1 + missing.ratio());
@@ -238,9 +259,7 @@ public final class QuantileBounder {
     Expression deviation =
         applyFunction(
             ScalarFunction.SQRT,
-            createProduct(
-                getClusterSquares(ranks),
-                createDouble(quantileSquared * share * fraction * (1 - fraction))));
+            createProduct(getRankSquares(ranks), createDouble(quantileSquared * share)));
     Expression jump =
         createProduct(
             createQuotient(getClusterSquares(ranks), createGreatest(getRowCount(ranks), ONE)),

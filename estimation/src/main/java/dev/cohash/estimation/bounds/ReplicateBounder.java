@@ -61,7 +61,7 @@ record ReplicateBounder(
     ReplicateEnvelope envelope =
         plan.results().stream().allMatch(result -> dependsOnOneGroup(result, plan))
             ? null
-            : runVariants(() -> new ReplicateEnvelope(plan, 1, context, random)).orElse(null);
+            : runVariants(() -> new ReplicateEnvelope(plan, 1, context)).orElse(null);
     if (envelope == null) {
       return worstCase.get();
     }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -60,9 +61,16 @@ final class ReplicateEnvelope {
   private final double missingShare;
 
   /** {@code fullPlan} reads a random {@code givenShare} of the groups; the margins are for all. */
-  ReplicateEnvelope(
-      ReplicatePlan fullPlan, double givenShare, BoundingContext context, RandomGenerator random) {
+  ReplicateEnvelope(ReplicatePlan fullPlan, double givenShare, BoundingContext context) {
     this.context = context;
+    // The same sample gets the same answer. A constant seed would repeat the error of the
+    // replicates' own deviation in every sample, which Student's quantile does not allow for.
+    RandomGenerator random =
+        new SplittableRandom(
+            fullPlan.inputs().stream()
+                .flatMap(input -> input.getErrors().columns().values().stream())
+                .mapToLong(column -> Arrays.hashCode(column.estimates()))
+                .sum());
     double groupCount =
         fullPlan.inputs().stream().mapToInt(input -> input.getErrors().getGroupCount()).sum();
     sampledShare =
@@ -99,6 +107,9 @@ final class ReplicateEnvelope {
     scalingChanges = measureChanges(GroupReplicator::unscaleSparseGroups);
     commonShifts.add(measureChanges(input -> input.shiftValues(normalQuantile)));
     commonShifts.add(measureCommonLoss(random));
+    if (plan.inputs().size() > 1) {
+      commonShifts.add(measureSeparateShifts());
+    }
     if (plan.inputs().stream().anyMatch(GroupReplicator::hasUnseenAmount)) {
       unseenShifts.add(measureChanges(input -> input.spreadUnseenAmounts(true)));
       unseenShifts.add(measureChanges(input -> input.spreadUnseenAmounts(false)));
@@ -242,6 +253,21 @@ final class ReplicateEnvelope {
       Arrays.setAll(column, row -> column[row] * normalQuantile / quantile);
     }
     return changes;
+  }
+
+  /** Returns the change if each input moves by itself, since in a difference one shift cancels. */
+  private double[][] measureSeparateShifts() {
+    double[][] combined = new double[values.length][estimates.rowCount()];
+    for (GroupReplicator shifted : plan.inputs()) {
+      double[][] changes =
+          measureChanges(input -> input.shiftValues(input.equals(shifted) ? normalQuantile : 0));
+      for (int output = 0; output < combined.length; output++) {
+        for (int row = 0; row < estimates.rowCount(); row++) {
+          combined[output][row] = Math.hypot(combined[output][row], changes[output][row]);
+        }
+      }
+    }
+    return combined;
   }
 
   private double[][] measureChanges(Function<GroupReplicator, Batch> variants) {

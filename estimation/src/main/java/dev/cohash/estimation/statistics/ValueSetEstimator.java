@@ -22,6 +22,7 @@ import dev.cohash.estimation.bounds.QuantileBounder;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
+import dev.cohash.estimation.manifest.Extent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -218,7 +219,7 @@ final class ValueSetEstimator {
     return new QuantileBounder.MissingRows(
         weights.ratio(),
         interval.getQuantile(weights.getDegrees()),
-        1,
+        sample.getSource().getMaxRowCount(sample.getMissingSummary(), Extent.ROOT_KEY),
         unseenRows.high() / expansion,
         isSummedAgain,
         getMissingRange(call));

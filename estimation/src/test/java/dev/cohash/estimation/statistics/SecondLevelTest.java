@@ -83,6 +83,16 @@ final class SecondLevelTest {
   }
 
   @Test
+  void coversCountsWhoseCommonShiftIsLessThanOne() {
+    addProducts(400, _ -> 5);
+    IntStream.range(0, 450)
+        .forEach(index -> sales.add(new Sale(-1 - index / 15, index % 100, 1, 1)));
+    Expression value = Expressions.createCast(count, DataType.DOUBLE);
+    assertCovers(
+        addCall(AggregateFunction.SUM, keepWhere(isLess(PRODUCT, createDouble(100)), value)), 99.5);
+  }
+
+  @Test
   void coversGroupsThatVanishTogether() {
     addProducts(20, _ -> 600);
     IntStream.range(0, 570)
@@ -206,6 +216,13 @@ final class SecondLevelTest {
   void coversAPercentileWithinItsBin() {
     addPrices(2000, customer -> customer == 0 ? 0 : 1e6 + customer / 10.0);
     assertCoversPercentile(0.5, 99);
+  }
+
+  @Test
+  void coversAPercentileWhoseTailHasTheLargestCustomers() {
+    addPrices(5000, customer -> customer / 100.0);
+    IntStream.range(0, 400).forEach(index -> sales.add(new Sale(-1 - index / 4, 0, 1, 50 + index)));
+    assertCoversPercentile(0.95, 98.5);
   }
 
   @Test
