@@ -83,6 +83,22 @@ medians of nine on a saturated machine, not alternated, and together with the 27
 
 Not measured alone: skipping the NULL rows of a division, and the 27-bit threshold.
 
+## The misses against the roofline
+On 2c3d4ff6, with 100 million lines and no AVX-512, three runs of the pricing mix gave 7.3, 7.4 and 7.1 against a target of 10. The wide table
+gave 3.9 in one run (target 5), and TPC-H 2.6, 2.4 and 2.4 (target 3). The 6.8 above is from another processor, and is not comparable.
+Memory bandwidth bounds a scan at [about 0.2 ns a line](engine.md#roofline), so instructions or cache misses bind in every class.
+The last column is from profiles and counts of passes, not from separate measurements.
+
+| Query | Ratio | ns per row read | What binds |
+|---|--:|--:|---|
+| `daily_orders` | 0.9 | | 14 ms in all, of which the coordinator takes 5. A ratio of 1.5 allows 8. |
+| `discount_cost` | 1.6 | 2.9 | Unpacking and selecting. DuckDB has no join to lose, and a ratio of 10 would need 0.46 ns, less than unpacking the three columns. The wide table makes most queries of this kind. |
+| `category_elasticity` | 1.5 | 130 | Three cache misses a row would cost about 20. The scan is under a third; the rest copies, splits, encodes and merges the groups of over 32 sampling units, and collects their garbage. |
+| `products_by_store` | 1.8 | 90 | The same: the scan is a quarter. |
+| `line_price_spread` | 2.0 | 110 | An exact 20-digit quotient, its exact square and four exact sums of doubles, where DuckDB rounds. |
+| `repurchase_price_ratio` | 6.6 | 80 | A bucket's rows and hash table are 20 MB, so each of about 20 passes misses the L2 cache. |
+| TPC-H q2, q15, q17 | 0.4 to 0.7 | | Not profiled at this size. They scan, probe or gather replicated tables of up to 13 million rows, where the layout gives no advantage. |
+
 ## Not done
 - A window or grouping by customer and product hashes 250,000 keys per bucket, outside the L2 cache. Partitioning the bucket by customer first would keep it inside.
 - Text that only the top rows need (q10) is still read for every group, and `sqrt` and `power` of numerics are still boxed.
