@@ -47,7 +47,7 @@ The percentile still used replicates. It now needs 8 rows beyond it, and covers 
 | The same, 99.9% | ±6%, 10 times its error | The variant of correlated losses dropped 6% of a 3% sample of the groups, and so measured only noise | Drop half, and scale back | See below |
 | `stddev` of daily counts near 5, 90% | 82%, once the turnover was centered | Scaling and rounding take 5 to 6 but leave 4; replicates started before the rounding, and hid that bias | Start after it | 100% |
 
-On 3 million lines the elasticity is now ±3.0% at 99.9% and ±9.7% at 99%, or 2.2 and 2.6 times its true error.
+On 3 million lines the elasticity was then ±3.0% at 99.9% and ±9.7% at 99%, or 2.2 and 2.6 times its true error.
 
 ## A second search
 
@@ -93,3 +93,14 @@ One of 1,024 random queries covered 92.5% at 99.9%. The replicates had a constan
 
 `corr(units, price)` over 300 products covered 79% with 75% of the buckets of `bulk_orders.sql`. Each total drew its noisy groups by its own variance; with one draw for all totals it covers 94%.
 That relies on the revenue being in the same query. The variants still choose groups at random, so they can miss one large row in the few groups that decide a correlation.
+
+## What honesty cost
+
+Median half-width in percent on 20 million lines in 4,000 partitions with split keys, 20 draws. The first row is from before other changes to first-level totals too.
+
+| Version | `category_elasticity`, 99.9% | `abc_classes`, 50% | `best_day_by_category`, 50% | `price_percentile`, 50% |
+|---|---:|---:|---:|---:|
+| Before | 6.2 | 3.9 | 5.5 | 1.1 |
+| Simultaneous intervals; amplified common loss | 3.3 | 3.2 | 13 | 0.92 |
+| All the later fixes, not measured one by one | 5.4 | 18 | 14 | 1.2 |
+| The common shift amplified too | 4.1 | | | |

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -105,8 +106,8 @@ final class ReplicateEnvelope {
       replicates.add(measureChanges(input -> input.drawReplicate(isMirrored, random)));
     }
     scalingChanges = measureChanges(GroupReplicator::unscaleSparseGroups);
-    commonShifts.add(measureChanges(input -> input.shiftValues(normalQuantile)));
-    commonShifts.add(measureCommonLoss(random));
+    commonShifts.add(measureCommonEvent(GroupReplicator::shiftValues));
+    commonShifts.add(measureCommonEvent((input, quantile) -> input.dropGroups(quantile, random)));
     if (plan.inputs().size() > 1) {
       commonShifts.add(measureSeparateShifts());
     }
@@ -242,13 +243,14 @@ final class ReplicateEnvelope {
   }
 
   /**
-   * Returns the change if all losses of groups are one event. The few groups that a sample loses
-   * would mostly add noise, so it loses up to half of them, and the change is scaled back.
+   * Returns the change if all errors, or all losses of groups, are one event. The few groups of a
+   * sample that it changes would mostly add noise, so it is amplified until it reaches about half
+   * of them, and the change is scaled back.
    */
-  private double[][] measureCommonLoss(RandomGenerator random) {
+  private double[][] measureCommonEvent(BiFunction<GroupReplicator, Double, Batch> event) {
     double quantile =
         isSampled() ? Math.max(normalQuantile, 0.5 / Math.sqrt(missingShare)) : normalQuantile;
-    double[][] changes = measureChanges(input -> input.dropGroups(quantile, random));
+    double[][] changes = measureChanges(input -> event.apply(input, quantile));
     for (double[] column : changes) {
       Arrays.setAll(column, row -> column[row] * normalQuantile / quantile);
     }
