@@ -1,5 +1,7 @@
 # Independent coverage test
 
+Sections 1 to 4 are the first round. The [second round](#second-round) used new data and queries.
+
 Commit tested: ac3645e. The data and queries are model-written, by a tester who read neither the estimation source nor
 docs/accuracy.md. Nothing below was fixed as part of this test; [simultaneous-intervals.md](simultaneous-intervals.md) has the fixes of sections 2 to 4.
 
@@ -93,3 +95,56 @@ SELECT avg(amount / quantity) AS unit_price FROM sales WHERE channel = 'web';
   aggregate as a group key.
 - `GROUP BY ROLLUP (coupon)` with a nullable `coupon` reports 50 to 100% wrong `present` rows. Two true rows then have a NULL key.
   The query passes when it also selects `grouping(coupon)`.
+
+## Second round
+
+The data and the 251 exploratory queries are model-written, by another tester who read only the user docs and the sections above.
+The files are in [independent-coverage/](independent-coverage/): concatenate `draws.sql`, a data file and a query file, and pass the
+result to `system-tests/sweep-coverage`. Each batch ran at 1, 5, 50, 90 and 99.9%. A passing query had as few as 40 draws (100 in batch 7),
+and every failure has at least 1,000.
+
+| Batch | Commit | Data | Queries | Partitions (seed) | Queries that failed |
+|---|---|---|---|---|---:|
+| 1 | 3eade8b3, 1a7b6b12 | `skewed`, `heavy`; with lower thresholds `mild`, `split` | `queries-1`, 66 | 1,000 (1); `heavy` also 8 (2) | 2 |
+| 2 | 1a7b6b12 | Retail, `--heavy-keys 3` | `queries-retail`, 30 | 1,000 (1), 8 (2) | 2 |
+| 3 | 1a7b6b12, 970912da | `mild` | `queries-2`, 60 | 1,000 (1), 8 (3) | 5 |
+| 4 | 970912da | `mild` | `queries-3`, 30, also at 99% | 1,000 (1) | 1 |
+| 5 | 0051cd1e | `fuel` | `queries-4`, 40 | 1,000 (1), 8 (4) | 2 |
+| 5, variations | 0051cd1e | `large-accounts.sql` | 22 | 1,000 (1) | 1 |
+| 6 | 0051cd1e | `fuel-updated`, on a cluster of 2 nodes | 10 of batch 5, at `sample_percent` 5, 50, 90 and 99 | 200 | 2 |
+| 7 | 2e136482 | `contractors.sql` | 25 | 1,000 (1), 8 (5), 200 (6) | 0 |
+
+No query had more than 5% wrong `present` rows. The last column below is the same script at the same levels on 2e136482, after the fixes, with 1,000 draws.
+
+| Batch | Failure | Coverage % (at level) | After |
+|---|---|---|---|
+| 1 | Median of spend per customer, where guest orders form a NULL group | 0 (75%, 90%); minimized, 29-32 (75%) | Minimized, 95.6-96.8 |
+| 1 | Median of revenue per product, with one trade customer's bulk lines | 50.9 (50%), 88.8 (90%) | 100 |
+| 2 | Count of `row_number() > 100` per customer, with split keys | 45.7, 58.5, 87.0, 56.8 (1 to 90%) | 100 |
+| 2 | Histogram of `lag` gaps per customer, with split keys | 92.3 (99.9%) | 100 |
+| 3 | Count of long `lag` gaps per store | 84.8 (99.9%); minimized, 6.3 (99%) | 100 |
+| 3 | Mean over products of `max - min`, of `count(DISTINCT)`, of the last date | 78.5, 84.2, 72.1 (99.9%) | 100 |
+| 3 | Sum over a full join of two per-product counts | 87.3 (99.9%) | 100 |
+| 4 | Maximum of `lag` gaps per product | 90.8 (99%) | 100 |
+| 5 | Filtered sum that 40 large accounts dominate | 90.6 (90%) | 100 |
+| 5 | 97th percentile, at the boundary of those accounts' rows | 86.0-88.3 (5 to 90%) | 98.5-99.1 |
+| 6 | The same filtered sum | 35.2 (50%), 60.2 (90%) | 100 |
+| 6 | Sum with a filter that keeps nearly every row | 85.9 (50%), 61.5 (90%) | Not repeated |
+
+### What the round showed
+
+- Extreme data hides failures. On `skewed`, the median interval is 8 to 11 times the true error up to 50%, so a biased estimate still
+  passes. Batches 3 to 7 therefore used milder data.
+- Wrong guess: batch 6 first looked like stale statistics, because coverage fell only after the script's `UPDATE` of `paid`. A new
+  `CREATE TABLE AS` copy of the same rows failed as well (34.5% of 200 draws), so the cause was the values and their placement.
+- The failures are of different kinds, and only the small batch 7 found none. That is weak evidence that none remain.
+
+### Left as found
+
+- The estimate of the filtered sum of batch 5 is barely scaled. On a variation of its data, the mean estimate is 0.14 of the true value at 5% and 0.54 at 50%
+  (2e136482, 40 draws). The interval covers.
+- The fixes for `lag` cost width: the half-width is 107% for the count of long gaps per store at 99.9%, where the true error is 0.2%, and 2,430% for
+  the gaps per product at 99%.
+- Query 29 of `queries-retail` is reported as "P5: order_count of the unseen group is 0". In the answers inspected, the group's customers were seen and
+  none had a matching order, so 0 with a positive upper end is as documented. It is not counted above.
+- The sweep cannot run `DELETE`; it stops with a `ClassCastException`. Only batch 6 has deleted and updated rows.

@@ -1,0 +1,31 @@
+CREATE TABLE buyers (buyer_id bigint PRIMARY KEY, kind text) DISTRIBUTED BY (buyer_id);
+INSERT INTO buyers SELECT 500000 + i, CASE WHEN i <= 8 THEN 'chain' WHEN i <= 80 THEN 'contractor' WHEN i <= 250 THEN 'landlord' ELSE 'private' END FROM draws WHERE i <= 5000;
+CREATE TABLE purchases (purchase_id bigint PRIMARY KEY, buyer_id bigint, day integer, item integer, quantity integer, net numeric(12,2), cost numeric(12,2), freight numeric(8,2)) COLOCATE WITH buyers (buyer_id);
+INSERT INTO purchases SELECT i, CASE WHEN b <= 5000 THEN 500000 + b END, i / 150, item, q, q * (12 + item % 17) * CASE WHEN b <= 8 THEN 0.65 WHEN b <= 80 THEN 0.72 + b % 10 / 100.0 ELSE 0.9 + 0.1 * v END, q * (12 + item % 17) * 0.7, CASE WHEN q > 5 THEN 20 + b % 30 END
+FROM (SELECT *, CASE WHEN i % 41 = 0 THEN -1 ELSE 1 END * CASE WHEN b <= 8 THEN 25 + i % 20 WHEN b <= 80 THEN 6 + i % 12 ELSE 1 + i % 3 END AS q
+  FROM (SELECT i, v, floor(200 * w * w)::integer AS item, (CASE WHEN u < 0.006 THEN 1 + floor(8 * v) WHEN u < 0.06 THEN 9 + floor(72 * v * v) WHEN u < 0.13 THEN 81 + floor(170 * v) ELSE 251 + floor(6000 * v) END)::integer AS b FROM draws WHERE i > 45000) a) d;
+SELECT sum(net) AS revenue FROM purchases WHERE quantity > 5;
+SELECT sum(net - cost) AS profit FROM purchases WHERE abs(quantity) > 5;
+SELECT sum(net) AS revenue FROM purchases WHERE day > 320;
+SELECT 1 - sum(cost) / sum(net) AS margin FROM purchases WHERE item > 3;
+SELECT sum(net) AS refunds FROM purchases WHERE quantity < 0;
+SELECT sum(freight) / sum(net) AS freight_share, avg(freight) AS mean FROM purchases WHERE day < 600;
+SELECT count(*) AS n, sum(cost - net) AS loss FROM purchases WHERE net < cost AND quantity > 0;
+SELECT sum(net) AS revenue, avg(net) AS mean, count(DISTINCT buyer_id) AS n FROM purchases JOIN buyers USING (buyer_id) WHERE kind = 'contractor';
+SELECT kind, sum(net) / sum(sum(net)) OVER () AS share FROM purchases LEFT JOIN buyers USING (buyer_id) GROUP BY 1;
+SELECT day / 30 AS month, sum(net) AS revenue, avg(quantity) AS mean FROM purchases GROUP BY 1;
+SELECT stddev(net) AS deviation, regr_slope(net, cost) AS slope FROM purchases WHERE item < 150;
+SELECT percentile_cont(0.95) WITHIN GROUP (ORDER BY net) AS p95 FROM purchases;
+SELECT percentile_cont(0.995) WITHIN GROUP (ORDER BY net) AS p995 FROM purchases;
+SELECT percentile_cont(0.05) WITHIN GROUP (ORDER BY net / cost) AS p5 FROM purchases WHERE cost > 0;
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY freight) AS median FROM purchases;
+SELECT percentile_cont(0.1) WITHIN GROUP (ORDER BY net - cost) AS p10 FROM purchases WHERE quantity > 5;
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY total) AS median, avg(total) AS mean FROM (SELECT sum(net) AS total FROM purchases GROUP BY day / 7) t;
+SELECT percentile_cont(0.8) WITHIN GROUP (ORDER BY profit) AS p80, count(*) FILTER (WHERE profit < 50) AS small FROM (SELECT sum(net - cost) AS profit FROM purchases GROUP BY buyer_id) t;
+SELECT avg(lowest) AS floor_price, avg(largest) AS largest FROM (SELECT min(net / quantity) AS lowest, max(quantity) AS largest FROM purchases WHERE quantity > 0 GROUP BY item) t;
+SELECT avg(n) AS selling_days FROM (SELECT count(DISTINCT day) AS n FROM purchases GROUP BY item) t;
+SELECT avg(latest) AS latest_bulk_day FROM (SELECT max(day) AS latest FROM purchases WHERE quantity > 5 GROUP BY item) t;
+SELECT item, sum(net - cost) AS profit FROM purchases GROUP BY 1 HAVING sum(net) > 1.22 * sum(cost);
+SELECT buyer_id, sum(net - cost) AS profit FROM purchases GROUP BY 1 ORDER BY 2, 1 LIMIT 15;
+SELECT count(*) FILTER (WHERE gap > 14) AS pauses, max(gap) AS longest FROM (SELECT lead(day) OVER (PARTITION BY item ORDER BY purchase_id) - day AS gap FROM purchases WHERE quantity > 5) t;
+SELECT sum(b.total) / sum(a.total) AS like_for_like FROM (SELECT item, sum(net) AS total FROM purchases WHERE day < 305 AND quantity > 0 GROUP BY 1) a JOIN (SELECT item, sum(net) AS total FROM purchases WHERE day > 661 AND quantity > 0 GROUP BY 1) b USING (item);
