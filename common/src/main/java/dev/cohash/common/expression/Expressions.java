@@ -1,5 +1,6 @@
 package dev.cohash.common.expression;
 
+import dev.cohash.common.plan.PlanNode;
 import static dev.cohash.common.expression.Call.createCall;
 
 import dev.cohash.common.error.SqlException;
@@ -223,6 +224,11 @@ public final class Expressions {
       Expression expression, UnaryOperator<Expression> rewrite) {
     return rewrite.apply(mapOperands(expression, operand -> transformBottomUp(operand, rewrite)));
   }
+
+/** Applies {@code mapper} to the plan of each subquery of {@code expression}. */
+public static Expression mapSubqueryPlans(Expression expression, UnaryOperator<PlanNode> mapper) {
+return transformBottomUp(expression, operand -> operand instanceof Subquery subquery ? subquery.replacePlan(mapper.apply(subquery.plan())) : operand);
+}
 
   /** Applies {@code rewrite} to the direct operands; returns the same object if none changes. */
   public static Expression mapOperands(Expression expression, UnaryOperator<Expression> rewrite) {

@@ -52,12 +52,7 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
   }
 
   private Expression rewriteSubqueries(Expression expression) {
-    return Expressions.transformBottomUp(
-        expression,
-        operand ->
-            operand instanceof Subquery subquery
-                ? subquery.replacePlan(rewritePlan(subquery.plan()))
-                : operand);
+    return Expressions.mapSubqueryPlans(expression, this::rewritePlan);
   }
 
   private PlanNode rewriteScan(PlanNode.Scan scan) {

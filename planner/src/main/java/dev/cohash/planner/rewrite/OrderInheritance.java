@@ -42,12 +42,7 @@ public final class OrderInheritance {
   }
 
   private Expression rewriteSubqueries(Expression expression) {
-    return Expressions.transformBottomUp(
-        expression,
-        operand ->
-            operand instanceof Subquery subquery
-                ? subquery.replacePlan(rewritePlan(subquery.plan()))
-                : operand);
+    return Expressions.mapSubqueryPlans(expression, this::rewritePlan);
   }
 
   private PlanNode rewriteNode(PlanNode node) {

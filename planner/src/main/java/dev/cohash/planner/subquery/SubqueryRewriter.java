@@ -58,12 +58,7 @@ public final class SubqueryRewriter {
   }
 
   private Expression rewriteNestedPlans(Expression expression) {
-    return Expressions.transformBottomUp(
-        ExpressionSimplifier.simplifyExpression(expression),
-        operand ->
-            operand instanceof Subquery subquery
-                ? subquery.replacePlan(rewritePlan(subquery.plan()))
-                : operand);
+    return Expressions.mapSubqueryPlans(ExpressionSimplifier.simplifyExpression(expression), this::rewritePlan);
   }
 
   private PlanNode rewriteFilter(PlanNode input, Expression predicate) {
