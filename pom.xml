@@ -16,6 +16,7 @@
     <module>planner</module>
     <module>rpc</module>
     <module>simulation</module>
+    <module>dispatch</module>
     <module>node</module>
     <module>metadata</module>
     <module>load</module>

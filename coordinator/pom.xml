@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>cohash-coordinator</artifactId>
-  <description>The coordinator process: sessions, admission and query dispatch.</description>
+  <description>The coordinator process: sessions and monitoring.</description>
 
   <dependencies>
     <dependency>
@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>dev.cohash</groupId>
+      <artifactId>cohash-dispatch</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cohash</groupId>
       <artifactId>cohash-load</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -42,18 +47,6 @@
     <dependency>
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.cohash</groupId>
-      <artifactId>cohash-node</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.cohash</groupId>
-      <artifactId>cohash-simulation</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

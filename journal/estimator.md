@@ -194,7 +194,7 @@ The rows of missing outliers shift that rank too. At first each counted as much 
 
 ## Enormous rows
 
-See [enormous-rows.md](enormous-rows.md).
+See [outlier-rows.md](outlier-rows.md).
 
 ## `cohash.max_error`
 

@@ -12,12 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.cohash</groupId>
-      <artifactId>cohash-rpc</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.cohash</groupId>
-      <artifactId>cohash-engine</artifactId>
+      <artifactId>cohash-dispatch</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>cohash-rpc</artifactId>
-  <description>Messages, transport and the query dispatch protocol.</description>
+  <description>Messages, transport and failure detection.</description>
 
   <dependencies>
     <dependency>

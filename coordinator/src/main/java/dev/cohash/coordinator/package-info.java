@@ -1,4 +1,4 @@
-/** The coordinator process: sessions, admission and query dispatch. */
+/** The coordinator process: sessions and monitoring. */
 @NullMarked
 package dev.cohash.coordinator;
 

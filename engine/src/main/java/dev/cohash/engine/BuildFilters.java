@@ -1,10 +1,10 @@
 package dev.cohash.engine;
 
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -4,10 +4,10 @@ import static java.util.Collections.disjoint;
 
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.engine.scan.VirtualColumns;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package dev.cohash.engine;
 
 import com.google.common.math.LongMath;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.aggregate.GroupingSetAggregation;
 import dev.cohash.engine.aggregate.HashAggregation;

@@ -1,10 +1,10 @@
 package dev.cohash.engine;
 
 import com.google.common.collect.Lists;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.operator.Layouts;

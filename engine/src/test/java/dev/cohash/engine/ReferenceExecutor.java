@@ -2,12 +2,12 @@ package dev.cohash.engine;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,13 +2,13 @@ package dev.cohash.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.engine.expression.ValueOrder;
+import dev.cohash.engine.expression.scalar.ValueOrder;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,13 +2,13 @@ package dev.cohash.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Subquery;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.SortKey;
-import dev.cohash.engine.expression.ValueOrder;
+import dev.cohash.common.plan.Subquery;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.engine.expression.scalar.ValueOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.cohash.estimation;
 
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;

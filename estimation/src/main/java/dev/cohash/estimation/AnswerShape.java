@@ -1,8 +1,8 @@
 package dev.cohash.estimation;
 
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;

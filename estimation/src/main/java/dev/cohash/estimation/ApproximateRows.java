@@ -1,16 +1,16 @@
 package dev.cohash.estimation;
 
-import static dev.cohash.common.expression.Expressions.createNot;
-import static dev.cohash.common.expression.Expressions.createNull;
+import static dev.cohash.common.plan.Expressions.createNot;
+import static dev.cohash.common.plan.Expressions.createNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.ImmutableDoubleArray;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.ColumnRole;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.estimation.bounds.BoundedPlan;

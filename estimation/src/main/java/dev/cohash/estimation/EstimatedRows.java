@@ -1,11 +1,11 @@
 package dev.cohash.estimation;
 
-import static dev.cohash.common.expression.Expressions.createCast;
+import static dev.cohash.common.plan.Expressions.createCast;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;

@@ -2,10 +2,10 @@ package dev.cohash.estimation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;

@@ -1,14 +1,14 @@
 package dev.cohash.load;
 
 import com.google.common.hash.Hashing;
-import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Subquery;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Subquery;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.spool.RowGroups;
 import dev.cohash.load.spool.RowPage;
 import java.nio.charset.StandardCharsets;
@@ -108,8 +108,8 @@ final class ContentDigest {
 
   private static void addRowHashes(Batch rows, long seed, HashSum... sums) {
     addHashes(
-        Arrays.stream(PartitionHash.hashRows(rows, seed)).sum(),
-        Arrays.stream(PartitionHash.hashRows(rows, ~seed)).sum(),
+        Arrays.stream(RowHash.hashRows(rows, seed)).sum(),
+        Arrays.stream(RowHash.hashRows(rows, ~seed)).sum(),
         sums);
   }
 

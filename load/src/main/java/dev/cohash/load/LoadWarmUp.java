@@ -19,7 +19,7 @@ import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.routing.BatchRouter;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.staging.DeltaBuilder;
-import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.Placement;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

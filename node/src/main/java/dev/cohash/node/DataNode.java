@@ -1,16 +1,16 @@
 package dev.cohash.node;
 
 import com.google.common.io.Closer;
+import dev.cohash.dispatch.fault.PauseInjection;
+import dev.cohash.dispatch.node.QueryService;
 import dev.cohash.node.backup.MaintenanceService;
 import dev.cohash.node.load.KeyLookupService;
 import dev.cohash.node.load.StagingService;
 import dev.cohash.node.query.EngineBackend;
 import dev.cohash.node.query.NodeWarmUp;
-import dev.cohash.node.query.QueryService;
 import dev.cohash.node.replication.ReplicationService;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
-import dev.cohash.rpc.query.PauseInjection;
 import dev.cohash.storage.ReplicaStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;

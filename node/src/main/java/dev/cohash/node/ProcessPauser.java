@@ -1,7 +1,7 @@
 package dev.cohash.node;
 
+import dev.cohash.dispatch.fault.PauseInjection;
 import dev.cohash.rpc.Acknowledgement;
-import dev.cohash.rpc.query.PauseInjection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 

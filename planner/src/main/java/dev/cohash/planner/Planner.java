@@ -2,11 +2,11 @@ package dev.cohash.planner;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.distribution.Distributor;
 import dev.cohash.planner.join.JoinOrderer;
 import dev.cohash.planner.join.SemiJoinReducer;

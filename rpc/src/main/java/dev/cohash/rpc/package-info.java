@@ -1,4 +1,4 @@
-/** Messages, transport and the query dispatch protocol. */
+/** Messages, transport and failure detection. */
 @NullMarked
 package dev.cohash.rpc;
 

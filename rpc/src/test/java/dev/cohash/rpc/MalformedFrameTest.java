@@ -11,7 +11,7 @@ import dev.cohash.common.type.Interval;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.Frame.Hello;
 import dev.cohash.rpc.Frame.Kind;
-import dev.cohash.rpc.query.PartitionSet;
+import dev.cohash.rpc.cluster.PartitionSet;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;

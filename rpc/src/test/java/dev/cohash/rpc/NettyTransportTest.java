@@ -7,8 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.rpc.query.PartialResult;
-import dev.cohash.rpc.query.PartitionSet;
+import dev.cohash.rpc.cluster.PartitionSet;
 import java.io.DataOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -32,7 +31,7 @@ class NettyTransportTest {
 
   record Transfer(byte[] bytes) implements Request<Transfer>, Bulk {}
 
-  record Notification(PartialResult result) implements Message {}
+  record Notification(PartitionSet partitions) implements Message {}
 
   @AutoClose private final Transport client = NettyTransport.start(Address.createLoopback(0));
   @AutoClose private final Transport server = NettyTransport.start(Address.createLoopback(0));
@@ -61,9 +60,8 @@ class NettyTransportTest {
     server.registerMessageHandler(Notification.class, server::sendMessage);
     client.registerMessageHandler(Notification.class, (_, message) -> reply.complete(message));
     PartitionSet partitions = PartitionSet.fromIndexes(0, 64, 3_999);
-    client.sendMessage(
-        server.getLocalAddress(), new Notification(new PartialResult(partitions, new byte[] {7})));
-    assertThat(reply.join().result().partitions()).isEqualTo(partitions);
+    client.sendMessage(server.getLocalAddress(), new Notification(partitions));
+    assertThat(reply.join().partitions()).isEqualTo(partitions);
   }
 
   @Test

@@ -1,6 +1,6 @@
 package dev.cohash.sql;
 
-import dev.cohash.common.expression.Literal;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.binder.CommandBinder;
 import dev.cohash.sql.context.BindContext;

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.plan.ColumnRole;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.statement.Statement;
 import java.math.BigDecimal;

@@ -1,6 +1,5 @@
 package dev.cohash.system;
 
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -8,8 +7,6 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchitectureTest {
   private static final JavaClasses CLASSES =
@@ -22,15 +19,9 @@ class ArchitectureTest {
     slices().matching("dev.cohash.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"storage", "load", "metadata", "sql", "pgwire", "console", "cli", "bench"})
-  void packagesHaveNoCycles(String module) {
-    slices()
-        .matching("dev.cohash.(**)")
-        .should()
-        .beFreeOfCycles()
-        .check(CLASSES.that(resideInAPackage("dev.cohash." + module + "..")));
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("dev.cohash.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test
@@ -39,6 +30,7 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(
             "dev.cohash.node..",
+            "dev.cohash.dispatch..",
             "dev.cohash.rpc..",
             "dev.cohash.engine..",
             "dev.cohash.storage..",

@@ -1,7 +1,7 @@
 package dev.cohash.bench.peak;
 
+import dev.cohash.dispatch.fault.DelayInjectionClient;
 import dev.cohash.launcher.ClusterStatus;
-import dev.cohash.rpc.query.DelayInjectionClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

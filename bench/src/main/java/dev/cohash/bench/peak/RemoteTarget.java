@@ -1,9 +1,9 @@
 package dev.cohash.bench.peak;
 
+import dev.cohash.dispatch.fault.DelayInjectionClient;
 import dev.cohash.launcher.ClusterStatus;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.ChannelSecurity;
-import dev.cohash.rpc.query.DelayInjectionClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,4 @@
 package dev.cohash.common.plan;
 
-import dev.cohash.common.expression.Variable;
-
 /** An equality between two variables of one type. {@code nullsEqual} means IS NOT DISTINCT FROM. */
 public record JoinKey(Variable left, Variable right, boolean nullsEqual) {}

@@ -1,7 +1,5 @@
 package dev.cohash.common.plan;
 
-import dev.cohash.common.expression.Variable;
-
 /** A constant of a sampling unit that {@link PlanNode.ForEachPartition} appends to its rows. */
 public sealed interface PartitionAttribute {
   Variable output();

@@ -1,7 +1,5 @@
 package dev.cohash.common.plan;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.Batch;
 import java.util.List;
 import java.util.function.Function;

@@ -1,14 +1,10 @@
 package dev.cohash.common.plan;
 
-import static dev.cohash.common.expression.ExpressionPrinter.formatExpression;
-import static dev.cohash.common.expression.ExpressionPrinter.formatExpressions;
+import static dev.cohash.common.plan.ExpressionPrinter.formatExpression;
+import static dev.cohash.common.plan.ExpressionPrinter.formatExpressions;
 import static java.util.stream.Collectors.joining;
 
 import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.ExpressionPrinter;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

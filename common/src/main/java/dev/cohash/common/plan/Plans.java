@@ -1,9 +1,5 @@
 package dev.cohash.common.plan;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,6 +1,5 @@
 package dev.cohash.common.plan;
 
-import dev.cohash.common.expression.VariableAllocator;
 import java.util.List;
 
 /**

@@ -1,7 +1,5 @@
 package dev.cohash.common.plan;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,7 @@
-/** Relational plans. */
+/**
+ * The plan tree: relational operators and scalar expressions. A subquery makes the two mutually
+ * recursive.
+ */
 @NullMarked
 package dev.cohash.common.plan;
 

@@ -2,7 +2,6 @@ package dev.cohash.common.vector;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.util.List;
@@ -32,7 +31,7 @@ public record HashRange(int index, int count) {
                     column instanceof TextVector text ? hashText(text, keys.rowCount()) : column)
             .toList();
     // The seed differs from that of the partitions, so that a root key spreads over all ranges.
-    long[] hashes = PartitionHash.hashRows(new Batch(keys.types(), columns, keys.rowCount()), 1);
+    long[] hashes = RowHash.hashRows(new Batch(keys.types(), columns, keys.rowCount()), 1);
     int[] indexes = new int[hashes.length];
     for (int rowIndex = 0; rowIndex < indexes.length; rowIndex++) {
       indexes[rowIndex] = (int) Math.unsignedMultiplyHigh(hashes[rowIndex], count);

@@ -6,10 +6,10 @@ import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.QueryBudget;
+import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerLabel;
 import dev.cohash.estimation.ErrorTarget;
-import dev.cohash.rpc.query.SchedulingPolicy.Goal;
 import org.jspecify.annotations.Nullable;
 
 /**

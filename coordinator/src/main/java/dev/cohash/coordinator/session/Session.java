@@ -5,7 +5,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Literal;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;

@@ -1,7 +1,7 @@
 package dev.cohash.engine.aggregate;
 
 import dev.cohash.common.vector.Vector;
-import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.column.ColumnSource;
 
 /** The state of one aggregate call for all groups. Not thread-safe. */
 interface Accumulator {

@@ -1,8 +1,8 @@
 package dev.cohash.engine.aggregate;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.type.DataType;
 import dev.cohash.engine.column.ExecutionLimits;

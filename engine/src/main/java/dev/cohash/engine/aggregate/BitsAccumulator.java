@@ -2,8 +2,8 @@ package dev.cohash.engine.aggregate;
 
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
-import dev.cohash.engine.expression.ColumnSource;
 import java.util.Arrays;
 
 /** BIT_OR or COUNTER_SUM. */

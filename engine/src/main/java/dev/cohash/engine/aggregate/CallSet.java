@@ -1,10 +1,10 @@
 package dev.cohash.engine.aggregate;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.Projection;
 import java.util.ArrayList;

@@ -1,15 +1,15 @@
 package dev.cohash.engine.aggregate;
 
-import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
-import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.sort.RowSorter;
 import dev.cohash.engine.sort.SortColumn;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package dev.cohash.engine.aggregate;
 
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
-import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.group.GroupTable;
 import java.util.List;
 import java.util.function.LongSupplier;

@@ -1,18 +1,18 @@
 package dev.cohash.engine.aggregate;
 
 import com.google.common.base.Suppliers;
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ColumnAppender;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
-import dev.cohash.engine.expression.ColumnSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package dev.cohash.engine.aggregate;
 
 import dev.cohash.engine.column.ExecutionLimits;
-import dev.cohash.engine.expression.scalar.NumericMath;
+import dev.cohash.engine.decimal.NumericMath;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

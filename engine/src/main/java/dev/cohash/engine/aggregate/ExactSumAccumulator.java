@@ -6,10 +6,10 @@ import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ColumnAppender;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.decimal.SplitSums;
-import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.kernel.Kernels;
 import java.math.BigDecimal;
 

@@ -4,9 +4,9 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.column.ColumnAppender;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatherBuffer;
-import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.group.GroupRuns;
 
 /**

@@ -7,9 +7,9 @@ import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
-import dev.cohash.engine.expression.ColumnSource;
 import java.util.Arrays;
 import java.util.BitSet;
 

@@ -2,8 +2,8 @@ package dev.cohash.engine.aggregate;
 
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
-import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.fused.Formula;
 import dev.cohash.engine.fused.LoopTiering;
 import dev.cohash.engine.group.GroupRuns;

@@ -2,17 +2,17 @@ package dev.cohash.engine.aggregate;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.LongVector;
-import dev.cohash.engine.expression.ColumnSource;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.expression.ExpressionCompiler;
-import dev.cohash.engine.expression.FormulaGraph;
+import dev.cohash.engine.expression.graph.FormulaGraph;
 import dev.cohash.engine.fused.Formula;
 import dev.cohash.engine.fused.Term;
 import dev.cohash.engine.kernel.Kernels;

@@ -2,9 +2,9 @@ package dev.cohash.engine.aggregate;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;

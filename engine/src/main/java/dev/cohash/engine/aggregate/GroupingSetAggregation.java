@@ -1,12 +1,12 @@
 package dev.cohash.engine.aggregate;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.ExpandOperator;

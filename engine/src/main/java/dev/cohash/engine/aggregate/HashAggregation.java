@@ -1,12 +1,12 @@
 package dev.cohash.engine.aggregate;
 
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
-import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.fused.LoopTiering;
 import dev.cohash.engine.group.GroupRuns;
 import dev.cohash.engine.group.GroupTable;

@@ -5,8 +5,6 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.engine.expression.Codes;
-import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.cohash.engine.column;
 
-import dev.cohash.engine.expression.ColumnSource;
 import org.jspecify.annotations.Nullable;
 
 /** Columns that may have a narrow copy, from which chosen rows are faster to read. */

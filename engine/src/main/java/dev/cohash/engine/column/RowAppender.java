@@ -3,7 +3,6 @@ package dev.cohash.engine.column;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.engine.expression.ColumnSource;
 import java.util.ArrayList;
 import java.util.List;
 

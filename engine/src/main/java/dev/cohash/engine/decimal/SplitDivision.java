@@ -1,12 +1,11 @@
 package dev.cohash.engine.decimal;
 
+import static dev.cohash.engine.decimal.NumericMath.DIGITS_PER_GROUP;
 import static dev.cohash.engine.decimal.SplitDecimals.BASE;
 import static dev.cohash.engine.decimal.SplitDecimals.LIMB_DIGITS;
 import static dev.cohash.engine.decimal.SplitDecimals.POWERS_OF_TEN;
-import static dev.cohash.engine.expression.scalar.NumericMath.DIGITS_PER_GROUP;
 
 import dev.cohash.common.vector.LongVector;
-import dev.cohash.engine.expression.scalar.NumericMath;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.stream.IntStream;
 

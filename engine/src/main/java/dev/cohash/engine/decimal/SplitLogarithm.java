@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.engine.expression.scalar.NumericMath;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.function.IntConsumer;

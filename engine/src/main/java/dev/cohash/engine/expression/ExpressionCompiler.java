@@ -1,10 +1,19 @@
 package dev.cohash.engine.expression;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Codes;
+import dev.cohash.engine.column.ColumnSource;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.expression.graph.BatchCursor;
+import dev.cohash.engine.expression.graph.FormulaGraph;
+import dev.cohash.engine.expression.graph.FusedNode;
+import dev.cohash.engine.expression.graph.Node;
+import dev.cohash.engine.expression.graph.NodeFactory;
+import dev.cohash.engine.expression.rewrite.CallRewriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +28,7 @@ public final class ExpressionCompiler {
 
   public static Projection compileProjection(
       List<? extends Expression> expressions, List<Variable> layout) {
-    NodeFactory factory = new NodeFactory(layout);
+    NodeFactory factory = new CachingNodeFactory(layout);
     Node[] roots = new Node[expressions.size()];
     for (int index = 0; index < roots.length; index++) {
       roots[index] = factory.getFusedNode(CallRewriter.rewriteExpression(expressions.get(index)));
@@ -28,7 +37,7 @@ public final class ExpressionCompiler {
   }
 
   public static RowPredicate compilePredicate(Expression condition, List<Variable> layout) {
-    NodeFactory factory = new NodeFactory(layout);
+    NodeFactory factory = new CachingNodeFactory(layout);
     return new CompiledPredicate(
         new FusedNode(
             new TrueRowsNode(factory.getNode(CallRewriter.rewriteExpression(condition)))));
@@ -36,7 +45,7 @@ public final class ExpressionCompiler {
 
   /** Compiles expressions for a consumer that generates its own loops from their formulas. */
   public static FormulaGraph compileFormulas(List<Expression> expressions, List<Variable> layout) {
-    NodeFactory factory = new NodeFactory(layout);
+    NodeFactory factory = new CachingNodeFactory(layout);
     return new FormulaGraph(
         factory.getCursor(),
         expressions.stream().map(CallRewriter::rewriteExpression).map(factory::getNode).toList());

@@ -1,9 +1,14 @@
 package dev.cohash.engine.expression;
 
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Codes;
+import dev.cohash.engine.column.Offsets;
+import dev.cohash.engine.expression.graph.Buffers;
+import dev.cohash.engine.expression.graph.GatherKernels;
+import dev.cohash.engine.expression.graph.Node;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +46,7 @@ abstract class LookupNode extends Node {
   abstract @Nullable Probe probeTable(int rowCount);
 
   @Override
-  final @Nullable Offsets computeOffsets(int rowCount) {
+  protected final @Nullable Offsets computeOffsets(int rowCount) {
     return gatherOffsets(false);
   }
 
@@ -59,7 +64,7 @@ abstract class LookupNode extends Node {
   }
 
   @Override
-  final @Nullable Codes findCodes() {
+  public final @Nullable Codes findCodes() {
     Probe current = findProbeWithoutErrors();
     if (current == null || mayReadNull(current)) {
       return null;
@@ -71,7 +76,7 @@ abstract class LookupNode extends Node {
   }
 
   @Override
-  final Vector computeVector(int rowCount) {
+  protected final Vector computeVector(int rowCount) {
     Probe current = findProbe();
     if (current != null) {
       keys.forEach(this::inheritErrors);
@@ -142,6 +147,6 @@ abstract class LookupNode extends Node {
   }
 
   private Node compileFunction(int maxKeyCount) {
-    return new NodeFactory(parameters, maxKeyCount).getNode(function);
+    return new CachingNodeFactory(parameters, maxKeyCount).getNode(function);
   }
 }

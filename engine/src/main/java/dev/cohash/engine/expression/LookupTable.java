@@ -3,6 +3,8 @@ package dev.cohash.engine.expression;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Codes;
+import dev.cohash.engine.column.Offsets;
 import java.util.Arrays;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;

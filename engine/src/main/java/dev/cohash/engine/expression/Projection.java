@@ -1,6 +1,9 @@
 package dev.cohash.engine.expression;
 
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Codes;
+import dev.cohash.engine.column.ColumnSource;
+import dev.cohash.engine.column.Offsets;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates expressions over successive batches, reusing its buffers. Not thread-safe. */

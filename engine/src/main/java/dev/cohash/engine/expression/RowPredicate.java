@@ -1,5 +1,6 @@
 package dev.cohash.engine.expression;
 
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.RowSelection;
 
 /** Evaluates a condition over successive chunks, reusing its buffers. Not thread-safe. */

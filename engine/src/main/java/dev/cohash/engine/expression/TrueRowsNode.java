@@ -2,6 +2,10 @@ package dev.cohash.engine.expression;
 
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Offsets;
+import dev.cohash.engine.expression.graph.FormulaGraph;
+import dev.cohash.engine.expression.graph.LongKernels;
+import dev.cohash.engine.expression.graph.Node;
 import dev.cohash.engine.fused.Formula;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +19,7 @@ final class TrueRowsNode extends Node {
   }
 
   @Override
-  Vector computeVector(int rowCount) {
+  protected Vector computeVector(int rowCount) {
     LongVector values = (LongVector) evaluateOperand(condition);
     return values.nulls() == null
         ? values
@@ -27,14 +31,14 @@ final class TrueRowsNode extends Node {
   }
 
   @Override
-  @Nullable Offsets computeOffsets(int rowCount) {
+  protected @Nullable Offsets computeOffsets(int rowCount) {
     return condition instanceof LookupNode lookup
         ? lookup.gatherOffsets(true)
         : condition.findOffsets();
   }
 
   @Override
-  @Nullable Formula deriveFormula(FormulaGraph graph) {
+  public @Nullable Formula deriveFormula(FormulaGraph graph) {
     Formula formula = condition.deriveFormula(graph);
     return formula == null ? null : Formula.createBoolean(formula.matchBoolean(true), false, null);
   }

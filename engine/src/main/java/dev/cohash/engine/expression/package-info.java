@@ -1,4 +1,4 @@
-/** Vectorized evaluation of scalar expressions. */
+/** Compiles scalar expressions to graphs of vectorized kernels and lookup tables. */
 @NullMarked
 package dev.cohash.engine.expression;
 

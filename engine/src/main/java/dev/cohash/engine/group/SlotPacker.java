@@ -3,8 +3,8 @@ package dev.cohash.engine.group;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
 import dev.cohash.common.vector.LongVector;
-import dev.cohash.engine.expression.ColumnSource;
-import dev.cohash.engine.expression.Offsets;
+import dev.cohash.engine.column.ColumnSource;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 

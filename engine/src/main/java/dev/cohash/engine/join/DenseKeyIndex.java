@@ -4,11 +4,11 @@ import static dev.cohash.engine.column.Chunks.NO_ROW;
 
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
-import dev.cohash.engine.expression.ColumnSource;
-import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import java.util.Optional;

@@ -1,12 +1,12 @@
 package dev.cohash.engine.join;
 
 import com.google.common.collect.ImmutableList;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.GatheredColumns;
 import dev.cohash.engine.column.RowSelection;
-import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.RowPredicate;
 import dev.cohash.engine.operator.Layouts;

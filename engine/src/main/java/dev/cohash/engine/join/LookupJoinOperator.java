@@ -2,16 +2,16 @@ package dev.cohash.engine.join;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.Codes;
 import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
-import dev.cohash.engine.expression.Codes;
-import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.storage.table.ValueBounds;

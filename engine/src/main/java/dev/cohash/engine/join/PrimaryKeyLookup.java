@@ -1,15 +1,15 @@
 package dev.cohash.engine.join;
 
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.GatherSource;
 import dev.cohash.engine.column.NarrowColumn;
 import dev.cohash.engine.column.RowSelection;
-import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.storage.key.KeyLookup;
 import dev.cohash.storage.table.TableSnapshot;

@@ -1,17 +1,17 @@
 package dev.cohash.engine.join;
 
+import dev.cohash.common.analysis.Inequality;
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Inequality;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.LongValues;
-import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.expression.Projection;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

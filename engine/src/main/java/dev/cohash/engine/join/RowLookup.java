@@ -1,7 +1,7 @@
 package dev.cohash.engine.join;
 
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.RowSelection;
-import dev.cohash.engine.expression.ColumnSource;
 
 /** The right side of a join, as a function from a left row to at most one right row. */
 public interface RowLookup extends ColumnSource {

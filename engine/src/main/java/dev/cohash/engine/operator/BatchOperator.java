@@ -6,10 +6,10 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
 import dev.cohash.engine.column.RowAppender;
-import dev.cohash.engine.expression.ColumnSource;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -1,7 +1,7 @@
 package dev.cohash.engine.operator;
 
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.GatheredColumns;

@@ -1,7 +1,7 @@
 package dev.cohash.engine.operator;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.RowPredicate;

@@ -1,9 +1,9 @@
 package dev.cohash.engine.operator;
 
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Codes;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
-import dev.cohash.engine.expression.Codes;
-import dev.cohash.engine.expression.Offsets;
 import dev.cohash.storage.table.ValueBounds;
 import org.jspecify.annotations.Nullable;
 

@@ -2,8 +2,8 @@ package dev.cohash.engine.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import java.util.List;
 

@@ -2,8 +2,8 @@ package dev.cohash.engine.operator;
 
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.RowSelection;
-import dev.cohash.engine.expression.ColumnSource;
 
 /**
  * A reusable iterator over chunks of at most {@link Chunks#CHUNK_SIZE} rows. A chunk is only a set

@@ -1,12 +1,12 @@
 package dev.cohash.engine.operator;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Codes;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
-import dev.cohash.engine.expression.Codes;
 import dev.cohash.engine.expression.ExpressionCompiler;
-import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.expression.Projection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

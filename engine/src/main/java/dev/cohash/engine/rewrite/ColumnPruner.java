@@ -1,9 +1,9 @@
 package dev.cohash.engine.rewrite;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

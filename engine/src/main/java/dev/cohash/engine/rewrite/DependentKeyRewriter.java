@@ -1,16 +1,16 @@
 package dev.cohash.engine.rewrite;
 
 import com.google.common.collect.Iterables;
+import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.PropertyDeriver;
+import dev.cohash.common.plan.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;

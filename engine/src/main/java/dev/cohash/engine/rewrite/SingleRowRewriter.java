@@ -1,13 +1,13 @@
 package dev.cohash.engine.rewrite;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.scan.ScanFilter;
 import java.util.ArrayList;

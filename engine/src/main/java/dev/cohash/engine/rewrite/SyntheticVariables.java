@@ -1,6 +1,6 @@
 package dev.cohash.engine.rewrite;
 
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 
 /** Creates variables with negative ids, which differ from those of the query's own variables. */

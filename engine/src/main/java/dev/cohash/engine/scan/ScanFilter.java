@@ -1,13 +1,13 @@
 package dev.cohash.engine.scan;
 
-import dev.cohash.common.expression.ConstantComparison;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
+import dev.cohash.common.analysis.ConstantComparison;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.engine.expression.LongRange;
+import dev.cohash.engine.expression.rewrite.LongRange;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package dev.cohash.engine.scan;
 
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
-import dev.cohash.engine.expression.Offsets;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.TableSnapshot;

@@ -9,7 +9,7 @@ import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.LongValues;
-import dev.cohash.engine.expression.ValueOrder;
+import dev.cohash.engine.expression.scalar.ValueOrder;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package dev.cohash.engine.sort;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
-import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.type.DataType;

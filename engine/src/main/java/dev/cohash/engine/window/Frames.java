@@ -3,14 +3,14 @@ package dev.cohash.engine.window;
 import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.plan.WindowCall.BoundKind;
 import dev.cohash.common.plan.WindowCall.Unit;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.engine.expression.ValueOrder;
+import dev.cohash.engine.expression.scalar.ValueOrder;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 

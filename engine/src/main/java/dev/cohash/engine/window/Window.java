@@ -1,18 +1,18 @@
 package dev.cohash.engine.window;
 
 import com.google.common.base.Suppliers;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
 import dev.cohash.engine.column.RowAppender;
-import dev.cohash.engine.expression.ColumnSource;
 import dev.cohash.engine.group.GroupTable;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.Layouts;

@@ -4,7 +4,7 @@ import static dev.cohash.engine.column.Chunks.NO_ROW;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Literal;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.DoubleVector;

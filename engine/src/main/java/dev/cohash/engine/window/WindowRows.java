@@ -1,12 +1,12 @@
 package dev.cohash.engine.window;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.GatherBuffer;
-import dev.cohash.engine.expression.ColumnSource;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -1,24 +1,29 @@
 package dev.cohash.engine.expression;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.engine.expression.RandomExpressions.LAYOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.expression.graph.Node;
+import dev.cohash.engine.expression.graph.NodeFactory;
+import dev.cohash.engine.expression.rewrite.CallRewriter;
+import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import dev.cohash.engine.fused.LoopTiering;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -55,7 +60,7 @@ class ExpressionCompilerTest {
       Random random = new Random(seed);
       RandomExpressions generator = new RandomExpressions(random);
       Expression expression = generator.createExpression(generator.chooseType(), 1 + seed % 4);
-      NodeFactory factory = new NodeFactory(LAYOUT);
+      NodeFactory factory = new CachingNodeFactory(LAYOUT);
       Node root = factory.getFusedNode(CallRewriter.rewriteExpression(expression));
       RowPredicate predicate = ExpressionCompiler.compilePredicate(expression, LAYOUT);
       Map<Integer, Vector> columns = new HashMap<>();

@@ -1,6 +1,6 @@
 package dev.cohash.engine.expression;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.common.type.DataType.BIGINT;
 import static dev.cohash.common.type.DataType.BOOLEAN;
 import static dev.cohash.common.type.DataType.DATE;
@@ -13,11 +13,11 @@ import static dev.cohash.common.type.DataType.TEXT;
 import static dev.cohash.common.type.DataType.TIMESTAMP;
 import static dev.cohash.common.type.DataType.TIMESTAMPTZ;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.LongEncoding;

@@ -1,14 +1,14 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

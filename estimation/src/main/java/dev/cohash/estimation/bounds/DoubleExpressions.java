@@ -1,16 +1,16 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createCoalesce;
-import static dev.cohash.common.expression.Expressions.createComparison;
-import static dev.cohash.common.expression.Expressions.createDouble;
-import static dev.cohash.common.expression.Expressions.createIsNull;
-import static dev.cohash.common.expression.Expressions.createNot;
-import static dev.cohash.common.expression.Expressions.createNull;
+import static dev.cohash.common.plan.Expressions.createCoalesce;
+import static dev.cohash.common.plan.Expressions.createComparison;
+import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createIsNull;
+import static dev.cohash.common.plan.Expressions.createNot;
+import static dev.cohash.common.plan.Expressions.createNull;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 
 /** Builds expressions over doubles and booleans, and folds the constants that bounds often are. */

@@ -1,7 +1,7 @@
 package dev.cohash.estimation.bounds;
 
-import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import java.util.Map;
 
 /** Recognizes the aggregate calls whose result is decided by a few of their input rows. */

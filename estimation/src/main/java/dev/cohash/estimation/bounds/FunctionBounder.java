@@ -1,9 +1,9 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createAnd;
-import static dev.cohash.common.expression.Expressions.createCoalesce;
-import static dev.cohash.common.expression.Expressions.createDouble;
-import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.common.plan.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createCoalesce;
+import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.MINUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
@@ -23,10 +23,10 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.util.ArrayList;

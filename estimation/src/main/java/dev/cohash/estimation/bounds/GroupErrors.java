@@ -1,8 +1,8 @@
 package dev.cohash.estimation.bounds;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;

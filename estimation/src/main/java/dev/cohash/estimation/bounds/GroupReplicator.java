@@ -3,8 +3,8 @@ package dev.cohash.estimation.bounds;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.Batch;

@@ -1,6 +1,6 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createCoalesce;
+import static dev.cohash.common.plan.Expressions.createCoalesce;
 import static dev.cohash.estimation.bounds.DoubleExpressions.MINUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
@@ -10,16 +10,16 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;

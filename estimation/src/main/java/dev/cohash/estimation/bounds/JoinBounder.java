@@ -1,10 +1,10 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createAnd;
-import static dev.cohash.common.expression.Expressions.createBigint;
-import static dev.cohash.common.expression.Expressions.createComparison;
-import static dev.cohash.common.expression.Expressions.createDouble;
-import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.common.plan.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createBigint;
+import static dev.cohash.common.plan.Expressions.createComparison;
+import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
@@ -18,17 +18,17 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;

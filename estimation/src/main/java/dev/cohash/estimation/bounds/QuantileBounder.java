@@ -1,10 +1,10 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createAnd;
-import static dev.cohash.common.expression.Expressions.createCoalesce;
-import static dev.cohash.common.expression.Expressions.createDouble;
-import static dev.cohash.common.expression.Expressions.createIsNotNull;
-import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.common.plan.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createCoalesce;
+import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createIsNotNull;
+import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
@@ -19,16 +19,16 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
-import dev.cohash.engine.expression.ConstantEvaluator;
+import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import java.util.List;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;

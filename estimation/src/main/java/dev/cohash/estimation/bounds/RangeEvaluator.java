@@ -1,23 +1,23 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createIsNull;
-import static dev.cohash.common.expression.Expressions.createNull;
+import static dev.cohash.common.plan.Expressions.createIsNull;
+import static dev.cohash.common.plan.Expressions.createNull;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
 
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.engine.expression.ConstantEvaluator;
+import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

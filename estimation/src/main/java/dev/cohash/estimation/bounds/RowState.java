@@ -1,13 +1,13 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
 import java.util.List;
 
 /**

@@ -1,6 +1,6 @@
 package dev.cohash.estimation.bounds;
 
-import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.Expression;
 
 /**
  * Describes the matches that a join on the nodes lacks, because its broadcast input lacks sampling

@@ -1,12 +1,12 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;

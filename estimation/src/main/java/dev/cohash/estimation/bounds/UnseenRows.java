@@ -1,15 +1,15 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createAnd;
-import static dev.cohash.common.expression.Expressions.createIsNull;
+import static dev.cohash.common.plan.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createIsNull;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.Variable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

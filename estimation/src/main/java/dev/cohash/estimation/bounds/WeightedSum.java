@@ -1,7 +1,7 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.common.expression.Expressions.createCoalesce;
-import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createCoalesce;
+import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
@@ -13,10 +13,10 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.estimation.bounds.Reduction.Side;
 import java.util.List;
 

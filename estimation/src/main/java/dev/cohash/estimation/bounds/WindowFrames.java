@@ -1,8 +1,8 @@
 package dev.cohash.estimation.bounds;
 
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import java.util.List;
 

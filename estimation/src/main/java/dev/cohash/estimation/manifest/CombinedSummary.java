@@ -1,8 +1,8 @@
 package dev.cohash.estimation.manifest;
 
+import dev.cohash.common.analysis.ColumnReference;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.TableStatistics;
-import dev.cohash.common.plan.ColumnReference;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

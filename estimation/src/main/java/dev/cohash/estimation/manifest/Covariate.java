@@ -1,8 +1,8 @@
 package dev.cohash.estimation.manifest;
 
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.plan.PartitionAttribute;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.Range;
 import java.util.List;
 import java.util.function.Supplier;

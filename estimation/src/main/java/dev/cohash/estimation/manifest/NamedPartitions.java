@@ -3,14 +3,14 @@ package dev.cohash.estimation.manifest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.cohash.common.analysis.PartitionKey;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.plan.PartitionKey;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.Range;

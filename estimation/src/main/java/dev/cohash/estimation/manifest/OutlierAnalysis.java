@@ -1,9 +1,9 @@
 package dev.cohash.estimation.manifest;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;

@@ -1,17 +1,17 @@
 package dev.cohash.estimation.manifest;
 
-import static dev.cohash.common.expression.Expressions.createNull;
+import static dev.cohash.common.plan.Expressions.createNull;
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.ConstantComparison;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.ConstantComparison;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.bounds.Range;

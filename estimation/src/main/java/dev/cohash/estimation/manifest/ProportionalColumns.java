@@ -2,15 +2,15 @@ package dev.cohash.estimation.manifest;
 
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 
+import dev.cohash.common.analysis.ColumnReference;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.ColumnStatistics;
-import dev.cohash.common.plan.ColumnReference;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import java.util.ArrayList;
 import java.util.List;

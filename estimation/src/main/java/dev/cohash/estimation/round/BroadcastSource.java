@@ -1,9 +1,9 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;

@@ -1,7 +1,7 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PropertyDeriver;
 import dev.cohash.estimation.statistics.AggregateDecomposition;
 import java.util.List;
 import java.util.stream.Stream;

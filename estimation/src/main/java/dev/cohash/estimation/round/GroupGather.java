@@ -1,19 +1,19 @@
 package dev.cohash.estimation.round;
 
 import com.google.common.base.Suppliers;
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.Locality;
+import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.Locality;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.AggregateBounder;
@@ -201,7 +201,7 @@ final class GroupGather implements GatherTask {
 
   /**
    * Returns the partitions with outlying values. Their totals are never scaled, so including them
-   * on purpose biases nothing and removes their allowance (journal/enormous-rows.md).
+   * on purpose biases nothing and removes their allowance (journal/outlier-rows.md).
    */
   BitSet getPreferredPartitions() {
     if (design == null || decomposition.hasValueSets()) {

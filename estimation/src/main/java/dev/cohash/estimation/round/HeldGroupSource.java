@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;

@@ -2,7 +2,7 @@ package dev.cohash.estimation.round;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;

@@ -1,13 +1,13 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.PropertyDeriver;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanPrinter;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.PropertyDeriver;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.cohash.estimation.round;
 
 import com.google.common.graph.Traverser;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.HashRange;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.List;

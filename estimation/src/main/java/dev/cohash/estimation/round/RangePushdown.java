@@ -1,17 +1,17 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.expression.VariableAllocator;
+import dev.cohash.common.analysis.RankLimit;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.RankLimit;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.plan.VariableAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -3,11 +3,11 @@ package dev.cohash.estimation.round;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.plan.Fragment;
-import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;

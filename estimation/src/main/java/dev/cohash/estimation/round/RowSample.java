@@ -1,7 +1,7 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
 
 /**
  * A uniform sample of the rows of a Gather.

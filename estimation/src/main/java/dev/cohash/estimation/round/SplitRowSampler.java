@@ -1,23 +1,23 @@
 package dev.cohash.estimation.round;
 
-import static dev.cohash.common.expression.Expressions.createArithmetic;
-import static dev.cohash.common.expression.Expressions.createBigint;
-import static dev.cohash.common.expression.Expressions.createCast;
-import static dev.cohash.common.expression.Expressions.createCoalesce;
-import static dev.cohash.common.expression.Expressions.createComparison;
+import static dev.cohash.common.plan.Expressions.createArithmetic;
+import static dev.cohash.common.plan.Expressions.createBigint;
+import static dev.cohash.common.plan.Expressions.createCast;
+import static dev.cohash.common.plan.Expressions.createCoalesce;
+import static dev.cohash.common.plan.Expressions.createComparison;
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.analysis.PartitionKey;
 import dev.cohash.common.catalog.Buckets;
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.plan.AggregateCall;
-import dev.cohash.common.plan.PartitionKey;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.query.SamplingUnit;

@@ -1,9 +1,9 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.query.QueryFutures;

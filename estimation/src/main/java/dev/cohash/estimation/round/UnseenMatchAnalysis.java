@@ -1,19 +1,19 @@
 package dev.cohash.estimation.round;
 
-import static dev.cohash.common.expression.Expressions.createBigint;
+import static dev.cohash.common.plan.Expressions.createBigint;
 
+import dev.cohash.common.analysis.Locality;
+import dev.cohash.common.analysis.PartitionKey;
+import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.catalog.PartitionHash;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.JoinKey;
-import dev.cohash.common.plan.Locality;
-import dev.cohash.common.plan.PartitionKey;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;

@@ -2,11 +2,11 @@ package dev.cohash.estimation.round;
 
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.PartitionKey;
 import dev.cohash.common.plan.Fragment;
-import dev.cohash.common.plan.PartitionKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.HashRange;
 import dev.cohash.estimation.manifest.RowSource;

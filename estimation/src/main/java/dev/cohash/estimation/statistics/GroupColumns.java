@@ -1,6 +1,6 @@
 package dev.cohash.estimation.statistics;
 
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.estimation.bounds.ValueEncoding;

@@ -2,13 +2,13 @@ package dev.cohash.estimation.statistics;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.plan.AggregateCall;
-import dev.cohash.common.plan.Locality;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.GroupErrors;

@@ -1,6 +1,6 @@
 package dev.cohash.estimation.statistics;
 
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.cohash.estimation.statistics;
 
 import dev.cohash.common.catalog.Buckets;
-import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.SamplingUnit;

@@ -1,8 +1,8 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.common.expression.Expressions.createCast;
-import static dev.cohash.common.expression.Expressions.createCoalesce;
-import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createCast;
+import static dev.cohash.common.plan.Expressions.createCoalesce;
+import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
@@ -12,14 +12,14 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.plan.Locality;
+import dev.cohash.common.analysis.Locality;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.bounds.DoubleExpressions;

@@ -2,8 +2,8 @@ package dev.cohash.estimation.statistics;
 
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 
-import dev.cohash.common.expression.AggregateFunction;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;

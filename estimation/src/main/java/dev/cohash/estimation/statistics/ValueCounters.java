@@ -1,11 +1,11 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.common.expression.Expressions.createBigint;
+import static dev.cohash.common.plan.Expressions.createBigint;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import java.util.List;
 

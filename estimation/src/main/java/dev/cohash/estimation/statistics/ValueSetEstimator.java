@@ -1,7 +1,7 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.common.expression.Expressions.createCoalesce;
-import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createCoalesce;
+import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
@@ -9,13 +9,13 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.QuantileBounder;

@@ -1,11 +1,11 @@
 package dev.cohash.estimation.bounds;
 
+import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.PropertyDeriver;
+import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.estimation.round.QueryScope;

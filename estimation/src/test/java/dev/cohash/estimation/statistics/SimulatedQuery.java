@@ -5,14 +5,14 @@ import static dev.cohash.estimation.statistics.SimulatedSales.EXECUTION;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.VariableAllocator;
+import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.PropertyDeriver;
+import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.vector.Batch;

@@ -1,6 +1,6 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.common.expression.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
@@ -14,10 +14,10 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import java.util.List;
 import java.util.Set;

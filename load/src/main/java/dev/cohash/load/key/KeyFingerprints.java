@@ -1,7 +1,7 @@
 package dev.cohash.load.key;
 
-import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.RowHash;
 import java.security.SecureRandom;
 
 /** Two independent hashes of each row of a batch of keys. For one integer column they are exact. */
@@ -11,6 +11,6 @@ public record KeyFingerprints(long[] first, long[] second) {
 
   public static KeyFingerprints hashKeys(Batch keys) {
     return new KeyFingerprints(
-        PartitionHash.hashRows(keys, FIRST_SEED), PartitionHash.hashRows(keys, SECOND_SEED));
+        RowHash.hashRows(keys, FIRST_SEED), RowHash.hashRows(keys, SECOND_SEED));
   }
 }

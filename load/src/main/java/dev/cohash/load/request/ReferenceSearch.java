@@ -10,7 +10,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.context.LoadContext;
-import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.FindKeys;
 import java.util.ArrayList;
 import java.util.Arrays;

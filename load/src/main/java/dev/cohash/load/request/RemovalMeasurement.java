@@ -2,9 +2,9 @@ package dev.cohash.load.request;
 
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.load.context.LoadContext;
-import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.rpc.Request;
+import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.MeasureRemovals;
 import dev.cohash.rpc.load.PartitionContent;
 import java.util.HashMap;

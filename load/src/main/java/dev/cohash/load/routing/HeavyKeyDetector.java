@@ -5,10 +5,11 @@ import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.ManifestTotals;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.KeySearch;
 import dev.cohash.load.spool.SpooledPage;
-import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.rpc.cluster.ClusterState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -152,7 +153,7 @@ final class HeavyKeyDetector {
     for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
       context.checkCancellation();
       Batch keys = readKeys(pageIndex);
-      long[] rowHashes = PartitionHash.hashRows(keys, 1);
+      long[] rowHashes = RowHash.hashRows(keys, 1);
       for (int rowIndex = 0; rowIndex < rowHashes.length; rowIndex++) {
         if (keys.columns().getFirst().isNull(rowIndex)
             || (!splitKeys.isEmpty() && splitKeys.contains(keys.getValue(rowIndex, 0)))) {

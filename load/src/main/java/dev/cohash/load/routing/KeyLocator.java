@@ -10,13 +10,14 @@ import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.KeyIndex;
 import dev.cohash.load.request.KeySearch;
 import dev.cohash.load.spool.RowGroups;
-import dev.cohash.metadata.cluster.ClusterState;
 import dev.cohash.metadata.commit.KeyRanges;
+import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.FindKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -129,7 +130,7 @@ final class KeyLocator {
     return keys.columns().getFirst() instanceof LongVector column
             && keys.types().getFirst().kind().isInteger()
         ? Arrays.copyOf(column.values(), keys.rowCount())
-        : PartitionHash.hashRows(keys, 0);
+        : RowHash.hashRows(keys, 0);
   }
 
   /** Returns the partition of each key, if the key determines it. */

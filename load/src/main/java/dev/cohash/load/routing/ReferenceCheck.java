@@ -9,7 +9,7 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.ReferenceSearch;
-import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.FindKeys;
 import java.util.ArrayList;
 import java.util.List;

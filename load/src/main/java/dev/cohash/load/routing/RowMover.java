@@ -3,10 +3,10 @@ package dev.cohash.load.routing;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.cohash.common.catalog.ForeignKey;
-import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.batch.BatchRows;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
@@ -16,7 +16,7 @@ import dev.cohash.load.spool.RowGroups;
 import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.spool.SpooledPage;
-import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.FindKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -127,7 +127,7 @@ final class RowMover implements AutoCloseable {
       Batch keys = rows.keys().readKeys();
       state.getDeletedKeys().addMovedKeys(table, keys);
       leavingRowsByTableId.put(table.id(), rows);
-      long[] hashes = PartitionHash.hashRows(keys, 0);
+      long[] hashes = RowHash.hashRows(keys, 0);
       for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
         digest += hashes[rowIndex] * (2L * rows.partitions()[rowIndex] + 1);
       }
@@ -168,7 +168,7 @@ final class RowMover implements AutoCloseable {
     Batch carried =
         rows.selectRows(Arrays.stream(liveIndexes).filter(index -> !isReplaced[index]).toArray());
     // The staged copies are stale if a concurrent batch has changed any of these rows.
-    state.extendRouteDigest(Arrays.stream(PartitionHash.hashRows(carried, 0)).sum());
+    state.extendRouteDigest(Arrays.stream(RowHash.hashRows(carried, 0)).sum());
     return carried.rowCount() == 0
         ? List.of()
         : List.of(new SpooledPage(RowPage.numberRows(table, ConflictAction.ERROR, carried), spool));

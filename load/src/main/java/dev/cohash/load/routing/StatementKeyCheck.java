@@ -14,7 +14,7 @@ import dev.cohash.load.key.KeyFingerprintSet;
 import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.ScratchMemory;
 import dev.cohash.load.spool.SpooledPage;
-import dev.cohash.metadata.cluster.ClusterState;
+import dev.cohash.rpc.cluster.ClusterState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

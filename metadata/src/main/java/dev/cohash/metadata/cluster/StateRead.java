@@ -1,5 +1,7 @@
 package dev.cohash.metadata.cluster;
 
+import dev.cohash.rpc.cluster.ClusterState;
+
 /**
  * The result of reading the cluster state.
  *

@@ -1,4 +1,4 @@
-/** Immutable views of the cluster. */
+/** The results of reading the cluster's state and health. */
 @NullMarked
 package dev.cohash.metadata.cluster;
 

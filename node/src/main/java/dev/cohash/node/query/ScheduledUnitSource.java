@@ -1,8 +1,8 @@
 package dev.cohash.node.query;
 
+import dev.cohash.dispatch.scheduler.Step;
+import dev.cohash.dispatch.scheduler.Worker;
 import dev.cohash.engine.operator.UnitSource;
-import dev.cohash.node.scheduler.Step;
-import dev.cohash.node.scheduler.Worker;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;

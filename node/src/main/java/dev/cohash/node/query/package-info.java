@@ -1,4 +1,4 @@
-/** Serves the query protocol: schedules and executes partitions, and aggregates the cell. */
+/** Executes dispatched tasks with the engine on the replica store, and warms that path up. */
 @NullMarked
 package dev.cohash.node.query;
 

@@ -1,13 +1,13 @@
 package dev.cohash.planner.distribution;
 
 import com.google.common.math.LongMath;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.NullAnalysis;
+import dev.cohash.common.analysis.RankLimit;
 import dev.cohash.common.plan.Assignment;
-import dev.cohash.common.plan.NullAnalysis;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.RankLimit;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.Rewrites;

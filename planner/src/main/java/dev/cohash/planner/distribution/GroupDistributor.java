@@ -1,13 +1,13 @@
 package dev.cohash.planner.distribution;
 
 import com.google.common.collect.Sets;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.plan.Locality;
+import dev.cohash.common.analysis.Locality;
+import dev.cohash.common.analysis.PlanProperties;
+import dev.cohash.common.analysis.RankLimit;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PlanProperties;
-import dev.cohash.common.plan.RankLimit;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.rewrite.PredicatePushdown;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package dev.cohash.planner.distribution;
 
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.NullAnalysis;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.NullAnalysis;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.support.BroadcastChooser;
 import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlanCopy;

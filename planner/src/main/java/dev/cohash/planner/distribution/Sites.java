@@ -1,8 +1,8 @@
 package dev.cohash.planner.distribution;
 
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.ArrayList;
 import java.util.List;

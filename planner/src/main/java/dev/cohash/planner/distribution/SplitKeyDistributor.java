@@ -1,16 +1,16 @@
 package dev.cohash.planner.distribution;
 
+import dev.cohash.common.analysis.Locality;
+import dev.cohash.common.analysis.PartitionKey;
+import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.catalog.PartitionHash;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.manifest.SplitKeys;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.Locality;
-import dev.cohash.common.plan.PartitionKey;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.planner.rewrite.PredicatePushdown;
 import dev.cohash.planner.support.Barriers;

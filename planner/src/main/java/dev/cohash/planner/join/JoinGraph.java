@@ -1,13 +1,13 @@
 package dev.cohash.planner.join;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.Rewrites;
 import java.util.ArrayList;

@@ -1,16 +1,16 @@
 package dev.cohash.planner.join;
 
-import static dev.cohash.common.expression.Expressions.getVariables;
+import static dev.cohash.common.plan.Expressions.getVariables;
 
 import com.google.common.collect.Sets;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.join.JoinGraph.DependentJoin;
 import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlannerContext;

@@ -1,11 +1,11 @@
 package dev.cohash.planner.rewrite;
 
 import com.google.common.collect.Sets;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlannerContext;

@@ -1,16 +1,16 @@
 package dev.cohash.planner.rewrite;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.ExpressionPrinter;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.NullAnalysis;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.ExpressionPrinter;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.NullAnalysis;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.Rewrites;

@@ -1,13 +1,13 @@
 package dev.cohash.planner.rewrite;
 
+import dev.cohash.common.analysis.NullAnalysis;
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.plan.NullAnalysis;
-import dev.cohash.engine.expression.ConstantEvaluator;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

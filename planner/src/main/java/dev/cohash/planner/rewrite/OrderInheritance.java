@@ -1,10 +1,9 @@
 package dev.cohash.planner.rewrite;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.WindowCall;

@@ -1,14 +1,14 @@
 package dev.cohash.planner.rewrite;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Subquery;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.Subquery;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.Rewrites;

@@ -1,12 +1,12 @@
 package dev.cohash.planner.subquery;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.Variable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

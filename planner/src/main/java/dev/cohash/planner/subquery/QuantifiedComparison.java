@@ -1,24 +1,24 @@
 package dev.cohash.planner.subquery;
 
-import static dev.cohash.common.expression.Expressions.createAnd;
-import static dev.cohash.common.expression.Expressions.createBigint;
-import static dev.cohash.common.expression.Expressions.createComparison;
-import static dev.cohash.common.expression.Expressions.createIsNull;
-import static dev.cohash.common.expression.Expressions.createNot;
-import static dev.cohash.common.expression.Expressions.createNull;
-import static dev.cohash.common.expression.Expressions.createOr;
+import static dev.cohash.common.plan.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createBigint;
+import static dev.cohash.common.plan.Expressions.createComparison;
+import static dev.cohash.common.plan.Expressions.createIsNull;
+import static dev.cohash.common.plan.Expressions.createNot;
+import static dev.cohash.common.plan.Expressions.createNull;
+import static dev.cohash.common.plan.Expressions.createOr;
 
 import com.google.common.collect.Streams;
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Subquery;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Subquery;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;

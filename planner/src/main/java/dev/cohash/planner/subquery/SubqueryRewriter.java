@@ -2,14 +2,14 @@ package dev.cohash.planner.subquery;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Subquery;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Subquery;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.rewrite.ExpressionSimplifier;
 import dev.cohash.planner.support.Joins;
 import dev.cohash.planner.support.PlannerContext;
@@ -58,7 +58,8 @@ public final class SubqueryRewriter {
   }
 
   private Expression rewriteNestedPlans(Expression expression) {
-    return Expressions.mapSubqueryPlans(ExpressionSimplifier.simplifyExpression(expression), this::rewritePlan);
+    return Expressions.mapSubqueryPlans(
+        ExpressionSimplifier.simplifyExpression(expression), this::rewritePlan);
   }
 
   private PlanNode rewriteFilter(PlanNode input, Expression predicate) {

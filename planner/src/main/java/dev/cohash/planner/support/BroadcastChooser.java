@@ -1,11 +1,11 @@
 package dev.cohash.planner.support;
 
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import java.util.List;
 
 /** Chooses which input of a join that is not co-located is gathered and broadcast. */

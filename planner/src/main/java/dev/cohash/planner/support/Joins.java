@@ -1,17 +1,17 @@
 package dev.cohash.planner.support;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.analysis.PartitionKey;
+import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.PartitionKey;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,19 +1,19 @@
 package dev.cohash.planner.support;
 
 import com.google.common.collect.Range;
+import dev.cohash.common.analysis.ColumnReference;
+import dev.cohash.common.analysis.PlanProperties;
+import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.expression.VariableAllocator;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.ManifestTotals;
 import dev.cohash.common.manifest.SplitKeys;
-import dev.cohash.common.plan.ColumnReference;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.PlanProperties;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.PropertyDeriver;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
 import java.util.Optional;
 

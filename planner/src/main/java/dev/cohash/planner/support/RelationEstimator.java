@@ -1,11 +1,11 @@
 package dev.cohash.planner.support;
 
+import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.Locality;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import java.util.Collection;
 import java.util.List;
 

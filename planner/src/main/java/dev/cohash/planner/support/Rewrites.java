@@ -1,12 +1,12 @@
 package dev.cohash.planner.support;
 
 import com.google.common.collect.Streams;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

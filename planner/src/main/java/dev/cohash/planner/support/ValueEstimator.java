@@ -1,16 +1,16 @@
 package dev.cohash.planner.support;
 
 import com.google.common.collect.Range;
+import dev.cohash.common.analysis.ColumnReference;
+import dev.cohash.common.analysis.ConstantComparison;
+import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.ConstantComparison;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
-import dev.cohash.common.plan.ColumnReference;
-import dev.cohash.common.plan.PlanProperties;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.type.TypeKind;
 import java.util.HashMap;

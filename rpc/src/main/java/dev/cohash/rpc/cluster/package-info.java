@@ -1,4 +1,4 @@
-/** Nodes, cells and the assignment of partitions to them. */
+/** The cluster state: nodes, cells and the assignment of partitions to them. */
 @NullMarked
 package dev.cohash.rpc.cluster;
 

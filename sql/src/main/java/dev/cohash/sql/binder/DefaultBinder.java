@@ -4,12 +4,12 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Subquery;
 import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.load.ColumnDefaults;
-import dev.cohash.engine.expression.ConstantEvaluator;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Subquery;
+import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import dev.cohash.sql.parser.ScriptParser;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedExpression;

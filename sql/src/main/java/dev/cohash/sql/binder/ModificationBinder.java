@@ -1,6 +1,6 @@
 package dev.cohash.sql.binder;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
@@ -10,15 +10,15 @@ import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedExpression;

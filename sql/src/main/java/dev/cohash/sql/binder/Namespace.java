@@ -3,7 +3,7 @@ package dev.cohash.sql.binder;
 import static dev.cohash.sql.syntax.Errors.createError;
 
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.Expression;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

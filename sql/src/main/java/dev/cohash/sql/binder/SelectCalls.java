@@ -1,8 +1,8 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.sql.syntax.WindowDefinition;
 import java.util.ArrayList;

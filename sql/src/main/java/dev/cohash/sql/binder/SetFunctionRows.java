@@ -1,19 +1,19 @@
 package dev.cohash.sql.binder;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.type.Constants.createInteger;
 
 import com.google.common.base.Suppliers;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Subquery;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Subquery;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.function.SetFunction;
 import dev.cohash.sql.syntax.Errors;

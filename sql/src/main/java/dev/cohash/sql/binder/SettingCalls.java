@@ -1,7 +1,7 @@
 package dev.cohash.sql.binder;
 
 import com.google.common.base.Ascii;
-import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.statement.Statement;

@@ -1,6 +1,6 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.sql.syntax.SortItem;
 import java.util.List;
 import java.util.function.UnaryOperator;

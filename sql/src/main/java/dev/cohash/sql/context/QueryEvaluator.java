@@ -1,7 +1,7 @@
 package dev.cohash.sql.context;
 
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package dev.cohash.sql.function;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.type.Types;
 import java.util.List;

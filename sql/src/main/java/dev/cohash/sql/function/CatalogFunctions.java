@@ -1,6 +1,6 @@
 package dev.cohash.sql.function;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.common.type.DataType.BIGINT;
 import static dev.cohash.common.type.DataType.BOOLEAN;
 import static dev.cohash.common.type.DataType.INTEGER;
@@ -18,11 +18,11 @@ import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.sql.context.BindContext;

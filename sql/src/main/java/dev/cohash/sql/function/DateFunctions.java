@@ -1,6 +1,6 @@
 package dev.cohash.sql.function;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.common.type.DataType.BIGINT;
 import static dev.cohash.common.type.DataType.DATE;
 import static dev.cohash.common.type.DataType.DOUBLE;
@@ -15,13 +15,13 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static dev.cohash.sql.type.Constants.createText;
 
 import com.google.common.collect.Sets;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.format.DateField;
 import dev.cohash.common.format.TimeZones;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.type.Constants;

@@ -1,6 +1,6 @@
 package dev.cohash.sql.function;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.common.type.DataType.BIGINT;
 import static dev.cohash.common.type.DataType.DOUBLE;
 import static dev.cohash.common.type.DataType.INTEGER;
@@ -8,11 +8,11 @@ import static dev.cohash.common.type.DataType.NUMERIC;
 import static dev.cohash.common.type.DataType.REAL;
 import static dev.cohash.common.type.DataType.SMALLINT;
 
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.type.Constants;
 import dev.cohash.sql.type.Types;

@@ -1,6 +1,6 @@
 package dev.cohash.sql.function;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.common.type.DataType.BOOLEAN;
 import static dev.cohash.common.type.DataType.DATE;
 import static dev.cohash.common.type.DataType.DOUBLE;
@@ -16,10 +16,10 @@ import static dev.cohash.sql.type.Types.describeType;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;

@@ -2,9 +2,9 @@ package dev.cohash.sql.function;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.type.Coercer;

@@ -1,16 +1,16 @@
 package dev.cohash.sql.function;
 
-import static dev.cohash.common.expression.Call.createCall;
-import static dev.cohash.common.expression.Expressions.createArithmetic;
-import static dev.cohash.common.expression.Expressions.createCast;
+import static dev.cohash.common.plan.Call.createCall;
+import static dev.cohash.common.plan.Expressions.createArithmetic;
+import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.sql.type.Constants.createInteger;
 
-import dev.cohash.common.expression.AggregateFunction;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.syntax.Errors;

@@ -1,13 +1,13 @@
 package dev.cohash.sql.syntax;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 
 import com.google.errorprone.annotations.FormatMethod;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.cohash.sql.system;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.type.Constants.createText;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -9,9 +9,9 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
-import dev.cohash.engine.expression.ConstantEvaluator;
+import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import dev.cohash.sql.parser.Tokens;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package dev.cohash.sql.type;
 
-import static dev.cohash.common.expression.Call.createCall;
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static dev.cohash.sql.type.Constants.createText;
@@ -9,14 +9,14 @@ import static dev.cohash.sql.type.Types.describeType;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.ScalarFunction;
-import dev.cohash.common.expression.Variable;
 import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;

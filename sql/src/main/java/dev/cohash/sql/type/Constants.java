@@ -1,13 +1,13 @@
 package dev.cohash.sql.type;
 
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Expressions;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Subquery;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.Subquery;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.engine.expression.ConstantEvaluator;
+import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import dev.cohash.sql.syntax.Errors;
 import java.math.BigDecimal;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package dev.cohash.sql.type;
 
-import dev.cohash.common.expression.Expression;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.type.DataType;
 
 /** Converts between the names and ids of catalog objects, for regclass and the like. */

@@ -3,9 +3,9 @@ package dev.cohash.sql.type;
 import static dev.cohash.sql.syntax.Errors.createError;
 
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Expression;
-import dev.cohash.common.expression.Literal;
-import dev.cohash.common.expression.Variable;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import java.util.ArrayList;
 import java.util.List;

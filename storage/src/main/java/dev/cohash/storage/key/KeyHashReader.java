@@ -5,6 +5,7 @@ import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.RowHash;
 import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.TableSnapshot;
 import java.util.List;
@@ -58,8 +59,7 @@ public final class KeyHashReader {
     long[] hashes = new long[count];
     Batch rows = readKeys(ordinals, count);
     for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
-      long[] valueHashes =
-          PartitionHash.hashRows(rows.selectColumns(List.of(columnIndex)), columnIndex);
+      long[] valueHashes = RowHash.hashRows(rows.selectColumns(List.of(columnIndex)), columnIndex);
       for (int index = 0; index < count; index++) {
         hashes[index] += rows.columns().get(columnIndex).isNull(index) ? 0 : valueHashes[index];
       }

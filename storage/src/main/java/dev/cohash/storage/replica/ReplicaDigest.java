@@ -7,6 +7,7 @@ import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.RowHash;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.ColumnReader;
@@ -46,7 +47,7 @@ public final class ReplicaDigest {
       for (int columnIndex = 0; count > 0 && columnIndex < types.size(); columnIndex++) {
         Vector values = readers.get(columnIndex).gatherRows(table, ordinals, count);
         long[] hashes =
-            PartitionHash.hashRows(
+            RowHash.hashRows(
                 new Batch(List.of(types.get(columnIndex)), List.of(values), count), columnIndex);
         for (int rowIndex = 0; rowIndex < count; rowIndex++) {
           rowSums[rowIndex] += values.isNull(rowIndex) ? 0 : hashes[rowIndex];

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.Call;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import java.math.BigDecimal;
 import java.time.DateTimeException;

@@ -1,6 +1,6 @@
 package dev.cohash.engine.expression.scalar;
 
-import static dev.cohash.engine.expression.ValueOrder.compareValues;
+import static dev.cohash.engine.expression.scalar.ValueOrder.compareValues;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;

@@ -2,12 +2,13 @@ package dev.cohash.engine.expression.scalar;
 
 import static dev.cohash.common.type.Interval.MICROS_PER_DAY;
 
+import dev.cohash.common.error.DivisionByZeroException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.format.DateField;
 import dev.cohash.common.format.IntervalBuilder;
 import dev.cohash.common.format.TimeZones;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.LongEncoding;
 import java.math.BigDecimal;

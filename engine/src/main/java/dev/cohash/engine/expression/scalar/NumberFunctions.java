@@ -1,11 +1,13 @@
 package dev.cohash.engine.expression.scalar;
 
+import dev.cohash.common.error.DivisionByZeroException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.format.TypeLimits;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.engine.decimal.NumericMath;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 

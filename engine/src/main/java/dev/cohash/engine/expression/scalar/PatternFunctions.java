@@ -8,7 +8,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.ScalarFunction;
+import dev.cohash.common.plan.ScalarFunction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

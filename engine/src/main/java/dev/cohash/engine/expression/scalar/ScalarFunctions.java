@@ -1,13 +1,14 @@
 package dev.cohash.engine.expression.scalar;
 
-import static dev.cohash.engine.expression.ValueOrder.compareValues;
+import static dev.cohash.engine.expression.scalar.ValueOrder.compareValues;
 
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.expression.ScalarFunction;
 import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
+import dev.cohash.engine.decimal.NumericMath;
 import java.time.DateTimeException;
 import java.time.ZoneOffset;
 import java.util.Arrays;

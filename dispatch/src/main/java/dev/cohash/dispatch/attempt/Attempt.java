@@ -1,0 +1,120 @@
+package dev.cohash.dispatch.attempt;
+
+import dev.cohash.dispatch.protocol.Assignment;
+import dev.cohash.dispatch.protocol.Poll;
+import dev.cohash.dispatch.protocol.Progress;
+import dev.cohash.dispatch.protocol.Report;
+import dev.cohash.dispatch.protocol.Usage;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.cluster.PartitionSet;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** A request for some partitions from one peer. It has one outstanding {@link Poll}. */
+public final class Attempt {
+  private static final long MAX_WAIT_MILLIS = 100;
+  private static final long MIN_WAIT_MILLIS = 5;
+  private static final long MIN_RETRANSMIT_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Requester requester;
+  private final long id;
+  private final Address peer;
+  private final LongSupplier remainingNanos;
+  private final Function<PartitionSet, Assignment> assignmentFactory;
+  private final Duration deliveryTime;
+  private PartitionSet partitions;
+  private Progress progress;
+  private boolean isKnownToPeer;
+  private int sequenceNumber;
+  private long dueNanos;
+  private long retransmitDelayNanos;
+
+  Attempt(
+      Requester requester,
+      Address peer,
+      PartitionSet partitions,
+      LongSupplier remainingNanos,
+      Duration deliveryTime,
+      Function<PartitionSet, Assignment> assignmentFactory) {
+    this.deliveryTime = deliveryTime;
+    this.requester = requester;
+    this.peer = peer;
+    this.partitions = partitions;
+    this.remainingNanos = remainingNanos;
+    this.assignmentFactory = assignmentFactory;
+    id = requester.getRandom().nextLong();
+    progress = Progress.createIdle(PartitionSet.EMPTY, new Usage(partitions.getCount(), 0));
+  }
+
+  long getId() {
+    return id;
+  }
+
+  public Address getPeer() {
+    return peer;
+  }
+
+  /** Returns the partitions that this attempt still requests. */
+  public PartitionSet getPartitions() {
+    return partitions;
+  }
+
+  /** Returns the last reported progress. */
+  public Progress getProgress() {
+    return progress;
+  }
+
+  /** Records {@code report}; returns false if it does not answer the outstanding poll. */
+  boolean recordReport(Report report) {
+    if (report.sequenceNumber() != sequenceNumber) {
+      return false;
+    }
+    isKnownToPeer = report.progress() != null;
+    if (report.progress() != null) {
+      progress = report.progress();
+      partitions = partitions.minus(progress.unavailable());
+    }
+    return true;
+  }
+
+  void retainPartitions(PartitionSet required) {
+    partitions = partitions.intersectWith(required);
+  }
+
+  void sendNextPoll(long nowNanos) {
+    // Shorter polls near the deadline bring the last finished partitions in time.
+    long remainingMillis = Duration.ofNanos(remainingNanos.getAsLong()).toMillis();
+    long waitMillis = Math.clamp(Math.abs(remainingMillis) / 4, MIN_WAIT_MILLIS, MAX_WAIT_MILLIS);
+    sequenceNumber++;
+    dueNanos = nowNanos + Duration.ofMillis(waitMillis).toNanos();
+    // Repeating a large assignment that is still in transit would only delay it.
+    retransmitDelayNanos = MIN_RETRANSMIT_NANOS + (isKnownToPeer ? 0 : 2 * deliveryTime.toNanos());
+    sendPoll((int) waitMillis);
+  }
+
+  /** Probes the peer if its report is overdue, and retransmits with exponential backoff. */
+  void checkTimeout(long nowNanos) {
+    long overdueNanos = nowNanos - dueNanos;
+    if (overdueNanos > 0) {
+      requester.getDetector().probePeer(peer);
+    }
+    if (overdueNanos > retransmitDelayNanos) {
+      retransmitDelayNanos = 2 * overdueNanos;
+      sendPoll(0);
+    }
+  }
+
+  void sendCancellation() {
+    Poll poll = new Poll(id, sequenceNumber + 1, 0, 0, PartitionSet.EMPTY, null);
+    requester.getTransport().sendMessage(peer, poll);
+  }
+
+  private void sendPoll(int waitMillis) {
+    Assignment assignment = isKnownToPeer ? null : assignmentFactory.apply(partitions);
+    Poll poll =
+        new Poll(
+            id, sequenceNumber, waitMillis, remainingNanos.getAsLong(), partitions, assignment);
+    requester.getTransport().sendMessage(peer, poll);
+  }
+}

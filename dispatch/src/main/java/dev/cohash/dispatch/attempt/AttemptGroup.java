@@ -1,0 +1,266 @@
+package dev.cohash.dispatch.attempt;
+
+import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.query.RoundBudget;
+import dev.cohash.dispatch.protocol.Assignment;
+import dev.cohash.dispatch.protocol.CellLayout;
+import dev.cohash.dispatch.protocol.PartialResult;
+import dev.cohash.dispatch.protocol.Report;
+import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.dispatch.protocol.Usage;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.cluster.PartitionSet;
+import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the attempts for one task and collects their results, each partition at most once. Its owner
+ * decides which attempts to start. Confined to the event loop.
+ */
+public final class AttemptGroup {
+  /** The owner of a group. */
+  public interface Listener {
+    /** Runs after each report and at least every {@link #TICK_INTERVAL}, until the group closes. */
+    void handleChange();
+  }
+
+  static final Duration TICK_INTERVAL = Duration.ofMillis(15);
+
+  private final Requester requester;
+  private final EventLoop eventLoop;
+  private final Task task;
+  private long deadlineNanos;
+  private final Duration downTimeout;
+  private final IntToLongFunction contentIds;
+  private final Listener listener;
+  private final DisjointResults results = new DisjointResults();
+  private final ResultMemory resultMemory = new ResultMemory(MemoryPool.getProcessPool());
+  private final List<Attempt> activeAttempts = new ArrayList<>();
+  private final List<Attempt> allAttempts = new ArrayList<>();
+  private PartitionSet required = PartitionSet.EMPTY;
+  private @Nullable RemoteError error;
+  private EventLoop.Timer tickTimer = () -> {};
+
+  public AttemptGroup(
+      Requester requester,
+      Task task,
+      long deadlineNanos,
+      IntToLongFunction contentIds,
+      Listener listener) {
+    this.requester = requester;
+    this.task = task;
+    this.deadlineNanos = deadlineNanos;
+    this.contentIds = contentIds;
+    this.listener = listener;
+    eventLoop = requester.getTransport().getEventLoop();
+    downTimeout = new RoundBudget(eventLoop.getTimeNanos(), deadlineNanos).getDownTimeout();
+    scheduleTick();
+  }
+
+  /** Returns the silence after which this task stops waiting for a peer. */
+  public Duration getDownTimeout() {
+    return downTimeout;
+  }
+
+  /** Returns the status of {@code peer}, by timeouts that fit this task's deadline. */
+  public PeerStatus getPeerStatus(Address peer) {
+    return requester.getDetector().getStatus(peer, downTimeout, task.estimateDeliveryTime());
+  }
+
+  /** Moves the deadline to {@code timeNanos} if that is earlier. */
+  void limitDeadline(long timeNanos) {
+    deadlineNanos += Math.min(0, timeNanos - deadlineNanos);
+  }
+
+  private long getRemainingNanos() {
+    return deadlineNanos - eventLoop.getTimeNanos();
+  }
+
+  /** Sets the partitions to collect, and discards the results and attempts for all others. */
+  public void setRequired(PartitionSet partitions) {
+    required = partitions;
+    results.retainResults(partitions);
+    trimAttempts();
+  }
+
+  /** Adds results of an earlier task with the same fragment, before any attempt starts. */
+  public void addResults(List<PartialResult> earlierResults) {
+    earlierResults.forEach(results::addResult);
+  }
+
+  /** Returns the required partitions that have no result. */
+  public PartitionSet getPending() {
+    return required.minus(results.getIncluded());
+  }
+
+  public PartitionSet getIncluded() {
+    return results.getIncluded();
+  }
+
+  public List<PartialResult> getResults() {
+    return results.getResults();
+  }
+
+  /** Returns the memory that the results need once they are decoded. */
+  public long getResultBytes() {
+    return results.getByteCount();
+  }
+
+  public @Nullable RemoteError getError() {
+    return error;
+  }
+
+  /** Returns the attempts that still request a partition. */
+  public List<Attempt> getActiveAttempts() {
+    return Collections.unmodifiableList(activeAttempts);
+  }
+
+  public List<Attempt> getAllAttempts() {
+    return Collections.unmodifiableList(allAttempts);
+  }
+
+  public Usage getUsage() {
+    Usage usage = Usage.NONE;
+    for (Attempt attempt : allAttempts) {
+      usage = usage.plus(attempt.getProgress().usage());
+    }
+    return usage;
+  }
+
+  /** Returns the pending partitions that an attempt last reported as running. */
+  public PartitionSet getRunning() {
+    return PartitionSet.collectUnion(activeAttempts, attempt -> attempt.getProgress().running())
+        .intersectWith(getPending());
+  }
+
+  /**
+   * Returns the required partitions that have been executed, whether or not a result has arrived.
+   */
+  public PartitionSet getFinished() {
+    return PartitionSet.collectUnion(activeAttempts, attempt -> attempt.getProgress().finished())
+        .intersectWith(required)
+        .plus(getIncluded());
+  }
+
+  /** Returns the required partitions that are finished or partly read. */
+  public PartitionSet getContributing() {
+    return PartitionSet.collectUnion(activeAttempts, attempt -> attempt.getProgress().partlyRead())
+        .intersectWith(required)
+        .plus(getFinished());
+  }
+
+  /** Stops requesting {@code partitions} in {@code attempt}; they stay required. */
+  void withdrawPartitions(Attempt attempt, PartitionSet partitions) {
+    attempt.retainPartitions(attempt.getPartitions().minus(partitions));
+    trimAttempts();
+  }
+
+  /** Starts an attempt, which {@code peer} aggregates if {@code layoutFactory} returns a layout. */
+  public void startAttempt(
+      Address peer,
+      PartitionSet partitions,
+      Function<PartitionSet, @Nullable CellLayout> layoutFactory) {
+    Attempt attempt =
+        new Attempt(
+            requester,
+            peer,
+            partitions,
+            this::getRemainingNanos,
+            task.estimateDeliveryTime(),
+            requested ->
+                new Assignment(
+                    task,
+                    getRemainingNanos(),
+                    Arrays.stream(requested.toIndexes()).mapToLong(contentIds).toArray(),
+                    layoutFactory.apply(requested)));
+    activeAttempts.add(attempt);
+    allAttempts.add(attempt);
+    requester.addReportHandler(attempt.getId(), report -> handleReport(attempt, report));
+    attempt.sendNextPoll(eventLoop.getTimeNanos());
+  }
+
+  /** Cancels the active attempts. */
+  public void closeGroup() {
+    tickTimer.cancelTimer();
+    for (Attempt attempt : activeAttempts) {
+      attempt.sendCancellation();
+      requester.removeReportHandler(attempt.getId());
+    }
+    activeAttempts.clear();
+    resultMemory.setByteCount(0);
+  }
+
+  private void handleReport(Attempt attempt, Report report) {
+    if (report.error() != null) {
+      error = report.error();
+    }
+    PartialResult result = report.result();
+    if (result != null && required.containsAll(result.partitions())) {
+      results.addResult(result);
+      reserveResults();
+    }
+    if (attempt.recordReport(report)) {
+      attempt.retainPartitions(getPending());
+      if (attempt.getPartitions().isEmpty()) {
+        // The peer has usually finished too, and then needs no cancellation.
+        removeAttempt(attempt, result == null);
+      } else if (error == null) {
+        attempt.sendNextPoll(eventLoop.getTimeNanos());
+      }
+    }
+    if (result != null) {
+      trimAttempts();
+    }
+    listener.handleChange();
+  }
+
+  private void reserveResults() {
+    RemoteError memoryError =
+        resultMemory.setByteCount(
+            results.getResults().stream().mapToLong(result -> result.rows().length).sum());
+    if (memoryError != null) {
+      error = memoryError;
+    }
+  }
+
+  private void trimAttempts() {
+    PartitionSet pending = getPending();
+    for (Attempt attempt : List.copyOf(activeAttempts)) {
+      attempt.retainPartitions(pending);
+      if (attempt.getPartitions().isEmpty()) {
+        removeAttempt(attempt, true);
+      }
+    }
+  }
+
+  private void removeAttempt(Attempt attempt, boolean sendsCancellation) {
+    activeAttempts.remove(attempt);
+    requester.removeReportHandler(attempt.getId());
+    if (sendsCancellation) {
+      attempt.sendCancellation();
+    }
+  }
+
+  private void scheduleTick() {
+    long dueNanos = eventLoop.getTimeNanos() + TICK_INTERVAL.toNanos();
+    tickTimer =
+        eventLoop.scheduleTask(
+            TICK_INTERVAL,
+            () -> {
+              requester.getDetector().recordLocalDelay(dueNanos);
+              scheduleTick();
+              long nowNanos = eventLoop.getTimeNanos();
+              activeAttempts.forEach(attempt -> attempt.checkTimeout(nowNanos));
+              listener.handleChange();
+            });
+  }
+}

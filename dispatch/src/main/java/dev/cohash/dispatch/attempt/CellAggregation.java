@@ -1,0 +1,384 @@
+package dev.cohash.dispatch.attempt;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.dispatch.protocol.Assignment;
+import dev.cohash.dispatch.protocol.CellLayout;
+import dev.cohash.dispatch.protocol.PartialResult;
+import dev.cohash.dispatch.protocol.Progress;
+import dev.cohash.dispatch.protocol.Usage;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.cluster.PartitionSet;
+import dev.cohash.rpc.membership.FailureDetector;
+import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects partitions from their replicas: chooses a replica for each, fails over from those that
+ * are suspected or unavailable, and hedges late ones within the {@link HedgeBudget}. Each decision
+ * is a function of the current state, not of the event that led to it. See journal/hedging.md.
+ */
+public final class CellAggregation implements ResultSource {
+  private static final long MIN_STRAGGLER_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+
+  private static final int LATE_RANK = 2;
+
+  private final Requester requester;
+  private final FailureDetector detector;
+  private final EventLoop eventLoop;
+  private final CellLayout layout;
+  private final List<Address> members;
+  private final int[] partitionIndexes;
+  private final AttemptGroup group;
+  private final Runnable listener;
+  private final UnavailablePartitions unavailable = new UnavailablePartitions();
+  private final long startNanos;
+  private final boolean isReplicatedOnly;
+
+  /** The time until three quarters of the attempts had finished; 0 before that. */
+  private long typicalDurationNanos;
+
+  private PartitionSet stalled = PartitionSet.EMPTY;
+
+  /** The stalled partitions that were hedged, and whose tokens have not been refunded. */
+  private PartitionSet refundable = PartitionSet.EMPTY;
+
+  private int hedgeCount;
+  private boolean hasProbedMembers;
+
+  /**
+   * Creates an aggregation, which starts with {@link #setRequired}.
+   *
+   * @param listener runs when the state may have changed
+   */
+  public CellAggregation(
+      Requester requester, PartitionSet partitions, Assignment assignment, Runnable listener) {
+    this.requester = requester;
+    this.listener = listener;
+    detector = requester.getDetector();
+    eventLoop = requester.getTransport().getEventLoop();
+    layout = requireNonNull(assignment.cell(), "the assignment has no cell");
+    members = layout.members().stream().map(NodeInfo::getAddress).toList();
+    partitionIndexes = partitions.toIndexes();
+    isReplicatedOnly = assignment.task().isReplicatedOnly();
+    startNanos = eventLoop.getTimeNanos();
+    group =
+        new AttemptGroup(
+            requester,
+            assignment.task(),
+            startNanos + assignment.timeoutNanos(),
+            partitionIndex -> assignment.contentIds()[findPosition(partitionIndex)],
+            this::handleChange);
+    requester.getHedgeBudget().depositTokens(partitionIndexes.length, members.size());
+    for (int memberIndex : layout.silentMemberIndexes()) {
+      detector.probePeer(members.get(memberIndex));
+    }
+  }
+
+  @Override
+  public void setRequired(PartitionSet partitions) {
+    boolean isFirstCall = group.getAllAttempts().isEmpty();
+    group.setRequired(partitions);
+    startAttempts();
+    if (isFirstCall) {
+      warmColdMembers();
+    }
+  }
+
+  @Override
+  public void limitDeadline(long timeNanos) {
+    group.limitDeadline(timeNanos);
+  }
+
+  @Override
+  public List<PartialResult> getResults() {
+    return group.getResults();
+  }
+
+  @Override
+  public boolean isReportDue() {
+    return isFinished();
+  }
+
+  /** Returns whether every required partition has a result or is unavailable. */
+  public boolean isFinished() {
+    return unavailable.getPartitions().containsAll(group.getPending());
+  }
+
+  @Override
+  public Progress getProgress() {
+    List<Integer> downNodeIds = new ArrayList<>();
+    for (int memberIndex = 0; memberIndex < members.size(); memberIndex++) {
+      if (detector.isDown(members.get(memberIndex), group.getDownTimeout())) {
+        downNodeIds.add(layout.members().get(memberIndex).id());
+      }
+    }
+    return new Progress(
+        group.getRunning(),
+        group.getContributing().minus(group.getFinished()),
+        group.getFinished(),
+        stalled.plus(findSilentPartitions()),
+        unavailable.getPartitions().intersectWith(group.getPending()),
+        downNodeIds,
+        group.getUsage().plus(new Usage(0, hedgeCount)));
+  }
+
+  /** Returns the partitions that only suspected nodes were asked for. They are not node load. */
+  private PartitionSet findSilentPartitions() {
+    PartitionSet responsive =
+        PartitionSet.collectUnion(
+            group.getActiveAttempts(),
+            attempt ->
+                group.getPeerStatus(attempt.getPeer()) == PeerStatus.SUSPECTED
+                    ? PartitionSet.EMPTY
+                    : attempt.getPartitions());
+    return group.getPending().minus(responsive);
+  }
+
+  @Override
+  public @Nullable RemoteError getError() {
+    return group.getError();
+  }
+
+  @Override
+  public void closeSource() {
+    group.closeGroup();
+  }
+
+  private void handleChange() {
+    startAttempts();
+    listener.run();
+  }
+
+  private void startAttempts() {
+    withdrawBlockedPartitions();
+    PartitionSet pending = group.getPending().minus(unavailable.getPartitions());
+    List<Attempt> liveAttempts = new ArrayList<>();
+    List<PartitionSet> progressing = new ArrayList<>();
+    List<PartitionSet> onSchedule = new ArrayList<>();
+    boolean hasStragglers = checkStragglers();
+    boolean isWidespread = isSilenceWidespread();
+    for (Attempt attempt : group.getActiveAttempts()) {
+      PeerStatus status = group.getPeerStatus(attempt.getPeer());
+      boolean hasFailed =
+          isWidespread
+              ? detector.isDown(attempt.getPeer(), group.getDownTimeout())
+              : status == PeerStatus.SUSPECTED;
+      if (!hasFailed) {
+        liveAttempts.add(attempt);
+        PartitionSet partitions = attempt.getPartitions().minus(attempt.getProgress().stalled());
+        progressing.add(partitions);
+        if (status == PeerStatus.RESPONSIVE) {
+          // A partition that runs and progresses is large, and would be no faster elsewhere.
+          onSchedule.add(
+              hasStragglers
+                  ? partitions.intersectWith(attempt.getProgress().running())
+                  : partitions);
+        }
+      }
+    }
+    PartitionSet unassigned =
+        pending.minus(PartitionSet.collectUnion(liveAttempts, Attempt::getPartitions));
+    stalled = pending.minus(PartitionSet.collectUnion(progressing, set -> set));
+    PartitionSet late =
+        pending.minus(stalled).minus(PartitionSet.collectUnion(onSchedule, set -> set));
+    if (!late.isEmpty()) {
+      // One silent node may be one of many, so test them all at once rather than in sequence.
+      probeMembersOnce();
+    }
+    hedgePartitions(stalled.minus(unassigned), false);
+    hedgePartitions(late, true);
+    assignPartitions(unassigned);
+  }
+
+  /**
+   * Once one replica executes a hedged partition, a replica that is still blocked need not start
+   * it. Such a hedge is free, so one slow replica of few cannot exhaust the budget.
+   */
+  private void withdrawBlockedPartitions() {
+    if (refundable.isEmpty()) {
+      return;
+    }
+    PartitionSet executing = group.getRunning().plus(group.getFinished());
+    for (Attempt attempt : group.getAllAttempts()) {
+      Progress progress = attempt.getProgress();
+      PartitionSet withdrawn =
+          progress
+              .stalled()
+              .minus(progress.running())
+              .intersectWith(executing)
+              .intersectWith(refundable);
+      if (!withdrawn.isEmpty()) {
+        group.withdrawPartitions(attempt, withdrawn);
+        requester.getHedgeBudget().refundTokens(withdrawn.getCount());
+        refundable = refundable.minus(withdrawn);
+      }
+    }
+  }
+
+  /**
+   * Returns whether so many nodes are silent that saturation is likelier than failure. A failover
+   * would then add load, so it waits until a node is down, and only budgeted hedges precede that.
+   */
+  private boolean isSilenceWidespread() {
+    long silentCount =
+        group.getActiveAttempts().stream()
+            .map(Attempt::getPeer)
+            .filter(peer -> group.getPeerStatus(peer) != PeerStatus.RESPONSIVE)
+            .distinct()
+            .count();
+    return !isReplicatedOnly && silentCount > Math.max(2, members.size() / 10);
+  }
+
+  private void probeMembersOnce() {
+    if (!hasProbedMembers) {
+      hasProbedMembers = true;
+      members.forEach(detector::probePeer);
+    }
+  }
+
+  /** Returns whether the remaining attempts have taken much longer than most others. */
+  private boolean checkStragglers() {
+    long elapsedNanos = eventLoop.getTimeNanos() - startNanos;
+    if (typicalDurationNanos == 0
+        && 4 * group.getActiveAttempts().size() < group.getAllAttempts().size()) {
+      typicalDurationNanos = elapsedNanos;
+    }
+    return typicalDurationNanos > 0
+        && elapsedNanos > MIN_STRAGGLER_DELAY_NANOS + 3 * typicalDurationNanos;
+  }
+
+  /** Assigns partitions that no live attempt requests. This duplicates no work, so it is free. */
+  private void assignPartitions(PartitionSet partitions) {
+    Map<Integer, List<Address>> candidates = findCandidates(partitions);
+    ReplicaAssigner.assignPartitions(candidates).forEach(this::startAttempt);
+    PartitionSet unassigned =
+        partitions.filterIndexes(partitionIndex -> !candidates.containsKey(partitionIndex));
+    stalled = stalled.minus(partitions).plus(unassigned);
+    unavailable.recordUnreachable(
+        unassigned.filterIndexes(this::isUnreachable), eventLoop.getTimeNanos());
+  }
+
+  private void hedgePartitions(PartitionSet partitions, boolean isSpeculative) {
+    Map<Address, PartitionSet> hedges =
+        ReplicaAssigner.assignPartitions(findCandidates(partitions));
+    hedges.keySet().removeIf(node -> group.getPeerStatus(node) != PeerStatus.RESPONSIVE);
+    hedges.forEach(
+        (node, hedged) -> {
+          if (requester.getHedgeBudget().acquireTokens(hedged.getCount(), isSpeculative)) {
+            hedgeCount += hedged.getCount();
+            refundable = isSpeculative ? refundable : refundable.plus(hedged);
+            startAttempt(node, hedged);
+          }
+        });
+  }
+
+  /** Duplicates one partition on each restarted member, so that real queries compile its code. */
+  private void warmColdMembers() {
+    BitSet skippedMembers = new BitSet();
+    for (int memberIndex = 0; memberIndex < members.size(); memberIndex++) {
+      Address member = members.get(memberIndex);
+      skippedMembers.set(
+          memberIndex,
+          detector.isWarm(member)
+              || layout.avoidedMemberIndexes().contains(memberIndex)
+              || group.getPeerStatus(member) != PeerStatus.RESPONSIVE
+              || group.getAllAttempts().stream()
+                  .anyMatch(attempt -> attempt.getPeer().equals(member)));
+    }
+    for (int position = 0; position < partitionIndexes.length; position++) {
+      for (int memberIndex : layout.replicaIndexes()[position]) {
+        if (!skippedMembers.get(memberIndex) && requester.getHedgeBudget().acquireTokens(1, true)) {
+          skippedMembers.set(memberIndex);
+          hedgeCount++;
+          startAttempt(
+              members.get(memberIndex), PartitionSet.fromIndexes(partitionIndexes[position]));
+        }
+      }
+    }
+  }
+
+  private void startAttempt(Address node, PartitionSet partitions) {
+    group.startAttempt(node, partitions, _ -> null);
+  }
+
+  /** Returns, for each partition that has any, the best replicas that have not been asked yet. */
+  private Map<Integer, List<Address>> findCandidates(PartitionSet partitions) {
+    Map<Integer, List<Address>> candidates = new LinkedHashMap<>();
+    if (partitions.isEmpty()) {
+      return candidates;
+    }
+    int[] ranks = members.stream().mapToInt(this::rankMember).toArray();
+    layout
+        .avoidedMemberIndexes()
+        .forEach(index -> ranks[index] = Math.max(ranks[index], LATE_RANK));
+    Map<Address, PartitionSet> asked = new LinkedHashMap<>();
+    for (Attempt attempt : group.getAllAttempts()) {
+      PartitionSet covered = attempt.getPartitions().plus(attempt.getProgress().unavailable());
+      asked.merge(attempt.getPeer(), covered, PartitionSet::plus);
+    }
+    for (int partitionIndex : partitions.toIndexes()) {
+      List<Address> best = new ArrayList<>();
+      int bestRank = Integer.MAX_VALUE - 1;
+      for (int memberIndex : layout.replicaIndexes()[findPosition(partitionIndex)]) {
+        Address member = members.get(memberIndex);
+        if (ranks[memberIndex] <= bestRank
+            && !asked.getOrDefault(member, PartitionSet.EMPTY).contains(partitionIndex)) {
+          if (ranks[memberIndex] < bestRank) {
+            bestRank = ranks[memberIndex];
+            best.clear();
+          }
+          best.add(member);
+        }
+      }
+      if (!best.isEmpty()) {
+        candidates.put(partitionIndex, best);
+      }
+    }
+    return candidates;
+  }
+
+  /** Returns a lower number for a better member, and the maximum for one that must not be asked. */
+  private int rankMember(Address member) {
+    return switch (group.getPeerStatus(member)) {
+      case RESPONSIVE -> detector.isWarm(member) ? 0 : 1;
+      case LATE -> LATE_RANK;
+      case SUSPECTED -> {
+        detector.probePeer(member);
+        yield Integer.MAX_VALUE;
+      }
+    };
+  }
+
+  private boolean isUnreachable(int partitionIndex) {
+    for (int memberIndex : layout.replicaIndexes()[findPosition(partitionIndex)]) {
+      Address member = members.get(memberIndex);
+      if (!detector.isDown(member, group.getDownTimeout()) && !hasRefused(member, partitionIndex)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasRefused(Address member, int partitionIndex) {
+    return group.getAllAttempts().stream()
+        .anyMatch(
+            attempt ->
+                attempt.getProgress().unavailable().contains(partitionIndex)
+                    && attempt.getPeer().equals(member));
+  }
+
+  private int findPosition(int partitionIndex) {
+    return Arrays.binarySearch(partitionIndexes, partitionIndex);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.cohash.dispatch.attempt;
+
+import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.rpc.RemoteError;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges the encoded results of one task to a {@link MemoryPool}, without waiting. Confined to the
+ * event loop.
+ */
+public final class ResultMemory {
+  /** Smaller results are not charged, so that a full pool fails no light query. */
+  private static final long FREE_BYTES = 256 << 10;
+
+  private final MemoryPool.Reservation reservation;
+
+  public ResultMemory(MemoryPool pool) {
+    reservation = pool.openReservation();
+  }
+
+  /** Sets the size of the results; returns an error, and changes nothing, if they do not fit. */
+  public @Nullable RemoteError setByteCount(long byteCount) {
+    long addedBytes = Math.max(0, byteCount - FREE_BYTES) - reservation.getReservedBytes();
+    if (addedBytes < 0) {
+      reservation.releaseBytes(-addedBytes);
+    } else if (addedBytes > 0 && !reservation.tryReserveBytes(addedBytes)) {
+      return RemoteError.fromThrowable(
+          MemoryPool.createLimitError(
+              "partial results of %d bytes do not fit into the %d bytes of query memory of a process"
+                  .formatted(byteCount, reservation.getPool().getCapacityBytes())));
+    }
+    return null;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.cohash.dispatch.attempt;
+
+import dev.cohash.dispatch.protocol.PartialResult;
+import dev.cohash.dispatch.protocol.Progress;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.cluster.PartitionSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Produces the results of one attempt, by executing or aggregating. Confined to the event loop. */
+public interface ResultSource {
+  /** Starts the work for {@code partitions} and stops all other work. The set only shrinks. */
+  void setRequired(PartitionSet partitions);
+
+  /** Moves the deadline to {@code timeNanos} if that is earlier. */
+  void limitDeadline(long timeNanos);
+
+  /** Returns the finished results, which are disjoint subsets of the required partitions. */
+  List<PartialResult> getResults();
+
+  /** Returns whether waiting longer would add nothing to the next report. */
+  boolean isReportDue();
+
+  Progress getProgress();
+
+  @Nullable RemoteError getError();
+
+  /** Stops all work. */
+  void closeSource();
+}

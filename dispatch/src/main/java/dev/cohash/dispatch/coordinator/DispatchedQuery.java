@@ -1,0 +1,313 @@
+package dev.cohash.dispatch.coordinator;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.common.query.HeldRows;
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.query.ResultLostException;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.SplitBatches;
+import dev.cohash.dispatch.coordinator.Dispatch.Outcome;
+import dev.cohash.dispatch.protocol.PartialResult;
+import dev.cohash.dispatch.protocol.RangeRequest;
+import dev.cohash.dispatch.protocol.SchedulingPolicy;
+import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
+import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.dispatch.protocol.Usage;
+import dev.cohash.engine.Engine;
+import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.RangePlan;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.cluster.PartitionSet;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link FragmentRunner} of one query. Thread-safe. */
+public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
+  private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4 * 3;
+
+  private record Round(Fragment fragment, byte[] encodedFragment, long deadlineNanos) {}
+
+  /** A few buckets with more bytes have too many groups to estimate, so they are not merged. */
+  private static final long MAX_PILOT_BYTES = 24 << 20;
+
+  private final EventLoop eventLoop;
+  private final Executor decoder;
+  private final Manifest manifest;
+  private final Demand demand;
+  private final QueryRounds rounds;
+  private volatile boolean isCanceled;
+  private volatile @Nullable Goal queryGoal;
+  private final ExecutionContext context =
+      new ExecutionContext(
+          () -> isCanceled,
+          MemoryPool.getProcessPool().openReservation(),
+          ForkJoinPool.commonPool(),
+          ForkJoinPool.getCommonPoolParallelism());
+
+  DispatchedQuery(
+      Manifest manifest, Demand demand, EventLoop eventLoop, Executor decoder, QueryRounds rounds) {
+    this.manifest = manifest;
+    this.demand = demand;
+    this.eventLoop = eventLoop;
+    this.decoder = decoder;
+    this.rounds = rounds;
+  }
+
+  /** Returns the resources of this query's merges and final plan, which end with the query. */
+  public ExecutionContext getExecutionContext() {
+    return context;
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * <p>A fragment over only replicated tables includes every partition if a node answered, and none
+   * otherwise. {@code missingPartitions} has no empty sets.
+   */
+  @Override
+  public CompletableFuture<FragmentResult> runFragment(Fragment fragment, long deadlineNanos) {
+    byte[] encoded = Engine.optimizeFragment(fragment).toBytes();
+    if (encoded.length > MAX_FRAGMENT_BYTES) {
+      String message =
+          "the plan and subquery results to broadcast have %d bytes; the limit is %d"
+              .formatted(encoded.length, MAX_FRAGMENT_BYTES);
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));
+    }
+    return runRound(
+        new Round(fragment, encoded, deadlineNanos), List.of(), UnaryOperator.identity());
+  }
+
+  private CompletableFuture<FragmentResult> runRound(
+      Round round, List<PartialResult> earlierResults, UnaryOperator<Outcome> addEarlier) {
+    boolean isReplicatedOnly = !readsPartitions(round.fragment().plan());
+    QueryRounds.TaskFactory tasks =
+        createTaskFactory(round.fragment(), round.encodedFragment(), isReplicatedOnly);
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    eventLoop.execute(
+        () ->
+            rounds.addRound(
+                tasks, isReplicatedOnly, round.deadlineNanos(), earlierResults, outcome));
+    return outcome.thenApplyAsync(
+        finished -> decodeOutcome(round, addEarlier.apply(finished), isReplicatedOnly), decoder);
+  }
+
+  private QueryRounds.TaskFactory createTaskFactory(
+      Fragment fragment, byte[] encodedPlan, boolean isReplicatedOnly) {
+    Goal goal = Objects.requireNonNullElseGet(queryGoal, () -> chooseGoal(fragment));
+    return (taskId, queryId, sampleShare) ->
+        new Task(
+            taskId,
+            encodedPlan,
+            manifest.loadVersion(),
+            manifest.replicated().contentId(),
+            isReplicatedOnly,
+            new SchedulingPolicy(
+                queryId, demand.user(), goal, sampleShare, fragment.minUnitsPerPartition()));
+  }
+
+  /** Only the aggregates of a fragment can be extrapolated from a sample. */
+  private Goal chooseGoal(Fragment fragment) {
+    if (demand.requiresExact()) {
+      return Goal.REQUIRE_EXACT;
+    }
+    return fragment.mergePlan() != null
+            && Plans.containsMatch(fragment.mergePlan(), PlanNode.Aggregate.class::isInstance)
+        ? Goal.ESTIMATE
+        : Goal.PREFER_EXACT;
+  }
+
+  private FragmentResult decodeOutcome(Round round, Outcome outcome, boolean isReplicatedOnly) {
+    List<Batch> rows =
+        decodeRows(
+            outcome.results().stream()
+                .map(PartialResult::rows)
+                .filter(bytes -> bytes.length > 0)
+                .toList());
+    Usage usage = outcome.usage();
+    if (isReplicatedOnly) {
+      return new FragmentResult(
+          rows,
+          outcome.included().toBits(),
+          collectMissing(outcome),
+          usage.executionCount(),
+          usage.hedgeCount());
+    }
+    MergeLayout layout = outcome.layout();
+    if (layout != null && layout.getByteCount() > MAX_PILOT_BYTES && Goal.PILOT.equals(queryGoal)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES, "the result is too large for a pilot run");
+    }
+    return new FragmentResult(
+        layout == null ? rows : List.of(),
+        outcome.results().stream().flatMap(result -> result.listAllUnits().stream()).toList(),
+        collectMissing(outcome),
+        usage.executionCount(),
+        usage.hedgeCount(),
+        layout == null ? null : new RoundRanges(round, outcome, layout, rows));
+  }
+
+  /** The decoded rows stay charged until the query is closed. */
+  private List<Batch> decodeRows(List<byte[]> encodedRows) {
+    context
+        .memory()
+        .reserveAllocatedBytes(
+            encodedRows.stream().mapToLong(Batch::getDecodedByteCount).sum(),
+            new ExecutionLimits(context.cancellation(), context.memory())::checkCancellation);
+    return encodedRows.stream().map(Batch::fromBytes).toList();
+  }
+
+  @Override
+  public void preferPartitions(BitSet partitions) {
+    eventLoop.execute(() -> rounds.setPreferredPartitions(partitions));
+  }
+
+  /** Sets the goal of all later fragments. If null, it follows from the plan of each. */
+  public void setGoal(@Nullable Goal goal) {
+    queryGoal = goal;
+  }
+
+  /** Lets the preferred partitions exceed the requested sample, which by default they do not. */
+  public void allowExtraPartitions() {
+    eventLoop.execute(rounds::allowExtraPartitions);
+  }
+
+  /**
+   * Stops the work on the nodes; running and later fragments and plans fail with SQLSTATE 57014.
+   */
+  public void cancelQuery() {
+    isCanceled = true;
+    eventLoop.execute(() -> rounds.failQuery(createCancellation()));
+  }
+
+  @Override
+  public void close() {
+    cancelQuery();
+    context.memory().close();
+  }
+
+  private static SqlException createCancellation() {
+    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+  }
+
+  private static boolean readsPartitions(PlanNode node) {
+    return node instanceof PlanNode.ForEachPartition
+        || node.getInputs().stream().anyMatch(DispatchedQuery::readsPartitions);
+  }
+
+  /** What the results of {@code outcome} lack of their partitions is late. */
+  private static Map<MissingReason, BitSet> collectMissing(Outcome outcome) {
+    List<PartialResult> counted = outcome.results();
+    PartitionSet cutOff = PartitionSet.collectUnion(counted, PartialResult::cutOff);
+    PartitionSet late =
+        PartitionSet.collectUnion(counted, PartialResult::partitions)
+            .minus(PartitionSet.collectUnion(counted, PartialResult::findCompletePartitions))
+            .minus(cutOff);
+    Map<MissingReason, PartitionSet> missing = new HashMap<>(outcome.missing());
+    missing.merge(MissingReason.LATE, late, PartitionSet::plus);
+    missing.merge(MissingReason.CUT_OFF, cutOff, PartitionSet::plus);
+    missing.values().removeIf(PartitionSet::isEmpty);
+    Map<MissingReason, BitSet> missingBits = new EnumMap<>(MissingReason.class);
+    missing.forEach((reason, partitions) -> missingBits.put(reason, partitions.toBits()));
+    return missingBits;
+  }
+
+  /** The rows of a round with held results. Those that were sent go back to the range owners. */
+  private final class RoundRanges implements HeldRows {
+    private final Round round;
+    private final Outcome outcome;
+    private final MergeLayout layout;
+
+    /** One for each range, or none. */
+    private final List<byte[]> sentPieces;
+
+    private @Nullable CompletableFuture<FragmentResult> replacement;
+
+    RoundRanges(Round round, Outcome outcome, MergeLayout layout, List<Batch> sentRows) {
+      this.round = round;
+      this.outcome = outcome;
+      this.layout = layout;
+      sentPieces =
+          sentRows.isEmpty()
+              ? List.of()
+              : SplitBatches.encodePieces(
+                  Engine.mergeResults(round.fragment(), sentRows, context),
+                  round.fragment().rangeKeyIndexes(),
+                  layout.getRangeCount());
+    }
+
+    @Override
+    public int getRangeCount() {
+      return layout.getRangeCount();
+    }
+
+    @Override
+    public long getByteCount() {
+      return layout.getByteCount();
+    }
+
+    @Override
+    public CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int sampleDivisor) {
+      RangePlan plan = RangePlan.createPlan(round.fragment(), ownerFragment);
+      byte[] ownerPlan = plan.toBytes();
+      QueryRounds.TaskFactory tasks =
+          createTaskFactory(round.fragment(), plan.removeOwnerFragment().toBytes(), false);
+      IntFunction<RangeRequest.Owner> owners =
+          index ->
+              new RangeRequest.Owner(
+                  ownerPlan, sentPieces.isEmpty() ? List.of() : List.of(sentPieces.get(index)));
+      return Futures.composeOn(
+              eventLoop, () -> rounds.mergeRanges(tasks, layout, sampleDivisor, owners))
+          .thenApplyAsync(this::decodeRanges, decoder);
+    }
+
+    private List<Batch> decodeRanges(RangeDispatch.Result result) {
+      if (result.lostHolders().isEmpty()) {
+        return decodeRows(result.rows());
+      }
+      repeatRound(result.lostHolders());
+      throw new ResultLostException("the results on %s are lost".formatted(result.lostHolders()));
+    }
+
+    private synchronized void repeatRound(Set<Address> lostHolders) {
+      if (replacement == null) {
+        List<PartialResult> remaining =
+            outcome.results().stream()
+                .map(result -> result.removeHolders(lostHolders))
+                .filter(result -> !result.partitions().isEmpty())
+                .toList();
+        replacement = runRound(round, remaining, repeated -> repeated.addEarlier(outcome));
+      }
+    }
+
+    @Override
+    public synchronized Optional<CompletableFuture<FragmentResult>> findReplacement() {
+      return Optional.ofNullable(replacement);
+    }
+  }
+}

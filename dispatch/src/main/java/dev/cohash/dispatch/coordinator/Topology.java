@@ -1,0 +1,97 @@
+package dev.cohash.dispatch.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.cluster.PartitionSet;
+import dev.cohash.rpc.cluster.Placement;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A placement and its node addresses, indexed by cell. Immutable. */
+final class Topology {
+  /**
+   * The partitions whose first replica is in one cell, and the nodes of that cell. While a
+   * partition moves between cells, {@code members} ends with its replicas in other cells.
+   *
+   * @param aggregatorOrder the addresses, in the order in which they are preferred as aggregators
+   */
+  record Cell(
+      List<NodeInfo> members,
+      List<Address> addresses,
+      List<Address> aggregatorOrder,
+      PartitionSet partitions) {}
+
+  private final Placement placement;
+  private final Map<Integer, NodeInfo> nodes;
+  private final List<Cell> cells = new ArrayList<>();
+  private final int[][] replicaIndexes;
+
+  Topology(ClusterState state) {
+    placement = state.placement();
+    nodes = state.nodes();
+    Map<Integer, Integer> cellIndexes = new HashMap<>();
+    List<List<Integer>> memberIds = new ArrayList<>();
+    for (List<Integer> nodeIds : placement.cells()) {
+      nodeIds.forEach(nodeId -> cellIndexes.put(nodeId, memberIds.size()));
+      memberIds.add(new ArrayList<>(nodeIds));
+    }
+    List<BitSet> partitions = Stream.generate(BitSet::new).limit(memberIds.size()).toList();
+    replicaIndexes = new int[placement.partitions().size()][];
+    for (int partitionIndex = 0; partitionIndex < replicaIndexes.length; partitionIndex++) {
+      List<Integer> replicaIds = placement.getReplicaNodeIds(partitionIndex);
+      int cellIndex = requireNonNull(cellIndexes.get(replicaIds.getFirst()), "node is in no cell");
+      partitions.get(cellIndex).set(partitionIndex);
+      List<Integer> cellIds = memberIds.get(cellIndex);
+      replicaIds.stream().filter(nodeId -> !cellIds.contains(nodeId)).forEach(cellIds::add);
+      replicaIndexes[partitionIndex] = replicaIds.stream().mapToInt(cellIds::indexOf).toArray();
+    }
+    Multiset<String> aggregatorHosts = HashMultiset.create();
+    for (int cellIndex = 0; cellIndex < partitions.size(); cellIndex++) {
+      List<NodeInfo> members = memberIds.get(cellIndex).stream().map(state::getNode).toList();
+      List<Address> addresses = members.stream().map(NodeInfo::getAddress).toList();
+      cells.add(
+          new Cell(
+              members,
+              addresses,
+              orderAggregators(addresses, aggregatorHosts),
+              PartitionSet.fromBits(partitions.get(cellIndex))));
+    }
+  }
+
+  /** Prefers the hosts with fewest aggregators so far, and adds to {@code aggregatorHosts}. */
+  private static List<Address> orderAggregators(
+      List<Address> addresses, Multiset<String> aggregatorHosts) {
+    List<Address> order = new ArrayList<>(addresses);
+    for (int index = 0; index < Math.min(order.size(), HealthMonitor.AGGREGATOR_COUNT); index++) {
+      order
+          .subList(index, order.size())
+          .sort(Comparator.comparingInt(address -> aggregatorHosts.count(address.host())));
+      aggregatorHosts.add(order.get(index).host());
+    }
+    return order;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // ClusterState keeps unchanged components.
+  boolean isBuiltFrom(ClusterState state) {
+    return placement == state.placement() && nodes == state.nodes();
+  }
+
+  List<Cell> getCells() {
+    return cells;
+  }
+
+  /** Returns the indexes, among the members of its cell, of the replicas of a partition. */
+  int[] getReplicaIndexes(int partitionIndex) {
+    return replicaIndexes[partitionIndex];
+  }
+}

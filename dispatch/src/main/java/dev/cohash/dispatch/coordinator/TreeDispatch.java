@@ -1,0 +1,367 @@
+package dev.cohash.dispatch.coordinator;
+
+import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.query.RoundBudget;
+import dev.cohash.dispatch.attempt.Attempt;
+import dev.cohash.dispatch.attempt.AttemptGroup;
+import dev.cohash.dispatch.attempt.UnavailablePartitions;
+import dev.cohash.dispatch.coordinator.Topology.Cell;
+import dev.cohash.dispatch.protocol.CellLayout;
+import dev.cohash.dispatch.protocol.PartialResult;
+import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.cluster.PartitionSet;
+import dev.cohash.rpc.membership.FailureDetector;
+import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests the planned sample from one aggregator per cell, replaces aggregators that fall silent,
+ * and extends the sample past unavailable partitions. See journal/query-tree.md.
+ */
+final class TreeDispatch implements Dispatch {
+  /** The share of all partitions without which a query is refused. */
+  static final double MIN_INCLUDED_FRACTION = 0.01;
+
+  private final QueryContext query;
+  private final PlannedSample sample;
+  private final FailureDetector detector;
+  private final AttemptGroup group;
+  private final UnavailablePartitions unavailable = new UnavailablePartitions();
+  private final Set<Integer> downNodeIds = new HashSet<>();
+  private final Set<Address> probedCells = new HashSet<>();
+
+  private final RoundBudget budget;
+  private final boolean requiresExact;
+  private final int minIncludedCount;
+  private final int maxSampleSize;
+  private PartitionSet requested = PartitionSet.EMPTY;
+  private PartitionSet inFlight = PartitionSet.EMPTY;
+
+  /** The partitions that were running when the sample replaced them. */
+  private PartitionSet interrupted = PartitionSet.EMPTY;
+
+  private boolean hasCheckedShortfall;
+  private boolean isAnswerable;
+
+  TreeDispatch(
+      QueryContext query,
+      PlannedSample sample,
+      Task task,
+      long deadlineNanos,
+      Demand demand,
+      List<PartialResult> earlierResults,
+      Runnable listener) {
+    this.query = query;
+    this.sample = sample;
+    budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
+    requiresExact = demand.requiresExact();
+    detector = query.requester().getDetector();
+    minIncludedCount = query.countPartitions(demand.requiresExact() ? 1 : MIN_INCLUDED_FRACTION);
+    maxSampleSize = query.countPartitions(demand.maxFraction());
+    group =
+        new AttemptGroup(
+            query.requester(),
+            task,
+            deadlineNanos,
+            partitionIndex -> query.state().manifest().getEntry(partitionIndex).contentId(),
+            () -> {
+              startAttempts();
+              listener.run();
+            });
+    group.addResults(earlierResults);
+  }
+
+  List<PartialResult> getResults() {
+    return group.getResults();
+  }
+
+  @Override
+  public void startDispatch() {
+    startAttempts();
+  }
+
+  @Override
+  public boolean isFinished() {
+    PartitionSet awaited = getAwaited();
+    if (awaited.isEmpty()) {
+      return true;
+    }
+    long nowNanos = query.getTimeNanos();
+    if (nowNanos - budget.getEarlyEndNanos() <= 0 || requiresExact || hasTooFewPartitions()) {
+      return false;
+    }
+    boolean awaitsOnlyFewStalled =
+        100 * awaited.getCount() < getIncludedCount()
+            && getStalled().minus(group.getRunning()).containsAll(awaited);
+    return awaitsOnlyFewStalled
+        || (nowNanos - budget.getEndNanos(group.getResultBytes()) > 0 && !awaitsDueResults());
+  }
+
+  private PartitionSet getAwaited() {
+    return group.getPending().minus(unavailable.getPartitions());
+  }
+
+  private PartitionSet getStalled() {
+    return PartitionSet.collectUnion(
+        group.getActiveAttempts(), attempt -> attempt.getProgress().stalled());
+  }
+
+  @Override
+  public @Nullable RemoteError getError() {
+    return group.getError();
+  }
+
+  @Override
+  public Outcome closeDispatch() {
+    PartitionSet skipped = PartitionSet.createRange(query.getPartitionCount()).minus(requested);
+    PartitionSet down =
+        group
+            .getPending()
+            .intersectWith(unavailable.getPartitions())
+            .plus(skipped.intersectWith(sample.getReplaced()))
+            .minus(interrupted);
+    PartitionSet cutOff = group.getRunning().minus(down).plus(interrupted);
+    Map<MissingReason, PartitionSet> missing =
+        Map.of(
+            MissingReason.SAMPLED,
+            skipped.minus(down).minus(cutOff),
+            MissingReason.DOWN,
+            down,
+            MissingReason.CUT_OFF,
+            cutOff,
+            MissingReason.LATE,
+            group.getPending().minus(down).minus(cutOff));
+    group.closeGroup();
+    List<PartialResult> results = group.getResults();
+    boolean hasHeldResults = results.stream().anyMatch(result -> !result.held().isEmpty());
+    return new Outcome(
+        results,
+        group.getIncluded(),
+        missing,
+        group.getUsage(),
+        hasHeldResults ? new MergeLayout(query.topology(), results) : null);
+  }
+
+  private int getIncludedCount() {
+    return group.getIncluded().getCount();
+  }
+
+  /** Returns whether ending now would fail the query. */
+  boolean hasTooFewPartitions() {
+    return getIncludedCount() < minIncludedCount;
+  }
+
+  /** Returns whether responsive nodes still execute or merge a quarter of the sample. */
+  boolean isInFlight() {
+    return 4 * inFlight.getCount() > sample.getSize();
+  }
+
+  /** Returns whether enough partitions for an answer have a result, or will have one. */
+  boolean isAnswerable() {
+    return isAnswerable;
+  }
+
+  /** Returns whether responsive nodes have finished buckets whose results have yet to arrive. */
+  boolean awaitsDueResults() {
+    return inFlight.intersects(group.getContributing().minus(group.getIncluded()));
+  }
+
+  private int countContributing() {
+    return group.getContributing().getCount();
+  }
+
+  private void startAttempts() {
+    updateSample();
+    List<Attempt> responsiveAttempts = new ArrayList<>(group.getActiveAttempts());
+    responsiveAttempts.removeIf(
+        attempt -> group.getPeerStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE);
+    PartitionSet unassigned =
+        getAwaited().minus(PartitionSet.collectUnion(responsiveAttempts, Attempt::getPartitions));
+    PartitionSet unreachable = PartitionSet.EMPTY;
+    for (Cell cell : query.topology().getCells()) {
+      PartitionSet partitions = unassigned.intersectWith(cell.partitions());
+      if (!partitions.isEmpty() && !assignPartitions(cell, partitions)) {
+        unreachable = unreachable.plus(partitions);
+      }
+    }
+    unavailable.recordUnreachable(unreachable, query.getTimeNanos());
+    inFlight = PartitionSet.collectUnion(group.getActiveAttempts(), this::findInFlight);
+    isAnswerable =
+        (requiresExact ? group.getFinished().getCount() : countContributing()) >= minIncludedCount;
+    if (requestSample()) {
+      startAttempts();
+    }
+  }
+
+  private PartitionSet findInFlight(Attempt attempt) {
+    return group.getPeerStatus(attempt.getPeer()) == PeerStatus.SUSPECTED
+        ? PartitionSet.EMPTY
+        : attempt.getPartitions().minus(attempt.getProgress().stalled());
+  }
+
+  private void updateSample() {
+    for (Attempt attempt : group.getAllAttempts()) {
+      unavailable.addPartitions(attempt.getProgress().unavailable());
+      downNodeIds.addAll(attempt.getProgress().downNodeIds());
+    }
+    if (!hasCheckedShortfall
+        && query.getTimeNanos() - budget.getHalfTimeNanos() > 0
+        && !requiresExact
+        && !query.admission().isCongested()) {
+      hasCheckedShortfall = true;
+      replaceAggregators();
+      coverShortfall();
+    }
+    requestSample();
+  }
+
+  /**
+   * Keeps an aggregator that was only the last resort from causing a refusal. It may respond to
+   * every poll, and still be too busy recovering to merge any result.
+   */
+  private void replaceAggregators() {
+    if (!hasTooFewPartitions()) {
+      return;
+    }
+    for (Cell cell : query.topology().getCells()) {
+      List<Address> aggregators = findAggregators(cell);
+      PartitionSet assigned =
+          PartitionSet.collectUnion(
+              group.getActiveAttempts(),
+              attempt ->
+                  aggregators.contains(attempt.getPeer())
+                          || !query.health().hasRecentlyRecovered(attempt.getPeer())
+                      ? attempt.getPartitions()
+                      : PartitionSet.EMPTY);
+      PartitionSet partitions = getAwaited().intersectWith(cell.partitions()).minus(assigned);
+      if (!partitions.isEmpty()) {
+        assignPartitions(cell, partitions);
+      }
+    }
+  }
+
+  /**
+   * Keeps the slow nodes of a small sample from causing a refusal, by adding partitions of other
+   * nodes. A sample at its requested size replaces its late partitions instead; a running one only
+   * if its node is recovering, or the included ones show that the remaining time suffices.
+   */
+  private void coverShortfall() {
+    int shortfallCount = minIncludedCount - countContributing();
+    if (shortfallCount <= 0) {
+      return;
+    }
+    sample.reorderRemainder(
+        query.state().placement(), Math.ceilDiv(shortfallCount, 2), query.requester().getRandom());
+    sample.deferPartitions(this::isOnRecoveringNode);
+    Set<Integer> lateNodeIds = new HashSet<>();
+    for (int partitionIndex : group.getPending().toIndexes()) {
+      lateNodeIds.add(getFirstReplicaId(partitionIndex));
+    }
+    IntPredicate isEligible =
+        index -> isReachable(index) && !lateNodeIds.contains(getFirstReplicaId(index));
+    int spareCount = maxSampleSize - sample.getSize();
+    if (spareCount >= shortfallCount) {
+      sample.addPartitions(Math.min(spareCount, 2 * shortfallCount), isEligible);
+    } else {
+      PartitionSet late = group.getPending().minus(group.getContributing());
+      sample.replacePartitions(
+          late.filterIndexes(this::isOnRecoveringNode),
+          isEligible.and(index -> !isOnRecoveringNode(index)));
+      sample.replacePartitions(
+          getIncludedCount() > 0 ? late : late.minus(group.getRunning()), isEligible);
+      interrupted = group.getRunning().minus(sample.getPartitions());
+    }
+  }
+
+  private boolean isOnRecoveringNode(int partitionIndex) {
+    return query.health().wasRecentlyDown(query.state().getNode(getFirstReplicaId(partitionIndex)));
+  }
+
+  private int getFirstReplicaId(int partitionIndex) {
+    return query.state().placement().getReplicaNodeIds(partitionIndex).getFirst();
+  }
+
+  /** Replaces missing partitions in the sample; returns whether it has new ones to request. */
+  private boolean requestSample() {
+    PartitionSet missing = unavailable.getPartitions();
+    if (query.getTimeNanos() - budget.getStallDeadlineNanos() > 0) {
+      missing = missing.plus(getStalled());
+    }
+    sample.replacePartitions(missing.minus(group.getIncluded()), this::isReachable);
+    if (requested.equals(sample.getPartitions())) {
+      return false;
+    }
+    requested = sample.getPartitions();
+    group.setRequired(requested);
+    return true;
+  }
+
+  /** Ignores the heartbeat summaries, which lag a restart. */
+  private boolean isReachable(int partitionIndex) {
+    return query.state().placement().getReplicaNodeIds(partitionIndex).stream()
+        .anyMatch(
+            nodeId ->
+                !downNodeIds.contains(nodeId)
+                    && group.getPeerStatus(query.state().getNode(nodeId).getAddress())
+                        != PeerStatus.SUSPECTED);
+  }
+
+  /** Asks an aggregator if one is responsive; returns false if all of {@code cell} is down. */
+  private boolean assignPartitions(Cell cell, PartitionSet partitions) {
+    List<Attempt> silentAttempts =
+        group.getActiveAttempts().stream()
+            .filter(attempt -> attempt.getPartitions().intersects(partitions))
+            .toList();
+    if (!silentAttempts.isEmpty() && probedCells.add(cell.addresses().getFirst())) {
+      // Most of the cell may have stopped, so find a live member in one round trip.
+      cell.addresses().forEach(detector::probePeer);
+    }
+    // The nodes keep their results, so a second aggregator is cheap, but a third needs evidence.
+    long lateCount =
+        silentAttempts.stream()
+            .filter(attempt -> group.getPeerStatus(attempt.getPeer()) == PeerStatus.LATE)
+            .count();
+    List<Address> aggregators = findAggregators(cell);
+    if (aggregators.isEmpty()) {
+      cell.addresses().forEach(detector::probePeer);
+      return !cell.addresses().stream()
+          .allMatch(member -> detector.isDown(member, group.getDownTimeout()));
+    }
+    if (lateCount < 2) {
+      Address aggregator =
+          aggregators.get(query.requester().getRandom().nextInt(aggregators.size()));
+      group.startAttempt(aggregator, partitions, polled -> createLayout(cell, polled));
+    }
+    return true;
+  }
+
+  private List<Address> findAggregators(Cell cell) {
+    return query.health().findAggregators(cell, group.getDownTimeout(), query.lostHolders());
+  }
+
+  private CellLayout createLayout(Cell cell, PartitionSet partitions) {
+    return new CellLayout(
+        cell.members(),
+        Arrays.stream(partitions.toIndexes())
+            .mapToObj(query.topology()::getReplicaIndexes)
+            .toArray(int[][]::new),
+        IntStream.range(0, cell.members().size())
+            .filter(
+                index -> group.getPeerStatus(cell.addresses().get(index)) != PeerStatus.RESPONSIVE)
+            .toArray(),
+        query.lostHolders().stream()
+            .map(cell.addresses()::indexOf)
+            .filter(index -> index >= 0)
+            .toList());
+  }
+}

@@ -1,0 +1,26 @@
+package dev.cohash.dispatch.protocol;
+
+import java.time.Duration;
+
+/**
+ * One fragment of one query, as every node receives it.
+ *
+ * @param id random; a node shares the results of a task among all attempts on it
+ * @param fragment encoded once, and forwarded without decoding
+ * @param isReplicatedOnly whether the fragment reads only replicated tables. It is then requested
+ *     as partition 0, of which every node is a replica.
+ */
+public record Task(
+    long id,
+    byte[] fragment,
+    long loadVersion,
+    long replicatedContentId,
+    boolean isReplicatedOnly,
+    SchedulingPolicy policy) {
+  private static final int BYTES_PER_MILLISECOND = 50_000;
+
+  /** Returns how long a healthy peer may be silent while it receives and decodes the fragment. */
+  public Duration estimateDeliveryTime() {
+    return Duration.ofMillis(fragment.length / BYTES_PER_MILLISECOND);
+  }
+}

@@ -1,9 +1,0 @@
-package dev.cohash.engine.expression;
-
-/**
- * A long-encoded column without NULLs as indexes into its distinct values, which ascend. That makes
- * a dense key of a sparse one, such as the timestamps at which months begin. Chunks share a
- * dictionary instance for as long as they can.
- */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Codes(int[] values, long[] dictionary) {}

@@ -1,0 +1,66 @@
+package dev.cohash.engine.expression.number;
+
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.expression.graph.CallNode;
+import dev.cohash.engine.expression.graph.LongKernels;
+import dev.cohash.engine.expression.graph.NodeFactory;
+import org.jspecify.annotations.Nullable;
+
+/** A bitwise function of two integers. */
+public final class BitwiseNode extends CallNode {
+  public BitwiseNode(NodeFactory factory, Call call) {
+    super(factory, call);
+  }
+
+  @Override
+  protected @Nullable Vector runKernel(int rowCount) {
+    if (!(evaluateArgument(0) instanceof LongVector leftVector
+        && evaluateArgument(1) instanceof LongVector rightVector)) {
+      return null;
+    }
+    long[] left = leftVector.values();
+    long[] right = rightVector.values();
+    long[] result = buffers.getLongs(rowCount);
+    switch (call.function()) {
+      case BIT_AND -> {
+        for (int row = 0; row < rowCount; row++) {
+          result[row] = left[row] & right[row];
+        }
+      }
+      case BIT_OR -> {
+        for (int row = 0; row < rowCount; row++) {
+          result[row] = left[row] | right[row];
+        }
+      }
+      case SHIFT_LEFT -> {
+        for (int row = 0; row < rowCount; row++) {
+          result[row] = left[row] << right[row];
+        }
+      }
+      case SHIFT_RIGHT -> {
+        for (int row = 0; row < rowCount; row++) {
+          result[row] = left[row] >> right[row];
+        }
+      }
+      default -> {
+        for (int row = 0; row < rowCount; row++) {
+          result[row] = Long.bitCount(left[row] & right[row]);
+        }
+      }
+    }
+    boolean[] nulls = buffers.mergeNulls(leftVector.nulls(), rightVector.nulls(), rowCount);
+    if (call.function() == ScalarFunction.SHIFT_LEFT) {
+      return new LongVector(result, nulls);
+    }
+    return call.function() == ScalarFunction.SHIFT_RIGHT && rightVector.min() == rightVector.max()
+        ? new LongVector(
+            result,
+            nulls,
+            leftVector.min() >> rightVector.min(),
+            leftVector.max() >> rightVector.min())
+        : LongKernels.tightenBounds(new LongVector(result, nulls), rowCount);
+  }
+}
