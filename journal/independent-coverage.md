@@ -113,6 +113,7 @@ and every failure has at least 1,000.
 | 5, variations | 0051cd1e | `large-accounts.sql` | 22 | 1,000 (1) | 1 |
 | 6 | 0051cd1e | `fuel-updated`, on a cluster of 2 nodes | 10 of batch 5, at `sample_percent` 5, 50, 90 and 99 | 200 | 2 |
 | 7 | 2e136482 | `contractors.sql` | 25 | 1,000 (1), 8 (5), 200 (6) | 0 |
+| 8 | 2e136482 | `split` | `queries-2`, 60 | 1,000 (1) | 0 |
 
 No query had more than 5% wrong `present` rows. The last column below is the same script at the same levels on 2e136482, after the fixes, with 1,000 draws.
 
@@ -134,10 +135,10 @@ No query had more than 5% wrong `present` rows. The last column below is the sam
 ### What the round showed
 
 - Extreme data hides failures. On `skewed`, the median interval is 8 to 11 times the true error up to 50%, so a biased estimate still
-  passes. Batches 3 to 7 therefore used milder data.
+  passes. Batches 3 to 8 therefore used milder data.
 - Wrong guess: batch 6 first looked like stale statistics, because coverage fell only after the script's `UPDATE` of `paid`. A new
   `CREATE TABLE AS` copy of the same rows failed as well (34.5% of 200 draws), so the cause was the values and their placement.
-- The failures are of different kinds, and only the small batch 7 found none. That is weak evidence that none remain.
+- The failures are of different kinds, and of the batches with new queries only the small batch 7 found none. That is weak evidence that none remain.
 
 ### Left as found
 
