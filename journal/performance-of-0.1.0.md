@@ -1,4 +1,6 @@
-# Performance
+# Performance of release 0.1.0
+
+The published figures of commit bd0cb08, for 36 queries. "Tag `baseline`" is commit 4692d8d.
 
 ## 2,000 nodes
 
@@ -34,7 +36,7 @@ answer is checked against an exact query at its version after the run, not again
 
 The healthy p99 and the batch latency miss their targets, and nine queries missed the deadline although their partitions had responded.
 All nine were `product_revenue` (94,000 groups) or `median_line` (several hundred thousand distinct values). Without those two and
-`top_products`, the p99 of exact answers was 756 ms. Only seed 7 had both of the coordinator's [merge changes](../journal/large-results.md#the-coordinators-merge).
+`top_products`, the p99 of exact answers was 756 ms. Only seed 7 had both of the coordinator's [merge changes](large-results.md#the-coordinators-merge).
 
 Capacity lies between 20,000 and 30,000 queries an hour: at the higher rate, 98.99% of 497 answers were useful. Tag `baseline` has
 only run [on one machine](#peak-scenario-on-one-machine).
@@ -77,7 +79,7 @@ Each size has 500,000 lines and two partitions per node. The coordinator's figur
 | Raft log per batch of 100,000 lines, in entries of 256 KiB | | | about 2.5 MB |
 | Loading the history | 58 s | 133 s | 226 s |
 
-The median at 2,000 nodes is 2.3 times that at 250, and the target is 1.5. [journal/scale.md](../journal/scale.md) has the bottlenecks and each miss.
+The median at 2,000 nodes is 2.3 times that at 250, and the target is 1.5. [journal/scale.md](scale.md) has the bottlenecks and each miss.
 
 ## Projection to 60 TB
 
@@ -140,7 +142,7 @@ bin/cohash bench --url URL0 --url URL1 --url URL2 --credentials DIRECTORY --line
 The peak scenario ran three times for 600 s on 40 nodes, two on each of 20 virtual machines with 2 vCPUs, and 3 coordinators with
 4 vCPUs, while the faults below were added one after another, to other machines each time. Each row covers a fault of 20 to 60 s and the
 recovery after it. The destroyed machine's partner was paused for the 14 s before. The same machines ran a second cluster under the
-[independent check](guarantees.md), which found no violation.
+[independent check](../docs/guarantees.md), which found no violation.
 
 | Fault | Queries | Useful | Exact | p50, ms | Slowest, ms |
 |---|---:|---:|---:|---:|---:|
@@ -189,7 +191,7 @@ command from a checkout of that tag. The larger size uses `--lines 24000000 --ba
 
 The target of 3 times `baseline` is missed. Each figure is one run with short steps, so it is good to about 20%; the
 command's defaults are longer. A query costs a node about 3 ms before its first row, and
-[journal/fixed-costs.md](../journal/fixed-costs.md) explains why.
+[journal/fixed-costs.md](fixed-costs.md) explains why.
 
 ### One node
 
@@ -201,7 +203,7 @@ command's defaults are longer. A query costs a node about 3 ms before its first 
 | CPU to start and warm up | 3.1 s | 4.6 s |
 
 These are `Pss`, `Rss` and the CPU times in `/proc`, 5 to 13 s after `cluster start` returns. A query without faults
-takes 2 messages per node and 2 per cell. [deployment.md](deployment.md#jvm-options) has the JVM options.
+takes 2 messages per node and 2 per cell. [deployment.md](../docs/deployment.md#jvm-options) has the JVM options.
 
 ### 500 nodes on one machine
 
@@ -294,7 +296,7 @@ with AVX-512, on a machine that other work saturated, so one query varies by a f
 The target of 5 is met, and that of no worse query is not: a query costs the coordinator about 10 ms, which is more
 than DuckDB needs for `daily_orders`. A processor that really lacks AVX-512 has not been measured with this
 release. TPC-H takes more disk because text is not compressed. Joins gain most and plain scans least;
-[journal/engine.md](../journal/engine.md#roofline) has the roofline.
+[journal/engine.md](engine.md#roofline) has the roofline.
 
 | Query | Node CPU ms | Coordinator CPU ms | DuckDB CPU ms | Ratio | Worst round | Ratio with AVX2 | Against the wide table |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -371,7 +373,7 @@ A scan gets one worker per 4 million rows, up to the node's cores, and fewer if 
 and groupings and joins by order, hold the state of 8,192 orders per worker. Those by customer run in several passes
 when their state would exceed half the memory limit, which is why `high_spenders` is the slowest query. A window over
 all orders by customer, or a grouping with millions of other keys, can still fail with `54000`; nothing spills.
-[journal/full-size-partitions.md](../journal/full-size-partitions.md) has the details.
+[journal/full-size-partitions.md](full-size-partitions.md) has the details.
 
 ## Against ClickHouse
 
@@ -422,4 +424,4 @@ No batch of that run met a partition without a live replica. One that does waits
 `--nodes 8 --lines 1000000 --batches 2 --live-batches 30 --down-percent 25` on 5 shared cores, 17 of 30 batches overlapped such a
 time, and took 2.7 s at the median and at most 50 s.
 
-[journal/layout.md](../journal/layout.md#figures-of-format-1) has the bytes on disk and the cost of many small batches.
+[journal/layout.md](layout.md#figures-of-format-1) has the bytes on disk and the cost of many small batches.
