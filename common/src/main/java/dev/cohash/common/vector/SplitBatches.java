@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  */
 public final class SplitBatches {
   /** A smaller batch is not worth a second round. A test lowers this with the property. */
-  public static final long MIN_BYTE_COUNT = Long.getLong("cohash.minSplitBytes", 256 << 10);
+  public static final long MIN_BYTE_COUNT = Long.getLong("cohash.minSplitBytes", 4 << 20);
 
   static final int SPLIT_BATCH = -2;
 

@@ -21,7 +21,7 @@ import java.util.Set;
  */
 final class MergeLayout {
   /** Each range costs every holder a request, so none has less than this. */
-  private static final long MIN_RANGE_BYTES = 32 * SplitBatches.MIN_BYTE_COUNT;
+  private static final long MIN_RANGE_BYTES = Math.min(8 << 20, 32 * SplitBatches.MIN_BYTE_COUNT);
 
   /**
    * Ranges beyond this many, or beyond this many requests in a cell, do not speed up a merge. They

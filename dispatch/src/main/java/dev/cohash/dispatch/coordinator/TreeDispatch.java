@@ -100,11 +100,18 @@ final class TreeDispatch implements Dispatch {
     if (nowNanos - budget.getEarlyEndNanos() <= 0 || requiresExact || hasTooFewPartitions()) {
       return false;
     }
+    long heldBytes =
+        group.getResults().stream()
+            .flatMap(result -> result.held().stream())
+            .mapToLong(held -> held.byteCount())
+            .sum();
+    // Held results need a further round, so they wait for no stalled partition.
     boolean awaitsOnlyFewStalled =
-        100 * awaited.getCount() < getIncludedCount()
+        (heldBytes > 0 || 100 * awaited.getCount() < getIncludedCount())
             && getStalled().minus(group.getRunning()).containsAll(awaited);
     return awaitsOnlyFewStalled
-        || (nowNanos - budget.getEndNanos(group.getResultBytes()) > 0 && !awaitsDueResults());
+        || (nowNanos - budget.getEndNanos(group.getResultBytes() + heldBytes) > 0
+            && !awaitsDueResults());
   }
 
   private PartitionSet getAwaited() {
