@@ -20,11 +20,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Has replicas measure the partitions whose {@link FamilyRefresh family bounds} have drifted, and
  * commits the corrections. It pauses between rounds, so that nodes spend at most a tenth of one
- * core on it. Confined to the event loop.
+ * core on it, or half while a partition is overdue. Confined to the event loop.
  */
 final class StatisticsRefresher {
   private static final Duration MIN_PAUSE = Duration.ofSeconds(2);
@@ -45,10 +46,14 @@ final class StatisticsRefresher {
   private final EventLoop eventLoop;
   private boolean isBusy;
 
+  /** Until then, a round starts only for an overdue partition. */
+  private long pauseEndNanos;
+
   StatisticsRefresher(Consensus consensus, Transport transport) {
     this.consensus = consensus;
     this.transport = transport;
     eventLoop = transport.getEventLoop();
+    pauseEndNanos = eventLoop.getTimeNanos();
   }
 
   /** Starts a round, unless one is running or pausing or nothing has drifted. */
@@ -58,6 +63,9 @@ final class StatisticsRefresher {
       return;
     }
     MetadataState state = inventory.state();
+    if (eventLoop.getTimeNanos() - pauseEndNanos < 0 && !hasOverduePartition(state)) {
+      return;
+    }
     Map<Integer, Map<Integer, Long>> contentIdsByNode = assignPartitions(inventory);
     if (contentIdsByNode.isEmpty()) {
       return;
@@ -72,12 +80,22 @@ final class StatisticsRefresher {
                 consensus.submitCommand(createCommand(state, results.values()), BASE_TIMEOUT))
         .whenComplete(
             (_, _) -> {
-              long pauseNanos = PAUSE_FACTOR * (eventLoop.getTimeNanos() - startNanos);
+              long nowNanos = eventLoop.getTimeNanos();
+              pauseEndNanos = nowNanos + limitPause(PAUSE_FACTOR * (nowNanos - startNanos));
               eventLoop.scheduleTask(
-                  Duration.ofNanos(
-                      Math.clamp(pauseNanos, MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos())),
-                  () -> isBusy = false);
+                  Duration.ofNanos(limitPause(nowNanos - startNanos)), () -> isBusy = false);
             });
+  }
+
+  private static long limitPause(long pauseNanos) {
+    return Math.clamp(pauseNanos, MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos());
+  }
+
+  private static boolean hasOverduePartition(MetadataState state) {
+    return IntStream.range(0, state.catalog().partitionCount())
+        .anyMatch(
+            index ->
+                state.familyRefresh().isRefreshOverdue(index, state.manifest().getEntry(index)));
   }
 
   /** Starts at a different partition in each round, so that the limits starve none. */

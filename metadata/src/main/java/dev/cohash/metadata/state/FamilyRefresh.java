@@ -32,12 +32,20 @@ public record FamilyRefresh(long version, Map<Integer, Long> measuredSizes) {
   /** Growth by a constant factor keeps the cost of scanning proportional to that of loading. */
   private static final double MAX_GROWTH_FACTOR = 1.25;
 
+  /** Intervals may widen by as much as the bounds grow, which a bulk load does many times over. */
+  private static final double OVERDUE_GROWTH_FACTOR = 4;
+
   /**
    * Format version 1 lacks {@code measuredSizes}. It took a split key for one family, so all are
    * due.
    */
   public FamilyRefresh {
     measuredSizes = Objects.requireNonNullElse(measuredSizes, Map.of());
+  }
+
+  public boolean isRefreshOverdue(int partitionIndex, PartitionEntry entry) {
+    return computeSize(entry)
+        > OVERDUE_GROWTH_FACTOR * measuredSizes.getOrDefault(partitionIndex, 0L);
   }
 
   public boolean isRefreshDue(int partitionIndex, PartitionEntry entry) {
