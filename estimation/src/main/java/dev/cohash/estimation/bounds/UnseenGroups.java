@@ -49,7 +49,7 @@ record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingCon
    * not.
    */
   Optional<UnseenRows> describeRegroupedRows(PlanNode rows) {
-    UnseenRows groups = UnseenRows.UNKNOWN;
+    UnseenRows groups = UnseenRows.UNKNOWN.addRanges(boundCounts());
     if (context.canExecute()) {
       long rowCount = context.countRows(rows, Literal.TRUE);
       if (rowCount == 0) {
@@ -70,6 +70,21 @@ record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingCon
         context.requiresHardBounds() || input.state().isWeighted()
             ? groups
             : groups.replaceFrequency(UnseenRows.Frequency.createLimited(0)));
+  }
+
+  /** A distinct count of listed values, such as the split keys, is at most their number. */
+  private Map<Variable, Range> boundCounts() {
+    Map<Variable, Range> ranges = new HashMap<>();
+    for (AggregateCall call : aggregate.calls()) {
+      if (call.function() == AggregateFunction.COUNT) {
+        double maxCount =
+            call.distinct() && call.arguments().getFirst() instanceof Variable value
+                ? context.getMaxGroupCount(aggregate.input(), List.of(value))
+                : Double.POSITIVE_INFINITY;
+        ranges.put(call.output(), new Range(0, maxCount));
+      }
+    }
+    return ranges;
   }
 
   /**

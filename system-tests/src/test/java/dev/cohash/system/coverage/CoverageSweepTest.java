@@ -88,6 +88,16 @@ final class CoverageSweepTest {
   }
 
   @Test
+  void splitKeysOfUncertainCohortsLeaveNoBoundOpen() throws IOException {
+    List<Result> results =
+        sweepScenario(
+            Scenario.createRetail(new RetailSpec(8, 100_000, 2), 4, PricingQuery.listQueries()).selectQueries("cohort_retention"),
+            100,
+            List.of(50.0));
+    assertThat(results.getFirst().openShare()).isZero();
+  }
+
+  @Test
   void aggregatesOfEstimatesAreNarrow() throws IOException {
     List<Result> results =
         sweepScenario(Scenario.readScript("aggregates_of_estimates", SEED), 400, List.of(99.7));
