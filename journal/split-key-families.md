@@ -40,3 +40,8 @@ the seen rows could fill, and the largest missing family may precede any row. On
 | 90% | 27% | 100% | 1.9 |
 
 Not scaling the rows of outlier partitions, as totals do, would be narrower. It would not have been enough: with a split at 100 orders, coverage was still 86% at half.
+
+## After a bulk load
+
+Right after loading a billion lines, a slice again gave ±100 to 800%. The likely cause is the sum of 200 batches' bounds: a node measures one partition per round, which should take about 40 s, and
+then paused for nine times that. While any partition's bound is four times its last measurement, the pause now equals the round. The effect on the slice was not measured.

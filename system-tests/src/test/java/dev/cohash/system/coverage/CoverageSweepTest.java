@@ -91,7 +91,8 @@ final class CoverageSweepTest {
   void splitKeysOfUncertainCohortsLeaveNoBoundOpen() throws IOException {
     List<Result> results =
         sweepScenario(
-            Scenario.createRetail(new RetailSpec(8, 100_000, 2), 4, PricingQuery.listQueries()).selectQueries("cohort_retention"),
+            Scenario.createRetail(new RetailSpec(8, 100_000, 2), 4, PricingQuery.listQueries())
+                .selectQueries("cohort_retention"),
             100,
             List.of(50.0));
     assertThat(results.getFirst().openShare()).isZero();
