@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.IntSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +66,12 @@ final class MaxErrorTest {
     assertThat(LabeledAnswer.runQuery(connection, sql).includedPartitionCount()).isEqualTo(50);
 
     Sql.execute(connection, "RESET cohash.sample_percent; SET cohash.max_error = '2%'");
-    assertThat(LabeledAnswer.runQuery(connection, sql).includedPartitionCount()).isEqualTo(55);
+    // In 41% of the runs, the 50 random partitions already have one of the five.
+    IntSummaryStatistics counts = new IntSummaryStatistics();
+    for (int run = 0; run < 20; run++) {
+      counts.accept(LabeledAnswer.runQuery(connection, sql).includedPartitionCount());
+    }
+    assertThat(counts.getMax()).isEqualTo(55);
+    assertThat(counts.getAverage()).isGreaterThan(53.5);
   }
 }
