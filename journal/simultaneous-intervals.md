@@ -91,6 +91,9 @@ The independent tester then found four more:
 One of 1,024 random queries covered 92.5% at 99.9%. The replicates had a constant seed, and with one partition missing their input hardly changes, so the
 12% error of a deviation from 32 replicates was the same in every sample. The seed is now a hash of the estimates, and the query covers 96.7%.
 
+With the next seed, a slope over 720 store-months of a few rows each covered 89.5% at 90%. The linearized error of a mean of k units is (k − 1)/k of its change without one of them.
+With that factor it covers 96.7%, and is open in half of those answers instead of a tenth.
+
 `corr(units, price)` over 300 products covered 79% with 75% of the buckets of `bulk_orders.sql`. Each total drew its noisy groups by its own variance; with one draw for all totals it covers 94%.
 That relies on the revenue being in the same query. The variants still choose groups at random, so they can miss one large row in the few groups that decide a correlation.
 
