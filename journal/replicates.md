@@ -83,4 +83,4 @@ I removed each term from the source and ran `SecondLevelTest`. A test fails with
 sparse groups, emptied totals, unseen customers (also in formulas, in noisy groups and spread over all), turnover, its centering, vanishing rows, rows beyond a percentile, simultaneous quantiles,
 a customer in an extreme, summed extremes, summed percentiles, and a percentile's deviation, unseen rows, outlier weight and bin.
 `GroupReplicatorTest` and `QuantileBounderTest` assert mirroring, rounding and a percentile's step directly, since other terms covered for them on my data.
-The factor 1 + z²q of a spread has no test in the module.
+The module has no test of the factor 1 + z²q of a spread, the separate shifts of joined inputs, the factor k/(k − 1) or even rounding; `CoverageSweepTest` has cases of all but the second.

@@ -94,6 +94,8 @@ One of 1,024 random queries covered 92.5% at 99.9%. The replicates had a constan
 With the next seed, a slope over 720 store-months of a few rows each covered 89.5% at 90%. The linearized error of a mean of k units is (k − 1)/k of its change without one of them.
 With that factor it covers 96.7%, and is open in half of those answers instead of a tenth.
 
+With a third seed, the deviation of 41 similar counts covered 88.8% at 99.9%: scaled by 1.001, only the larger ones round up. A variant now rounds them evenly.
+
 `corr(units, price)` over 300 products covered 79% with 75% of the buckets of `bulk_orders.sql`. Each total drew its noisy groups by its own variance; with one draw for all totals it covers 94%.
 That relies on the revenue being in the same query. The variants still choose groups at random, so they can miss one large row in the few groups that decide a correlation.
 
@@ -107,3 +109,4 @@ Median half-width in percent on 20 million lines in 4,000 partitions with split 
 | Simultaneous intervals; amplified common loss | 3.3 | 3.2 | 13 | 0.92 |
 | All the later fixes, not measured one by one | 5.4 | 18 | 14 | 1.2 |
 | The common shift amplified too | 4.1 | | | |
+| The factor k/(k − 1) | 4.4 | | | |

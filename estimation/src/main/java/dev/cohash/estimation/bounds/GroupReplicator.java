@@ -204,6 +204,12 @@ final class GroupReplicator {
         _ -> true);
   }
 
+  /** Rounds integers without the bias of the estimates, of which only the larger ones round up. */
+  Batch roundEvenly() {
+    List<GroupErrors.Column> unrounded = List.copyOf(errors.columns().values());
+    return createShiftedRows(column -> unrounded.get(columns.indexOf(column)).estimates().clone());
+  }
+
   /** Raises every value by {@code quantile} standard errors, as if all errors were one. */
   Batch shiftValues(double quantile) {
     return createShiftedRows(
