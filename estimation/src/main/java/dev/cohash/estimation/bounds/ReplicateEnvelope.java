@@ -56,7 +56,7 @@ final class ReplicateEnvelope {
   private final List<double[][]> commonShifts = new ArrayList<>();
   private final List<double[][]> unseenShifts = new ArrayList<>();
   private final double[][] scalingChanges;
- private final double[][] roundingChanges;
+  private final double[][] roundingChanges;
   private final double normalQuantile;
   private final double studentQuantile;
   private final double clusterSize;
@@ -107,7 +107,7 @@ final class ReplicateEnvelope {
       replicates.add(measureChanges(input -> input.drawReplicate(isMirrored, random)));
     }
     scalingChanges = measureChanges(GroupReplicator::unscaleSparseGroups);
- roundingChanges = measureChanges(GroupReplicator::roundEvenly);
+    roundingChanges = measureChanges(GroupReplicator::roundEvenly);
     commonShifts.add(measureCommonEvent(GroupReplicator::shiftValues));
     commonShifts.add(measureCommonEvent((input, quantile) -> input.dropGroups(quantile, random)));
     if (plan.inputs().size() > 1) {
@@ -142,7 +142,8 @@ final class ReplicateEnvelope {
       if (!Double.isFinite(
           fullValues[result][row]
               + sumChanges(result, row, change -> change)
-              + scalingChanges[result][row] + roundingChanges[result][row]
+              + scalingChanges[result][row]
+              + roundingChanges[result][row]
               + findUnseenChanges(result, row).getMagnitude())) {
         return false;
       }
@@ -200,7 +201,9 @@ final class ReplicateEnvelope {
         sampling
             .spanRange(sampling.addOffset((1 - MAX_BIAS_FACTOR) * bias))
             .spanRange(sampling.addOffset(scalingChanges[result][row]))
-.spanRange(new Range(-independentMargin, independentMargin).addOffset(roundingChanges[result][row]))
+            .spanRange(
+                new Range(-independentMargin, independentMargin)
+                    .addOffset(roundingChanges[result][row]))
             .addRange(findUnseenChanges(result, row).scaleRange(getUnseenFactor()));
     double resolution =
         2 * ValueEncoding.getResolution(plan.results().get(result).type(), estimate);

@@ -141,11 +141,12 @@ public final class GroupErrorEstimator {
             / interval.getQuantile(Double.POSITIVE_INFINITY);
     double[] estimates = new double[groups.getGroupCount()];
     double[] standardErrors = new double[estimates.length];
- double[] supports = groups.readSums(decomposition.getSupport());
+    double[] supports = groups.readSums(decomposition.getSupport());
     for (int group = 0; group < estimates.length; group++) {
       estimates[group] = estimator.computeEstimate(group);
       // Without one of its k units, a mean changes k / (k - 1) times as much as its linearization.
-      double curvature = expression instanceof Variable ? 1 : supports[group] / Math.max(1, supports[group] - 1);
+      double curvature =
+          expression instanceof Variable ? 1 : supports[group] / Math.max(1, supports[group] - 1);
       standardErrors[group] = curvature * inflation * estimator.computeStandardError(group);
     }
     for (Variable input : inputs) {

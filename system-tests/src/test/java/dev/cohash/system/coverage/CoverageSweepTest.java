@@ -58,8 +58,8 @@ final class CoverageSweepTest {
     "2016, 15, 50, one outlier row in an extreme",
     "2017, 0, 50, a divisor that large missing root keys inflate",
     "2018, 20, 5, unseen values in a percentile of uncertain rows",
- "51002, 15, 90, the error of a mean of few units",
- "61006, 30, 99.9, the rounding of scaled counts"
+    "51002, 15, 90, the error of a mean of few units",
+    "61006, 30, 99.9, the rounding of scaled counts"
   })
   void coversRandomQuery(long dataSeed, int queryIndex, double percent, String unusedTerm)
       throws IOException {
