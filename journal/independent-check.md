@@ -99,6 +99,17 @@ Three runs of 8 to 10 minutes had no wrong answer among 4,889 exact ones, no los
 an overloaded machine. Two of those refusals have a cause in the code: a sample of one partition was planned on a node that had just restarted, and
 `TreeDispatch.coverShortfall` replaces the late partitions of a full sample only once another has been included.
 
+## Runs of `cohash verify` before the release `bd0cb08`
+
+On three cores of a shared AMD EPYC machine, runs of 240 to 300 s:
+
+| Options | Commits | Exact / other answers | Result |
+|---|---:|---:|---|
+| `--seed 3 --nodes 4 --faults pause_nodes,pause_coordinators,rebuild_node,fill_node_disks,wipe_node,replace_node` | 484 | 2,534 / 1,790 | Passed |
+| `--seed 4 --nodes 5 --replication-factor 3` | 650 | 3,110 / 1,941 | Passed |
+| `--seed 5 --nodes 4 --faults kill_nodes,pause_nodes,restore_node,rebuild_node,fill_node_disks,corrupt_node,replace_dead_node` | 574 | 3,084 / 1,969 | Passed |
+| `--seed 6` (four cores) | 584 | 2,771 / 1,885 | Passed |
+
 ## Mistakes in the check itself
 
 - The first timeline ended a restart when `cluster start-process` returned, which is before the process listens: 1,294
