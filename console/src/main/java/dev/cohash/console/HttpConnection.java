@@ -130,6 +130,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         new Request(
             requestHead,
             body.toByteArray(),
+            System.nanoTime(),
             refusal,
             ((InetSocketAddress) context.channel().remoteAddress()).getAddress(),
             () -> closeConnection(context),

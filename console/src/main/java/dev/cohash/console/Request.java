@@ -12,6 +12,7 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 /**
  * An HTTP request that has arrived in full.
  *
+ * @param receiptNanos the {@link System#nanoTime} of its arrival, at which a deadline starts
  * @param refusal why the body was not accepted, if it was not
  * @param connectionCloser any thread may run it
  * @param disconnection completes if the connection closes before the response is sent
@@ -20,6 +21,7 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 record Request(
     HttpRequest head,
     byte[] body,
+    long receiptNanos,
     @Nullable SqlException refusal,
     InetAddress address,
     Runnable connectionCloser,

@@ -34,7 +34,7 @@ final class ScriptRunner implements AutoCloseable {
       Response.@Nullable ErrorDetail error,
       long elapsedMs) {}
 
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private final List<Notice> notices = new ArrayList<>();
   private final List<ResultEncoder.Result> results = new ArrayList<>();
   private final ClientSession session;
@@ -46,7 +46,9 @@ final class ScriptRunner implements AutoCloseable {
       Map<String, String> startupParameters,
       InetAddress address,
       ClientMemory.Account memory,
-      ResultEncoder encoder) {
+      ResultEncoder encoder,
+      long startNanos) {
+    this.startNanos = startNanos;
     this.session =
         sessions.openSession(
             startupParameters, new Client(address, notices::add, _ -> cancelled = true, memory));

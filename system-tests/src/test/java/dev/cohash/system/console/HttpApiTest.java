@@ -32,6 +32,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +96,29 @@ class HttpApiTest {
     try (Connection connection = cluster.openConnection()) {
       assertThat(Sql.queryRows(connection, "SELECT * FROM sales WHERE id = 0")).isEmpty();
     }
+  }
+
+  @Test
+  void countsAuthenticationTowardTheDeadline() {
+    runSql(Map.of("sql", "CREATE ROLE throttled PASSWORD 'correct password'"));
+    Map<String, ?> body =
+        Map.of("sql", "SELECT sum(id % 7) FROM sales", "settings", Map.of("cohash.deadline", "1s"));
+    HttpRequest invalidRequest =
+        createRequest("/metrics")
+            .header("Authorization", encodeCredentials("throttled", "invalid"))
+            .build();
+    CountDownLatch firstDelayedFailure = new CountDownLatch(6);
+    // The next login waits for the 7 failures that follow the sixth, a second for each.
+    for (int attemptIndex = 0; attemptIndex < 13; attemptIndex++) {
+      var _ =
+          CLIENT
+              .sendAsync(invalidRequest, HttpResponse.BodyHandlers.discarding())
+              .whenComplete((_, _) -> firstDelayedFailure.countDown());
+    }
+    Uninterruptibles.awaitUninterruptibly(firstDelayedFailure);
+
+    assertThat(postJson("sql", encodeCredentials("throttled", "correct password"), body).body())
+        .contains("53000");
   }
 
   @Test
