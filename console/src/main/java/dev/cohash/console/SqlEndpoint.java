@@ -92,7 +92,12 @@ final class SqlEndpoint {
         new ResultEncoder(rowLimit, Boolean.TRUE.equals(body.compact()), memory);
     try (ScriptRunner runner =
         new ScriptRunner(
-            sessions, createParameters(user, body), request.address(), memory, encoder, request.receiptNanos())) {
+            sessions,
+            createParameters(user, body),
+            request.address(),
+            memory,
+            encoder,
+            request.receiptNanos())) {
       var _ = request.disconnection().thenRun(runner::cancelScript);
       if (runningRequests.putIfAbsent(key, runner) != null) {
         throw new HttpException(409, "request_id \"%s\" is in use".formatted(key.requestId()));

@@ -68,6 +68,26 @@ class MassRestartTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1499", "5000"})
+  void mergesHashRangesOnTheSurvivor(int restartedRangeMillis) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      SimulatedCluster cluster = createRestartedCluster(seed, 24);
+      cluster.configureBackends(
+          backend -> {
+            backend.groups = new SimulatedGroups(8 << 20);
+            backend.stepNanos = _ -> 20_000;
+            backend.mergeNanos = _ -> 1_000_000;
+          });
+      for (int nodeId = 0; nodeId < SURVIVOR_ID; nodeId++) {
+        cluster.backends[nodeId].rangeNanos = ofMillis(restartedRangeMillis).toNanos();
+      }
+      cluster.simulation.runFor(ofSeconds(4));
+      SimulatedQuery query = cluster.submitGrouping(false, ofSeconds(3));
+      assertThat(cluster.awaitQuery(query).getIncludedCount()).isPositive();
+    }
+  }
+
   private static SimulatedCluster createRestartedCluster(int seed, int partitionCount) {
     SimulatedCluster cluster = new SimulatedCluster(seed, SURVIVOR_ID + 1, partitionCount).warmUp();
     IntStream.range(0, SURVIVOR_ID).forEach(nodeId -> cluster.nodes[nodeId].close());
