@@ -99,3 +99,6 @@ Half-widths are in percent. The 4,000-partition figures use seed 8, which no cha
 | `line_price_spread` | 3.6 | 3.2 | 16,000 | 42,000 | 300,000 | 46,000 | 150,000 | 2,700,000 |
 | `abc_classes` | 0.12 | 18 | 76 | 110 | 8.9 | 11 | 20 | 77 |
 | `best_day_by_category` | 0.35 | 19 | 16 | 24 | 15 | 13 | 14 | 18 |
+
+`cohort_retention` was open in this run, because a split key whose cohort is uncertain could add any count to a group. It now adds at most the number of split keys.
+A test on 100,000 lines has no open bound; this sweep was not repeated.
