@@ -3,7 +3,7 @@
 ## Problem
 On one partition of 100 million lines, commit d3a2b22 used 6.8 times less CPU than single-threaded DuckDB over the 59 pricing
 queries, and 1.5 times less on TPC-H at scale factor 4 (one round each, on a busy machine). The dearest queries took 2 to 7
-core-seconds, ten times the median, so they set a node's load. Their time was in operators that generated loops
+core-seconds, ten times the median, so they set a node's load. Their time was in operators that [generated loops](generated-loops.md)
 do not touch. A [second set](../bench/workloads/usage-events) (without its `root_charge`, 42 queries), which I wrote on a schema with timestamps, doubles and text keys, stood at 1.7 on 20 million
 rows, and 11 of them were slower than DuckDB, by up to 30 times. Five of the six worst boxed a value per row.
 
@@ -98,6 +98,25 @@ The last column is from profiles and counts of passes, not from separate measure
 | `line_price_spread` | 2.0 | 110 | An exact 20-digit quotient, its exact square and four exact sums of doubles, where DuckDB rounds. |
 | `repurchase_price_ratio` | 6.6 | 80 | A bucket's rows and hash table are 20 MB, so each of about 20 passes misses the L2 cache. |
 | TPC-H q2, q15, q17 | 0.4 to 0.7 | | Not profiled at this size. They scan, probe or gather replicated tables of up to 13 million rows, where the layout gives no advantage. |
+
+## The unseen set, and old against new
+Commit 2e136482, 100 million rows, 4 vCPUs without AVX-512 for each cluster.
+
+44 queries on a freight schema, written independently and not used for tuning, gave **4.3** (three runs: 4.4, 4.2, 4.3) against a target of 8,
+after 10 warm-up passes. No query failed, and all 359 answers were right. Seven are below 1.5: `dispute_comment_search` 0.5, `cost_curve` 0.7,
+`company_search` 0.8, `lapsed_express_shippers` 1.0, `service_mix_by_channel` 1.1, `monthly_net_revenue` 1.3 and `volume_response` 1.3. None has been profiled.
+
+Each pricing query also ran alternately on three builds, for three rounds, with a deadline of 10 s. Their answers agreed. Each build had
+110 s to warm up, in which this one started 6 passes and the others 2 and 3, which favors it.
+
+| Older build | Queries that it answers | Its CPU over this build's: geometric mean | Core-seconds for those queries: older; this build |
+|---|--:|---|---|
+| bd0cb08 | 55 of 59 | 1.54, 1.47, 1.55 | 84, 84, 85; 31, 33, 34 |
+| 4692d8d, the baseline | 53 of 59 | 1.97, 1.88, 1.94 | 70, 76, 73; 27, 29, 30 |
+
+Seven queries cost more than on bd0cb08 in all three rounds (medians, ms): `product_revenue` 840 against 550, `price_percentile` 2,550 against 1,630,
+`year_over_year` 550 against 370, `rare_segment_revenue` 420 against 290, `median_basket` 560 against 430, `best_day_by_category` 670 against 530, and
+`abc_classes` 600 against 520. The causes were not isolated.
 
 ## Not done
 - A window or grouping by customer and product hashes 250,000 keys per bucket, outside the L2 cache. Partitioning the bucket by customer first would keep it inside.
