@@ -114,9 +114,9 @@ Each pricing query also ran alternately on three builds, for three rounds, with 
 | bd0cb08 | 55 of 59 | 1.54, 1.47, 1.55 | 84, 84, 85; 31, 33, 34 |
 | 4692d8d, the baseline | 53 of 59 | 1.97, 1.88, 1.94 | 70, 76, 73; 27, 29, 30 |
 
-Seven queries cost more than on bd0cb08 in all three rounds (medians, ms): `product_revenue` 840 against 550, `price_percentile` 2,550 against 1,630,
-`year_over_year` 550 against 370, `rare_segment_revenue` 420 against 290, `median_basket` 560 against 430, `best_day_by_category` 670 against 530, and
-`abc_classes` 600 against 520. The causes were not isolated.
+Nine queries cost more than on bd0cb08 in all three rounds (medians, ms): `product_revenue` 840 against 550, `price_percentile` 2,550 against 1,630,
+`year_over_year` 550 against 370, `rare_segment_revenue` 420 against 290, `median_basket` 560 against 430, `best_day_by_category` 670 against 530,
+`discount_range` 380 against 320, `abc_classes` 600 against 520, and `weekly_product_price` 73 against 65. The causes were not isolated.
 
 ## Not done
 - A window or grouping by customer and product hashes 250,000 keys per bucket, outside the L2 cache. Partitioning the bucket by customer first would keep it inside.
