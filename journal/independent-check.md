@@ -99,6 +99,35 @@ Three runs of 8 to 10 minutes had no wrong answer among 4,889 exact ones, no los
 an overloaded machine. Two of those refusals have a cause in the code: a sample of one partition was planned on a node that had just restarted, and
 `TreeDispatch.coverShortfall` replaces the late partitions of a full sample only once another has been included.
 
+## The check of release 0.2.0
+
+Another model, which had written none of the product, reviewed `checks/` and repeated it. No template had a broadcast join, a window or
+a percentile, and no grouping was large enough for a range merge, so it added three templates and `--split-bytes`. It also wrote the
+two fixes below, which nobody else reviewed.
+
+The real machines had two cores each: 3 coordinators, 6 nodes with 24 partitions in bucket order, and a client that sent 5 queries and 3 batches
+a second. The *mixed* schedule of 450 s has 11 faults: a pause of one node and of five, a kill of five, three network partitions (one
+of them one-way, one between nodes only), a wiped coordinator, a node wiped while its partner is down, and three power losses. Before each power loss,
+every node was stopped when it began to stage a batch, had staged it, or began to apply it; all 18 stops followed their file.
+The *aimed* local runs have 4 nodes, 16 partitions and every option of the manual. The local machine was shared, at load averages of 20 to 80.
+
+| Run | Commit | Exact / approximate answers | Commits | Late | Needless refusals |
+|---|---|--:|--:|--:|--:|
+| Machines, 8 power losses, 420 s | about `1a7b6b12` | 1,539 / 638 | 1,358 | 0 of 1,892 | 0 of 1,313 |
+| Machines, mixed, forced range merges, seed 31 | `970912da` | 1,547 / 870 | 1,376 | 0 of 2,358 | 5 of 1,453 |
+| Local, aimed, 420 s, seed 3 | `970912da` | 1,253 / 765 | 760 | 1 of 1,699 | 3 of 1,252 |
+
+| Violation of P3 | Cause | Fix |
+|---|---|---|
+| `0 of 400 partitions (400 late)` while five of six nodes restarted, on `40f24ab` | The survivor's last summary called the others down, while they already answered the coordinator. It was therefore taken for cut off, and cold nodes became the aggregators. One that answers its polls was never replaced. The history has no aggregator names, so this is inferred from `MassRestartTest`, which reproduces both. | `379b7726`: recently recovered nodes do not dispute a summary, and at half time they are replaced as aggregators |
+| `3 of 400 (1 late)` and `0 of 16 (1 late)`, under `cohash.sample_percent` | A late partition was replaced once, by one on a random node, which was usually cold too. In the simulation 20 and 16 of 20 such queries were refused. | `379b7726`: replacements come from the other nodes first; 0 of 400 each |
+| The same request of seed 3 took 0.82 s under a deadline of 0.4 s, in two runs | It used HTTP, as did 12 of the 19 responses of those runs that were 0.1 to 0.6 s late. The HTTP deadline started only after the password was hashed and the body parsed. How much of the 0.42 s that took was not measured. | `16dc9989`: it starts at the request's arrival |
+| `the result could not be completed within the deadline`, with forced range merges | Those examined came 0 to 10 s after nodes had restarted. Their rounds had enough partitions. Probably a cold holder merges too slowly, and giving it up takes half of the remaining time and a second merge. | **None** |
+
+A wrong guess about the last: that a cold node should not own a range. Choosing only the survivor made a simulated query fail that had
+succeeded, probably because one owner is one reporter, and giving up a holder takes two. Accepting one reporter for a recovered holder repaired that, but no simulation
+showed a gain over the original code, so neither change was committed.
+
 ## Runs of `cohash verify` before the release `bd0cb08`
 
 On three cores of a shared AMD EPYC machine, runs of 240 to 300 s:
