@@ -109,19 +109,29 @@ The real machines had two cores each: 3 coordinators, 6 nodes with 24 partitions
 a second. The *mixed* schedule of 450 s has 11 faults: a pause of one node and of five, a kill of five, three network partitions (one
 of them one-way, one between nodes only), a wiped coordinator, a node wiped while its partner is down, and three power losses. Before each power loss,
 every node was stopped when it began to stage a batch, had staged it, or began to apply it; all 18 stops followed their file.
-The *aimed* local runs have 4 nodes, 16 partitions and every option of the manual. The local machine was shared, at load averages of 20 to 80.
+The *aimed* local runs have 4 nodes, 16 partitions and every option of the manual. The local machine was shared, and never idle.
 
 | Run | Commit | Exact / approximate answers | Commits | Late | Needless refusals |
 |---|---|--:|--:|--:|--:|
 | Machines, 8 power losses, 420 s | about `1a7b6b12` | 1,539 / 638 | 1,358 | 0 of 1,892 | 0 of 1,313 |
 | Machines, mixed, forced range merges, seed 31 | `970912da` | 1,547 / 870 | 1,376 | 0 of 2,358 | 5 of 1,453 |
 | Local, aimed, 420 s, seed 3 | `970912da` | 1,253 / 765 | 760 | 1 of 1,699 | 3 of 1,252 |
+| Machines, mixed, forced range merges, seed 31 | `fb889bca` | 1,512 / 901 | 1,351 | 0 of 2,362 | 1 of 1,445 |
+| Local, aimed, 420 s, seed 3 | `fb889bca` | 1,242 / 787 | 808 | 2 of 2,285 | 26 of 1,665 |
+| Local, default options, 540 s, seed 1 | `fb889bca` | 1,906 / 1,451 | 593 | 1 of 3,727 | 8 of 2,613 |
+
+**Only the first run passed.** No run violated anything but P3. The last refusal on real machines had a deadline of 1 s, 5 s after five nodes restarted.
+
+The last two local runs overlapped with each other, a benchmark and the test suite, at load averages up to 159 on 32 cores with 35% steal time. That was a mistake.
+The judge lists five refusals of each; those had all partitions healthy, and came while the benchmark ran. The others were not examined. The aimed run also failed the
+planning probe (1.13 s of 0.7 s), and was 98.0% exact under failover. Starvation is the likely cause, but no run on an idle machine shows it.
+The benchmark, `bin/cohash bench --nodes 16 --lines 2000000 --duration 90`, had 7% useful answers and 69% refusals, with no wrong answer.
 
 | Violation of P3 | Cause | Fix |
 |---|---|---|
 | `0 of 400 partitions (400 late)` while five of six nodes restarted, on `40f24ab` | The survivor's last summary called the others down, while they already answered the coordinator. It was therefore taken for cut off, and cold nodes became the aggregators. One that answers its polls was never replaced. The history has no aggregator names, so this is inferred from `MassRestartTest`, which reproduces both. | `379b7726`: recently recovered nodes do not dispute a summary, and at half time they are replaced as aggregators |
 | `3 of 400 (1 late)` and `0 of 16 (1 late)`, under `cohash.sample_percent` | A late partition was replaced once, by one on a random node, which was usually cold too. In the simulation 20 and 16 of 20 such queries were refused. | `379b7726`: replacements come from the other nodes first; 0 of 400 each |
-| The same request of seed 3 took 0.82 s under a deadline of 0.4 s, in two runs | It used HTTP, as did 12 of the 19 responses of those runs that were 0.1 to 0.6 s late. The HTTP deadline started only after the password was hashed and the body parsed. How much of the 0.42 s that took was not measured. | `16dc9989`: it starts at the request's arrival |
+| The same request of seed 3 took 0.82 s under a deadline of 0.4 s, in two runs | It used HTTP, as did 12 of the 19 responses of those runs that were 0.1 to 0.6 s late. The HTTP deadline started only after the password was hashed and the body parsed. How much of the 0.42 s that took was not measured. | Partly. `16dc9989` starts it at the request's arrival. That request was still late on `fb889bca`, and its deadline expired before it was planned: nothing interrupts authentication. |
 | `the result could not be completed within the deadline`, with forced range merges | Those examined came 0 to 10 s after nodes had restarted. Their rounds had enough partitions. Probably a cold holder merges too slowly, and giving it up takes half of the remaining time and a second merge. | **None** |
 
 A wrong guess about the last: that a cold node should not own a range. Choosing only the survivor made a simulated query fail that had
