@@ -126,6 +126,7 @@ The last two local runs overlapped with each other, a benchmark and the test sui
 The judge lists five refusals of each; those had all partitions healthy, and came while the benchmark ran. The others were not examined. The aimed run also failed the
 planning probe (1.13 s of 0.7 s), and was 98.0% exact under failover. Starvation is the likely cause, but no run on an idle machine shows it.
 The benchmark, `bin/cohash bench --nodes 16 --lines 2000000 --duration 90`, had 7% useful answers and 69% refusals, with no wrong answer.
+Repeated at a load average of 22 to 25, it had 96.8% useful and 92.8% exact answers, 3 refusals of 469 queries, and 1.09 executions per partition.
 
 | Violation of P3 | Cause | Fix |
 |---|---|---|
