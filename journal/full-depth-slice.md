@@ -19,6 +19,11 @@ after a restart. Engine and estimator changes landed between the trials, so a st
 | 5 | Estimates over many groups stay on the range owners | 92.8% | 32.1% | 8 |
 | 6 | The whole pilot has a first sample's precedence; split keys' windows on the nodes | 93.2% | 25.9% | 9 |
 | 7 | Time kept for estimating many groups; **after an upsert of 5% of the customers** | 91.0% | 12.9% | 10 |
+| 8 | Data reloaded; cheaper splitting, percentiles and distinct counts; narrower per-customer intervals | 97.6% | 40.2% | 2 |
+
+Directly after the reload only 84% were useful, with intervals of ±100 to 800%, and ten minutes later that was gone. The likely cause is that family bounds
+were measured again with a duty cycle of a tenth. That pause is now shorter after a bulk load, unmeasured. The executions per partition that the
+benchmark reports here (0.75 to 0.83) are wrong: its denominator counts a partly read partition both as included and as late, and pilots are not counted.
 
 ## What small tests had hidden
 - **The intervals were useless.** `price_bands` had ±38% from 53% of a billion lines. The manifest counted each split customer as one
@@ -59,3 +64,17 @@ With 40 nodes and 800 small partitions on 8 vCPUs, and the 36 queries of bd0cb08
 A worker's first step includes its setup, which made every task start a second worker and a merge. Discounting the setup cut the merge threads from 8 to 2.5 s
 of 40, but with the range merge added meanwhile the total stayed at 516 to 672 ms (bd0cb08 then measured 493 and 502). The rest is spread
 over the event loop, the scheduler and more moments, with no single peak in the profile.
+
+## The range merge on 250 real nodes
+Ten nodes shared each machine of 4 vCPUs, with 100 million lines. Each row is one run of the peak scenario, judged as above.
+
+| Results are held from | Queries | Useful | Failed | p50, ms | 6 million groups, idle |
+|---|--:|--:|--:|--:|--:|
+| 256 KiB | 529; then 259, warmer | 86.4%; 92.7% | 57; 17 | 1,434; 727 | 0.5 s |
+| 4 MiB | 335 | 97.9% | 6 | 351 | |
+| 4 MiB, and held bytes end the round early | 816 | 98.9% | 7 | 234 | 1.3 to 1.8 s |
+
+With the low threshold, a sixth of the mix made all 250 nodes holders. Each range then cost every one a request, and one slow holder failed the
+query. With the higher one, aggregators fold medium results and only they hold any. The price is that one thread folds a cell's results
+of 1 to 4 MiB, which tripled the time for 6 million groups. Holding by the expected reduction, not by size, might get both.
+The round's early end had counted only the bytes that reached the coordinator, so held results got no time for their merge.
