@@ -109,7 +109,7 @@ The real machines had two cores each: 3 coordinators, 6 nodes with 24 partitions
 a second. The *mixed* schedule of 450 s has 11 faults: a pause of one node and of five, a kill of five, three network partitions (one
 of them one-way, one between nodes only), a wiped coordinator, a node wiped while its partner is down, and three power losses. Before each power loss,
 every node was stopped when it began to stage a batch, had staged it, or began to apply it; all 18 stops followed their file.
-The *aimed* local runs have 4 nodes, 16 partitions and every option of the manual. The local machine was shared, and never idle.
+The *aimed* local runs have 4 nodes, 16 partitions and every option of the manual. The local machine was shared, and idle only in the last run.
 
 | Run | Commit | Exact / approximate answers | Commits | Late | Needless refusals |
 |---|---|--:|--:|--:|--:|
@@ -119,12 +119,14 @@ The *aimed* local runs have 4 nodes, 16 partitions and every option of the manua
 | Machines, mixed, forced range merges, seed 31 | `fb889bca` | 1,512 / 901 | 1,351 | 0 of 2,362 | 1 of 1,445 |
 | Local, aimed, 420 s, seed 3 | `fb889bca` | 1,242 / 787 | 808 | 2 of 2,285 | 26 of 1,665 |
 | Local, default options, 540 s, seed 1 | `fb889bca` | 1,906 / 1,451 | 593 | 1 of 3,727 | 8 of 2,613 |
+| The same on an idle machine, but only 300 s | `e6c2deb8` | 1,166 / 875 | 322 | 1 of 2,090 | 0 of 1,404 |
 
 **Only the first run passed.** No run violated anything but P3. The last refusal on real machines had a deadline of 1 s, 5 s after five nodes restarted.
 
-The last two local runs overlapped with each other, a benchmark and the test suite, at load averages up to 159 on 32 cores with 35% steal time. That was a mistake.
+The two local runs of `fb889bca` overlapped with each other, a benchmark and the test suite, at load averages up to 159 on 32 cores with 35% steal time. That was a mistake.
 The judge lists five refusals of each; those had all partitions healthy, and came while the benchmark ran. The others were not examined. The aimed run also failed the
-planning probe (1.13 s of 0.7 s), and was 98.0% exact under failover. Starvation is the likely cause, but no run on an idle machine shows it.
+planning probe (1.13 s of 0.7 s), and was 98.0% exact under failover. Starvation is the likely cause: the shorter idle run had no needless refusal, and passed both.
+It still failed, with one error after 0.67 s under a deadline of 0.4 s, so starvation does not explain every late response.
 The benchmark, `bin/cohash bench --nodes 16 --lines 2000000 --duration 90`, had 7% useful answers and 69% refusals, with no wrong answer.
 Repeated at a load average of 22 to 25, it had 96.8% useful and 92.8% exact answers, 3 refusals of 469 queries, and 1.09 executions per partition.
 
