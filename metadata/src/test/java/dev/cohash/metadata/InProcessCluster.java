@@ -205,6 +205,10 @@ final class InProcessCluster implements AutoCloseable {
     return nodes.get(nodeId);
   }
 
+  EventLoop getNodeEventLoop(int nodeId) {
+    return nodeTransports.get(nodeId).getEventLoop();
+  }
+
   void stopNode(int nodeId) {
     nodeTransports.remove(nodeId).close();
   }

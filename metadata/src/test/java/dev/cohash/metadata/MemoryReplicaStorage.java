@@ -46,6 +46,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   private volatile CompletableFuture<?> syncDelay = CompletableFuture.completedFuture(null);
   private int remainingWriteCount = Integer.MAX_VALUE;
   private Runnable failureListener = () -> {};
+  private volatile Runnable applyListener = () -> {};
   private MetadataVersion version = MetadataVersion.NONE;
   private int importCount;
   private boolean failsNextSync;
@@ -71,6 +72,11 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
 
   public void delaySyncsUntil(CompletableFuture<?> signal) {
     syncDelay = signal;
+  }
+
+  /** {@code listener} runs on the disk's thread, before each batch is applied. */
+  public void setApplyListener(Runnable listener) {
+    applyListener = listener;
   }
 
   /** The next sync fails, and like the real store returns to the durable replicas. */
@@ -136,6 +142,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   public synchronized Set<Integer> applyBatch(
       long stagingId, long loadVersion, Map<Integer, Long> newContentIds) {
     checkWritable();
+    applyListener.run();
     Set<Integer> missingIndexes = new TreeSet<>();
     newContentIds.forEach(
         (partitionIndex, contentId) -> {

@@ -24,4 +24,25 @@ class SlowSyncTest {
       cluster.assertReplicas(0, "batch");
     }
   }
+
+  @Test
+  void versionThatBecomesServableBeforeTheEventLoopRegistersAWaitEndsIt(@TempDir Path directory) {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 2, 2)) {
+      CompletableFuture<Void> sync = new CompletableFuture<>();
+      CompletableFuture<Void> eventLoopPause = new CompletableFuture<>();
+      cluster.getDisk(0).delaySyncsUntil(sync);
+      cluster.getDisk(0).setApplyListener(() -> cluster.getNodeEventLoop(0).execute(eventLoopPause::join));
+      try {
+        cluster.loadBatch(0, "batch");
+        // Once the disk waits for its sync, the paused event loop has the servable version queued.
+        InProcessCluster.waitUntil(() -> sync.getNumberOfDependents() > 0);
+        CompletableFuture<Void> version = cluster.getNode(0).awaitVersion(1);
+        eventLoopPause.complete(null);
+        assertThat(version).succeedsWithin(TIMEOUT.dividedBy(2));
+      } finally {
+        eventLoopPause.complete(null);
+        sync.complete(null);
+      }
+    }
+  }
 }

@@ -174,6 +174,10 @@ public final class ReplicationService implements AutoCloseable {
 
   /** Does not wait for the sync that ends a pass: the staged deltas are already durable. */
   private CompletableFuture<Void> awaitServableVersion(long loadVersion) {
+    // The version may have become servable since the caller's thread tested it.
+    if (loadVersion <= processedVersion) {
+      return CompletableFuture.completedFuture(null);
+    }
     VersionWait wait =
         new VersionWait(loadVersion, limitWait(applyVersion(loadVersion), MAX_VERSION_WAIT).copy());
     versionWaits.add(wait);
