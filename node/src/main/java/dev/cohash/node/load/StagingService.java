@@ -18,6 +18,7 @@ import dev.cohash.storage.staging.StagingWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 
 /** Writes the deltas that loaders send. A transfer that stops arriving is discarded. */
 public final class StagingService {
@@ -29,7 +30,7 @@ public final class StagingService {
   private final Transport transport;
   private final Cache<Long, Transfer> transfers;
 
-  private StagingService(int nodeId, ReplicaStore store, Transport transport) {
+  private StagingService(int nodeId, ReplicaStore store, Transport transport, Executor cleanupExecutor) {
     EventLoop eventLoop = transport.getEventLoop();
     this.transport = transport;
     this.nodeId = nodeId;
@@ -54,14 +55,19 @@ public final class StagingService {
         TRANSFER_IDLE_TIMEOUT.dividedBy(4),
         () -> {
           if (transfers.size() > 0) {
-            Thread.startVirtualThread(transfers::cleanUp);
+            cleanupExecutor.execute(transfers::cleanUp);
           }
         });
   }
 
   public static void registerHandler(Transport transport, int nodeId, ReplicaStore store) {
+    registerHandler(transport, nodeId, store, Thread::startVirtualThread);
+  }
+
+  /** {@code cleanupExecutor} discards the idle transfers, which blocks. */
+  static void registerHandler(Transport transport, int nodeId, ReplicaStore store, Executor cleanupExecutor) {
     transport.registerBlockingHandler(
-        StageDeltas.class, new StagingService(nodeId, store, transport)::stagePiece);
+        StageDeltas.class, new StagingService(nodeId, store, transport, cleanupExecutor)::stagePiece);
   }
 
   private Acknowledgement stagePiece(StageDeltas piece) {

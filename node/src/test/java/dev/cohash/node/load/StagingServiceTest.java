@@ -36,7 +36,7 @@ class StagingServiceTest {
   @BeforeEach
   void startService() {
     store = ReplicaStore.open(directory);
-    StagingService.registerHandler(node, 0, store);
+    StagingService.registerHandler(node, 0, store, Runnable::run);
   }
 
   @Test
@@ -69,7 +69,7 @@ class StagingServiceTest {
   }
 
   @Test
-  void deletesAnAbandonedTransferWithoutAFurtherLoad() throws InterruptedException {
+  void deletesAnAbandonedTransferWithoutAFurtherLoad() {
     File stagedDirectory = directory.resolve("staged").toFile();
     sendPiece(0, 0, false);
 
@@ -77,9 +77,6 @@ class StagingServiceTest {
     assertThat(stagedDirectory).isNotEmptyDirectory();
 
     simulation.runFor(Duration.ofMinutes(2));
-    for (int attempt = 0; attempt < 6_000 && stagedDirectory.list().length > 0; attempt++) {
-      Thread.sleep(10);
-    }
     assertThat(stagedDirectory).isEmptyDirectory();
   }
 
