@@ -16,7 +16,8 @@ on an element that the old page lacks. It also found one gap: nothing tested tha
 | A2 | A page is damaged after its first use | `LateDamageTest` | Without the hooks for change times, eviction and direct reads | 4 of 5 fail: the read succeeds, and compaction keeps the replica |
 | A3 | A failed `fsync` is retried | `DiskFailureTest.rewritesADataFileWhoseSyncFailed` | | The file is trusted |
 | A4 | A torn Raft entry | `RaftPowerLossTest.startsWithoutAPartlyWrittenEntry` | | None of the 4 cases starts |
-| A5 | A received snapshot is not durable | `RaftPowerLossTest.startsFromAReceivedSnapshotWhoseInstallationWasLost` | Without the call that keeps the snapshot | Starts with 0 of 40 tables |
+| A5 | A received snapshot is not durable | `RestoredFollowerTest.receivedSnapshotIsDurableBeforeItReplacesTheOldState` | Imports | Syncs only the vote and the digest before the renames, and nothing after them |
+| A5 | Its installation is not completed after a crash | `RaftPowerLossTest.startsFromAReceivedSnapshotWhoseInstallationWasLost` | Without the call that keeps the snapshot | Starts with 0 of 40 tables |
 | A6 | A statement misses its transaction's writes | `TransactionTest.readsTheRowsThatItsTransactionWrote` | Without `ON DELETE CASCADE` | The old rows |
 | A7 | A row cannot move, and deletes cascade silently | `CorrectionTest.movesARowToAnotherParentWithItsDescendants`, `TransactionTest.cascadesOnlyWhereATableDeclaresIt` | The same | The move is refused; the delete succeeds |
 | A8 | An export is partial, and does not load back | `ExportTest.refusesToExportPartOfATable`, `exportsAWholeTableThatLoadsBack` | | No error; 9 fields instead of 3 |
@@ -32,8 +33,10 @@ on an element that the old page lacks. It also found one gap: nothing tested tha
 | A14 | A password that needs SASLprep | `RoleTest.preparesPasswordsAsClientsDo` | | None of 3 logs in |
 | A14 | Wrong passwords are not delayed | `RoleTest.delaysLoginsAfterFiveWrongPasswords` (added) | | 10 attempts in under a second |
 
-A5's test is the weakest. It builds the files that a power loss would leave, and calls the fix itself, so it would not notice if the
-state machine stopped calling it. `CommitFaultSimulationTest` also covers A1, but needs new internals and was not run on the old commit;
+A5 first had only its second test, which builds the files that a power loss would leave and calls the fix itself: it still passes when the
+state machine stops calling it. The first test fails then. It has a real follower receive a snapshot, and reads the order of its syncs, link and renames from the JDK's flight recorder.
+
+`CommitFaultSimulationTest` also covers A1, but needs new internals and was not run on the old commit;
 [commit-copies.md](commit-copies.md) says why the earlier simulations missed that fault.
 
 ## Statements

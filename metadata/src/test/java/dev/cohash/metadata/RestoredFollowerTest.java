@@ -18,14 +18,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordedMethod;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,8 +42,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class RestoredFollowerTest {
   private static final int COORDINATOR_COUNT = 3;
-  private static final String CAUGHT_UP_MARKER =
-      "raft/636f6861-7368-4d65-7461-646174610000/caught-up";
+  private static final String GROUP_DIRECTORY = "raft/636f6861-7368-4d65-7461-646174610000";
   private static final Duration UNCOMMITTED_TIMEOUT = Duration.ofMillis(300);
 
   /** More than the entries that a purge preserves. */
@@ -104,6 +109,55 @@ class RestoredFollowerTest {
     assertCatalogsEqual(restoredIndex, leaderIndex);
   }
 
+  /** {@code RaftPowerLossTest} starts a coordinator from the files that these syncs preserve. */
+  @Test
+  void receivedSnapshotIsDurableBeforeItReplacesTheOldState() throws IOException {
+    stopCoordinator(2);
+    createTables(0, COMMITTED_COMMAND_COUNT, TIMEOUT).forEach(CompletableFuture::join);
+    // A restart closes the open log segment, so that a later snapshot purges it.
+    List.of(0, 1).forEach(this::stopCoordinator);
+    List.of(0, 1).forEach(this::startCoordinator);
+    createTables(0, COMMITTED_COMMAND_COUNT, TIMEOUT).forEach(CompletableFuture::join);
+    assertCatalogsEqual(1, 0);
+    coordinators.values().forEach(RatisConsensus::takeSnapshot);
+
+    Path recordingFile = directory.resolve("operations.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording
+          .enable("jdk.MethodTrace")
+          .with(
+              "filter",
+              "java.nio.file.Files::createLink;org.apache.ratis.server.storage.SnapshotManager::rename");
+      recording.start();
+      startCoordinator(2);
+      assertCatalogsEqual(2, 0);
+      recording.dump(recordingFile);
+    }
+
+    assertThat(String.join("; ", readFileOperations(recordingFile, 2)))
+        .containsPattern(
+            "sync tmp/[^/]+/snapshot[.]\\d+_\\d+;.* createLink;.* sync received;.* sync ;.* rename;.* sync sm;.* sync (;|$)");
+  }
+
+  /**
+   * Returns the traced methods, and a coordinator's syncs relative to its Raft group's directory.
+   */
+  private List<String> readFileOperations(Path recordingFile, int coordinatorIndex)
+      throws IOException {
+    Path root = getDirectory(coordinatorIndex).resolve(GROUP_DIRECTORY);
+    return RecordingFile.readAllEvents(recordingFile).stream()
+        .filter(
+            event -> !event.hasField("path") || Path.of(event.getString("path")).startsWith(root))
+        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+        .map(
+            event ->
+                event.hasField("path")
+                    ? "sync " + root.relativize(Path.of(event.getString("path")))
+                    : event.<RecordedMethod>getValue("method").getName())
+        .toList();
+  }
+
   private List<CompletableFuture<CommandResult>> createTables(
       int coordinatorIndex, int count, Duration timeout) {
     return IntStream.range(0, count)
@@ -121,7 +175,7 @@ class RestoredFollowerTest {
 
   /** A read writes the marker. Without it, a restarted coordinator's disk counts as empty. */
   private void awaitCaughtUpMarker(int index) {
-    Path marker = getDirectory(index).resolve(CAUGHT_UP_MARKER);
+    Path marker = getDirectory(index).resolve(GROUP_DIRECTORY).resolve("caught-up");
     waitUntil(
         () -> {
           coordinators.get(index).readLatestState(TIMEOUT).join();

@@ -31,7 +31,9 @@ class SlowSyncTest {
       CompletableFuture<Void> sync = new CompletableFuture<>();
       CompletableFuture<Void> eventLoopPause = new CompletableFuture<>();
       cluster.getDisk(0).delaySyncsUntil(sync);
-      cluster.getDisk(0).setApplyListener(() -> cluster.getNodeEventLoop(0).execute(eventLoopPause::join));
+      cluster
+          .getDisk(0)
+          .setApplyListener(() -> cluster.getNodeEventLoop(0).execute(eventLoopPause::join));
       try {
         cluster.loadBatch(0, "batch");
         // Once the disk waits for its sync, the paused event loop has the servable version queued.

@@ -30,7 +30,8 @@ public final class StagingService {
   private final Transport transport;
   private final Cache<Long, Transfer> transfers;
 
-  private StagingService(int nodeId, ReplicaStore store, Transport transport, Executor cleanupExecutor) {
+  private StagingService(
+      int nodeId, ReplicaStore store, Transport transport, Executor cleanupExecutor) {
     EventLoop eventLoop = transport.getEventLoop();
     this.transport = transport;
     this.nodeId = nodeId;
@@ -65,9 +66,11 @@ public final class StagingService {
   }
 
   /** {@code cleanupExecutor} discards the idle transfers, which blocks. */
-  static void registerHandler(Transport transport, int nodeId, ReplicaStore store, Executor cleanupExecutor) {
+  static void registerHandler(
+      Transport transport, int nodeId, ReplicaStore store, Executor cleanupExecutor) {
     transport.registerBlockingHandler(
-        StageDeltas.class, new StagingService(nodeId, store, transport, cleanupExecutor)::stagePiece);
+        StageDeltas.class,
+        new StagingService(nodeId, store, transport, cleanupExecutor)::stagePiece);
   }
 
   private Acknowledgement stagePiece(StageDeltas piece) {
