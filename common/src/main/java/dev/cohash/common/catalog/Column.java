@@ -32,6 +32,19 @@ public record Column(String name, DataType type, boolean nullable, @Nullable Def
     return new Column("", type, true);
   }
 
+  /**
+   * Returns this column with a type that names the scale to which its values are rounded. Formats 1
+   * and 2 store the computed numerics of CREATE TABLE AS with a scale and without a precision.
+   */
+  Column declareScale() {
+    if (!type.hasUndeclaredScale()) {
+      return this;
+    }
+    int precision = Math.max(DataType.MAX_NUMERIC_PRECISION, type.scale());
+    return new Column(
+        name, DataType.createNumeric(precision, type.scale()), nullable, defaultValue);
+  }
+
   public Column withName(String newName) {
     return new Column(newName, type, nullable, defaultValue);
   }

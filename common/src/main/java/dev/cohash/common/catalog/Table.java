@@ -41,7 +41,7 @@ public record Table(
       @Nullable DeleteAction onParentDelete) {
     this.id = id;
     this.name = name;
-    this.columns = columns;
+    this.columns = columns.stream().map(Column::declareScale).toList();
     this.primaryKey = primaryKey;
     this.foreignKeys = foreignKeys;
     this.distribution = distribution;

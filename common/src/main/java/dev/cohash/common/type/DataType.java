@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 @Interned
 public record DataType(TypeKind kind, int precision, int scale, @Nullable DataType elementType) {
   public static final int UNSPECIFIED = -1;
+  public static final int MAX_NUMERIC_PRECISION = 1000;
 
   public static final DataType BOOLEAN = createPlain(TypeKind.BOOLEAN);
   public static final DataType SMALLINT = createPlain(TypeKind.SMALLINT);
@@ -57,6 +58,11 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
 
   public static DataType createArray(DataType elementType) {
     return new DataType(TypeKind.ARRAY, UNSPECIFIED, 0, elementType);
+  }
+
+  /** Returns whether this is a numeric with a fixed scale that its name does not show. */
+  public boolean hasUndeclaredScale() {
+    return kind == TypeKind.NUMERIC && precision == UNSPECIFIED && scale != UNSPECIFIED;
   }
 
   /** Returns whether values are encoded as longs, provided that a numeric fits in 64 bits. */

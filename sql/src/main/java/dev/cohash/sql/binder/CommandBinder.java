@@ -10,7 +10,9 @@ import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.type.DataType;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.sql.context.SystemTable;
@@ -119,11 +121,19 @@ public final class CommandBinder {
 
   private Statement bindCreateTableAs(Command.CreateTableAs create) {
     BoundQuery query = bindDefiningQuery(create.query(), create.columnNames());
+    // The scale of a computed numeric describes this result, and must not round later rows.
+    List<Field> fields =
+        query.fields().stream()
+            .map(
+                field ->
+                    field.value().type().hasUndeclaredScale()
+                        ? field.replaceValue(
+                            Expressions.createCast(field.value(), DataType.NUMERIC))
+                        : field)
+            .toList();
     return new TableBinder(context)
         .bindCreateTableAs(
-            create.definition(),
-            create.temporary(),
-            context.createQueryPlan(query.plan(), query.fields()));
+            create.definition(), create.temporary(), context.createQueryPlan(query.plan(), fields));
   }
 
   /** Binds the query that gives a view or table its columns, the first of them {@code names}. */

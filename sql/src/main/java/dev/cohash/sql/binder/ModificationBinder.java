@@ -18,13 +18,13 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Subquery;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedExpression.ColumnReference;
 import dev.cohash.sql.syntax.ParsedExpression.DefaultValue;
-import dev.cohash.sql.syntax.ParsedExpression.Exists;
 import dev.cohash.sql.syntax.ParsedExpression.UntypedLiteral;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
@@ -119,24 +119,31 @@ final class ModificationBinder {
 
   Statement bindDelete(Command.Delete delete) {
     Table table = resolveKeyedTarget(delete.table(), "DELETE");
-    List<ParsedQuery.SelectItem> keys =
+    FromBinder fromBinder = new FromBinder(context, rootScope);
+    FromBinder.Source target =
+        fromBinder.bindFromClause(List.of(createTarget(table, delete.alias())));
+    FromBinder.Source using = fromBinder.bindFromClause(delete.using());
+    // The target and USING share one scope, so a name that both define is ambiguous.
+    Namespace namespace = target.namespace().appendNamespace(using.namespace());
+    ExpressionBinder binder =
+        new ExpressionBinder(context, rootScope.enterQuery(namespace, Clause.WHERE, null));
+    Expression condition = binder.bindCondition(delete.where(), "WHERE");
+    PlanNode rows =
+        Plans.createFilter(
+            target.plan(),
+            delete.using().isEmpty()
+                ? condition
+                : new Subquery.Exists(Plans.createFilter(using.plan(), condition)));
+    List<Field> keys =
         table.primaryKey().stream()
-            .map(index -> createReference(delete.alias(), table.columns().get(index)))
-            .map(reference -> new ParsedQuery.SelectItem(reference, null))
+            .map(table.columns()::get)
+            .map(
+                column ->
+                    new Field(
+                        column.name(),
+                        binder.bindExpression(createReference(delete.alias(), column))))
             .toList();
-    ParsedExpression where =
-        delete.using().isEmpty()
-            ? delete.where()
-            : new Exists(
-                ParsedQuery.fromBody(
-                    ParsedQuery.Select.createSelect(keys, delete.using(), delete.where())));
-    TableReference target = createTarget(table, delete.alias());
-    BoundQuery query =
-        new QueryBinder(context)
-            .bindQuery(
-                ParsedQuery.fromBody(ParsedQuery.Select.createSelect(keys, List.of(target), where)),
-                rootScope);
-    return new Statement.Delete(table, context.createQueryPlan(query.plan(), query.fields()));
+    return new Statement.Delete(table, context.createQueryPlan(rows, keys));
   }
 
   Statement bindTruncate(Command.Truncate truncate) {

@@ -17,7 +17,7 @@ import java.util.Set;
 
 /** Resolves type names, and says which casts PostgreSQL allows. */
 public final class Types {
-  private static final int MAX_NUMERIC_PRECISION = 1000;
+
   private static final int MAX_STRING_LENGTH = 10_485_760;
   private static final int TIMESTAMP_PRECISION = 6;
   private static final Map<String, DataType> TYPES_BY_NAME = createNameMap();
@@ -120,7 +120,7 @@ public final class Types {
     int precision = modifiers.getFirst();
     if (base.kind() == TypeKind.NUMERIC && modifiers.size() <= 2) {
       int scale = modifiers.size() == 2 ? modifiers.getLast() : 0;
-      checkModifier("NUMERIC precision", precision, MAX_NUMERIC_PRECISION);
+      checkModifier("NUMERIC precision", precision, DataType.MAX_NUMERIC_PRECISION);
       if (scale < 0 || scale > precision) {
         throw createUnsupportedError(
             "numeric(%d,%d)".formatted(precision, scale),
