@@ -57,6 +57,10 @@ public final class PreparedFragment {
 
     Execution(UnitSequence firstUnits) {
       units = firstUnits;
+      if (shared.readsPartition(plan)) {
+        long poolBytes = shared.getContext().memory().getPool().getCapacityBytes();
+        shared.getLimits().reserveBytes(ChunkBufferEstimator.estimateChargedBytes(plan, poolBytes));
+      }
       root = new OperatorCompiler(shared, () -> units).compilePlan(plan);
     }
   }

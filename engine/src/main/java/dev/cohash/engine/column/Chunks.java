@@ -1,6 +1,8 @@
 package dev.cohash.engine.column;
 
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -17,6 +19,11 @@ public final class Chunks {
 
   private static final boolean[] ALL_NULLS = new boolean[CHUNK_SIZE];
 
+  private static final Vector NULL_LONGS = createNullChunk(DataType.BIGINT);
+  private static final Vector NULL_DOUBLES = createNullChunk(DataType.DOUBLE);
+  private static final Vector NULL_TEXT = createNullChunk(DataType.TEXT);
+  private static final Vector NULL_OBJECTS = createNullChunk(DataType.NUMERIC);
+
   static {
     Arrays.fill(ALL_NULLS, true);
   }
@@ -28,6 +35,17 @@ public final class Chunks {
     return vector.nulls() != null
         && rowCount <= CHUNK_SIZE
         && Arrays.equals(vector.nulls(), 0, rowCount, ALL_NULLS, 0, rowCount);
+  }
+
+  /** Returns a chunk of NULLs, which all executions share. */
+  static Vector getNullChunk(DataType type) {
+    if (type.hasLongEncoding()) {
+      return NULL_LONGS;
+    }
+    if (type.kind().isFloatingPoint()) {
+      return NULL_DOUBLES;
+    }
+    return type.kind().isText() ? NULL_TEXT : NULL_OBJECTS;
   }
 
   /** Sets {@code output[i] = start + i} for at most {@link #CHUNK_SIZE} rows. */
@@ -65,5 +83,13 @@ public final class Chunks {
   /** Selects the rows whose match is {@link #NO_ROW}, and returns their count. */
   public static int selectUnmatchedRows(int[] matches, int rowCount, int[] selection) {
     return Kernels.getCurrent().selectNegative(matches, rowCount, selection);
+  }
+
+  private static Vector createNullChunk(DataType type) {
+    VectorBuilder builder = new VectorBuilder(type);
+    for (int row = 0; row < CHUNK_SIZE; row++) {
+      builder.appendNull();
+    }
+    return builder.build();
   }
 }

@@ -4,7 +4,6 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.common.vector.VectorBuilder;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,6 @@ public final class GatheredColumns implements ColumnSource {
   private final GatherBuffer[] buffers;
   private final @Nullable Vector[] columns;
   private final @Nullable Offsets[] offsets;
-  private final @Nullable Vector[] nullColumns;
   private ColumnSource source = this;
   private Mode mode = Mode.NULLS;
   private int[] rows = {};
@@ -41,7 +39,6 @@ public final class GatheredColumns implements ColumnSource {
     Arrays.setAll(buffers, _ -> new GatherBuffer());
     columns = new Vector[types.size()];
     offsets = new Offsets[types.size()];
-    nullColumns = new Vector[types.size()];
   }
 
   /** Exposes rows {@code [start, start + rowCount)} of {@code source}. */
@@ -126,7 +123,7 @@ public final class GatheredColumns implements ColumnSource {
             case SPARSE_ROWS -> scatterColumn(source.getColumn(columnIndex), buffer);
             case OPTIONAL_ROWS ->
                 buffer.gatherOptionalRows(source.getColumn(columnIndex), rows, rowCount);
-            case NULLS -> getNullColumn(columnIndex);
+            case NULLS -> Chunks.getNullChunk(types.get(columnIndex));
           };
       columns[columnIndex] = column;
     }
@@ -180,18 +177,5 @@ public final class GatheredColumns implements ColumnSource {
     this.rowCount = rowCount;
     Arrays.fill(columns, null);
     Arrays.fill(offsets, null);
-  }
-
-  private Vector getNullColumn(int columnIndex) {
-    Vector column = nullColumns[columnIndex];
-    if (column == null) {
-      VectorBuilder builder = new VectorBuilder(types.get(columnIndex));
-      for (int row = 0; row < Chunks.CHUNK_SIZE; row++) {
-        builder.appendNull();
-      }
-      column = builder.build();
-      nullColumns[columnIndex] = column;
-    }
-    return column;
   }
 }
