@@ -2,6 +2,8 @@ package dev.cohash.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Splitter;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -17,15 +19,24 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a role's password (Basic), or a token that this process issued for it (Bearer). */
 final class Authenticator {
   private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
   private static final int MAX_TOKEN_COUNT = 10_000;
   private static final int TOKEN_BYTES = 32;
+  private static final String DEADLINE_SETTING = "cohash.deadline";
 
   /** A token is valid while its user still has the verifier with this {@code storedKey}. */
   private record Login(String user, byte[] storedKey) {}
+
+  /** The only part of a body that is decoded before its sender is authenticated. */
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  private record DeadlineBody(@Nullable Settings settings) {
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    private record Settings(@JsonProperty(DEADLINE_SETTING) @Nullable String deadline) {}
+  }
 
   private final SessionFactory sessions;
   private final SecureRandom random = new SecureRandom();
@@ -51,7 +62,7 @@ final class Authenticator {
     Login login = loginsByToken.getIfPresent(token.get());
     if (login == null
         || sessions
-            .findVerifier(login.user())
+            .findVerifier(login.user(), readDeadlineSetting(request))
             .filter(verifier -> Arrays.equals(verifier.storedKey(), login.storedKey()))
             .isEmpty()) {
       throw new SqlException(
@@ -85,11 +96,24 @@ final class Authenticator {
           "Send a role's name and password by HTTP Basic authentication.");
     }
     String user = parts.get(0);
-    ScramVerifier verifier = sessions.findVerifier(user).orElse(unknownUserVerifier);
+    ScramVerifier verifier =
+        sessions.findVerifier(user, readDeadlineSetting(request)).orElse(unknownUserVerifier);
     sessions
         .getLoginThrottle()
         .finishLogin(user, request.address(), verifier.matchesPassword(parts.get(1)));
     return new Login(user, verifier.storedKey());
+  }
+
+  /** Returns no setting for an invalid body, whose error must follow authentication. */
+  private static Map<String, String> readDeadlineSetting(Request request) {
+    try {
+      DeadlineBody.Settings settings = request.readJson(DeadlineBody.class).settings();
+      return settings == null || settings.deadline() == null
+          ? Map.of()
+          : Map.of(DEADLINE_SETTING, settings.deadline());
+    } catch (HttpException _) {
+      return Map.of();
+    }
   }
 
   private static List<String> decodeCredentials(String encoded) {

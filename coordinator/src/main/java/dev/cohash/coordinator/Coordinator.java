@@ -4,7 +4,9 @@ import com.google.common.io.Closer;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.console.ConsoleServer;
+import dev.cohash.console.ConsoleWarmUp;
 import dev.cohash.coordinator.monitoring.Monitoring;
+import dev.cohash.coordinator.session.RoleLookup;
 import dev.cohash.coordinator.session.Session;
 import dev.cohash.coordinator.session.SessionRegistry;
 import dev.cohash.coordinator.session.SessionServices;
@@ -25,15 +27,14 @@ import dev.cohash.pgwire.SessionFactory;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** A running coordinator: a member of the Raft group that also serves queries and loads. */
 public final class Coordinator implements AutoCloseable {
   private static final int MAX_SESSION_COUNT = 2000;
-  private static final Duration ROLE_READ_TIMEOUT = Duration.ofSeconds(1);
 
   private final Closer closer;
   private final PgServer server;
@@ -50,12 +51,11 @@ public final class Coordinator implements AutoCloseable {
     Closer closer = Closer.create();
     try {
       SessionServices services = startServices(config.metadata(), config.security(), closer);
-      SessionFactory sessions =
-          new Sessions(
-              services,
-              ScramVerifier.fromPassword(config.adminPassword()),
-              new LoginThrottle(),
-              new ClientMemory(MemoryPool.getProcessPool()));
+      // The warm-up has no TLS, so it does not use the real password.
+      String warmUpPassword = UUID.randomUUID().toString();
+      ConsoleWarmUp.sendRequests(
+          new Sessions(services, warmUpPassword), CoordinatorConfig.ADMIN_USER, warmUpPassword);
+      SessionFactory sessions = new Sessions(services, config.adminPassword());
       PgServer server =
           PgServer.start(config.sqlAddress(), sessions, config.clientTls(), MAX_SESSION_COUNT);
       closer.register(server::close);
@@ -127,16 +127,19 @@ public final class Coordinator implements AutoCloseable {
       LoginThrottle loginThrottle,
       ClientMemory clientMemory)
       implements SessionFactory {
+    Sessions(SessionServices services, String adminPassword) {
+      this(
+          services,
+          ScramVerifier.fromPassword(adminPassword),
+          new LoginThrottle(),
+          new ClientMemory(MemoryPool.getProcessPool()));
+    }
+
     @Override
-    public Optional<ScramVerifier> findVerifier(String user) {
+    public Optional<ScramVerifier> findVerifier(String user, Map<String, String> settings) {
       return user.equals(CoordinatorConfig.ADMIN_USER)
           ? Optional.of(adminVerifier)
-          : services
-              .metadata()
-              .readState(ROLE_READ_TIMEOUT)
-              .state()
-              .catalog()
-              .findRole(user)
+          : RoleLookup.findRole(services.metadata(), user, settings)
               .map(Role::passwordVerifier)
               .map(ScramVerifier::parseText);
     }

@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -43,7 +44,9 @@ final class ScramAuthenticator {
       MessageWriter writer)
       throws IOException {
     ScramVerifier verifier =
-        sessionFactory.findVerifier(user).orElseGet(() -> createUnknownUserVerifier(user));
+        sessionFactory
+            .findVerifier(user, Map.of())
+            .orElseGet(() -> createUnknownUserVerifier(user));
     writer.writeAuthentication(SASL, String.join("\0", binding.listMechanisms()) + "\0\0");
     FrontendMessage initialResponse = readResponse(reader, writer);
     String mechanism = initialResponse.readString();

@@ -5,8 +5,11 @@ import java.util.Optional;
 
 /** The database behind a {@link PgServer}. Called concurrently, from each connection's thread. */
 public interface SessionFactory {
-  /** Returns the password verifier of {@code user}, or empty if there is no such role. */
-  Optional<ScramVerifier> findVerifier(String user);
+  /**
+   * Returns the password verifier of {@code user}, or empty if there is no such role. It waits for
+   * the latest roles no longer than a query of that user with {@code settings} would.
+   */
+  Optional<ScramVerifier> findVerifier(String user, Map<String, String> settings);
 
   /** Returns the throttle that the logins of all protocols share. */
   LoginThrottle getLoginThrottle();

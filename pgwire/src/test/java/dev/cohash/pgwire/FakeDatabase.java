@@ -27,7 +27,7 @@ final class FakeDatabase implements SessionFactory {
   }
 
   @Override
-  public Optional<ScramVerifier> findVerifier(String user) {
+  public Optional<ScramVerifier> findVerifier(String user, Map<String, String> settings) {
     return Optional.empty();
   }
 
