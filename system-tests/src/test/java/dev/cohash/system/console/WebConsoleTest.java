@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -167,6 +168,20 @@ class WebConsoleTest {
     awaitText(".banner", "Approximate");
     assertThat(listTexts("#results .badge")).contains("uncertain", "possibly missing");
     assertThat(listTexts(".possibly_missing td.numeric:nth-child(2)")).noneMatch("0"::equals);
+  }
+
+  @Test
+  void keepsTheStatusOfAWideRowInView() {
+    findElement("#sample option[value='25']").click();
+    runSql(
+        "SELECT id %% 80 AS bucket%s FROM sales GROUP BY 1 HAVING count(*) >= 50"
+            .formatted(", sum(amount)".repeat(20)));
+    awaitText(".banner", "Approximate");
+
+    Rectangle badge = findElement("#results .badge").getRect();
+    int windowWidth = browser.manage().window().getSize().getWidth();
+    assertThat(findElement("#results table").getRect().getWidth()).isGreaterThan(windowWidth);
+    assertThat(badge.getX() + badge.getWidth()).isLessThan(windowWidth);
   }
 
   @Test
@@ -316,6 +331,24 @@ class WebConsoleTest {
     } finally {
       cluster.startNode(1);
       cluster.awaitReplication();
+    }
+  }
+
+  @Test
+  void reportsApproximateAnswersWhileAPairOfNodesIsDown() throws IOException {
+    try (TestCluster fourNodes = TestCluster.start(directory.resolve("four-nodes"), 4, 8)) {
+      fourNodes.stopNode(0);
+      fourNodes.stopNode(1);
+      browser.get(fourNodes.getHttpUrl());
+      findElement("#user").sendKeys("admin");
+      findElement("#password").sendKeys(TestCluster.PASSWORD, Keys.ENTER);
+      awaitText("#current-user", "admin");
+      findElement("#cluster-tab").click();
+
+      awaitText(".tiles", "2 of 4");
+      assertThat(findElement("#summary").getText())
+          .contains("Answers are approximate", "4 of 8 partitions", "Unreachable nodes: 0 (");
+      browser.get("about:blank"); // Ends the page's requests before the cluster stops.
     }
   }
 
