@@ -16,6 +16,8 @@ PROTOCOL_VERSION = 196608
 SSL_REQUEST = 80877103
 # PostgreSQL's connection_failure: the client received no response, so the outcome is unknown.
 CONNECTION_FAILURE = "08006"
+# A server that loses power does not close its connections.
+KEEPALIVE_INTERVAL_SECONDS = 5
 
 
 @dataclass(frozen=True)
@@ -67,6 +69,9 @@ class Connection:
         self._socket = socket.create_connection((endpoint.host, endpoint.sql_port), timeout_seconds)
         try:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+                self._socket.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_INTERVAL_SECONDS)
             if endpoint.certificate_file:
                 self._socket.sendall(struct.pack("!ii", 8, SSL_REQUEST))
                 if self._socket.recv(1) != b"S":
