@@ -38,3 +38,7 @@ nodes stop by time. But it protected two things, which the replacement did not c
 
 A final plan that outlasts its time is refused at the deadline. That is better than the late error of `bd0cb08`, but the query had its
 partitions, and so is owed an answer. The final plan still gets a fixed quarter of the timeout (`QueryBudget.getRoundEndNanos`).
+
+## The width of a contrast
+
+With [the fix for contrasts of estimated groups](correlated-errors.md), `CoverageSweepTest` lets `category_elasticity` have 8 times its true error, instead of 4. Another model reviewed that by reading: it is **looser** for that query's width, no coverage limit changed, and two coverage cases are new. Its author measured 6.2 times.

@@ -24,3 +24,23 @@ It first counted an interval with one open end only when it missed. A query with
 
 Its first 100 random queries found only two faults in the old estimator, one of them the margin. Random queries
 are a weak search; [replicates.md](replicates.md) lists what 600 found in new code.
+
+## Later seeds
+
+| Seed | Queries | Found |
+|---|---|---|
+| 71, 72 | 1,024 random, 200 fixed | Nothing |
+| 73 | 1,024 random | `stddev(quantity)` covered 35%. The mean price happened to be near the square of the mean quantity, so the largest customer's sum of squares was estimated from its prices. |
+| 1 | 128 contrasts, a new kind | 31 failures; see [correlated-errors.md](correlated-errors.md) |
+| 101, 102 | 1,024 random, 209 fixed | A minimum of sparse counts covered 81%; this and the following are in [few-customers.md](few-customers.md) |
+| 121 | 1,024 random | Nothing |
+| 131, 132, 134 | 1,024 random, 228 fixed, 160 on 8 partitions | A mean per customer covered 92.2% |
+| 141 | About 400 random, then stopped | A rare nullable sum covered 91% |
+| 151, 152, 154 | 1,024 random, 228 fixed, 160 on 8 partitions | On 8 partitions a maximum covered 83%, after a narrowing of that day |
+| 161, 164 | 1,024 random, 160 on 8 partitions, at eeabe388 | Nothing |
+
+A square now gets its proven bound. The same coincidence broke a product of two different columns in a module test (47%), so a proportional column must also be as large, per mean, as either factor.
+
+A new *kind* of query found more than 2,000 further queries of the old kinds did. Reading each term for the case in which it cancels is the cheaper search.
+
+The hashes of the later runs name builds that never landed. Their changes of the estimator landed together, after `bb043029`.

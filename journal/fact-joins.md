@@ -76,7 +76,13 @@ The rest is optimization. `Periods` proves that there is one match, or the estim
 
 I expected much more of the stepwise search. It left 50 price bands unchanged (425 against 400 ms).
 
+## Oversized broadcasts
+One was noticed only when its bytes existed: 100 million rows in one partition failed with 54000 and the hint after 20 s, and with 53000 at the default deadline. A row limit on the running gather missed groupings and
+inputs that are spread over partitions. `BroadcastLimit` now counts first, if the manifest allows too many rows. Three such joins of 100 million sales, three times each, got the hint in 81 to 307 ms.
+
+Its test, a 500-column outer join, then lost both nodes on a 32-core machine. On four cores each node's heap grew by 500 MB, none of it in the memory pool. 80% of the allocation was a private chunk of NULLs for each column and worker.
+Those are now shared, and a plan of over 128 columns reserves an estimate of its other chunk buffers. Charging each array would be exact, but about 50 places allocate them; not built.
+
 ## Not done
-- An oversized broadcast is noticed only when its bytes exist: 100 million rows in one partition failed with 54000 and the hint after 20 s, and with 53000 at the default deadline. A count in an earlier round would be quicker.
 - The choice of input is not revised at run time, and keys are not passed from one input to the other.
 - A broadcast is sampled like any other round, although reading it whole would cost little and narrow the intervals most.

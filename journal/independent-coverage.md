@@ -1,6 +1,6 @@
 # Independent coverage test
 
-Sections 1 to 4 are the first round. The [second round](#second-round) used new data and queries.
+Sections 1 to 4 are the first round. The [second](#second-round) and [third](#third-round) rounds used new data and queries.
 
 Commit tested: ac3645e. The data and queries are model-written, by a tester who read neither the estimation source nor
 docs/accuracy.md. Nothing below was fixed as part of this test; [simultaneous-intervals.md](simultaneous-intervals.md) has the fixes of sections 2 to 4.
@@ -149,3 +149,67 @@ No query had more than 5% wrong `present` rows. The last column below is the sam
 - Query 29 of `queries-retail` is reported as "P5: order_count of the unseen group is 0". In the answers inspected, the group's customers were seen and
   none had a matching order, so 0 with a positive upper end is as documented. It is not counted above.
 - The sweep cannot run `DELETE`; it stops with a `ClassCastException`. Only batch 6 has deleted and updated rows.
+
+## Third round
+
+The data and queries are model-written, by a third tester who read only the user docs and this file with its scripts. Concatenate
+`draws.sql`, the data files and a query file as before. Each batch ran at 1, 5, 50, 90 and 99.9% unless the table says otherwise. A passing
+query had as few as 30 draws, so coverage slightly below 93% can have gone unnoticed. Every failure has at least 1,000.
+
+| Batch | Commit | Data | Queries | Partitions (seed) | Queries that failed |
+|---|---|---|---|---|---:|
+| 9 | 283c7c94 | `pharmacy` | `queries-5`, 45 | 1,000 (1), 8 (2) | 0 |
+| 10 | 283c7c94 | `subscriptions` | `queries-6`, 55 | 1,000 (1), 8 (2) | 0 |
+| 11 | 283c7c94, 51d49a5b | `resellers` | `queries-7`, 40 | 1,000 (1), 8 (2); later 100 (11) | 2 (A, B) |
+| 12 | 283c7c94 | `builders` | `queries-8`, 42 | 1,000 (1), 8 (2) | 0 |
+| 12, split | 283c7c94 | `builders` with `split_threshold = 60`, then `changes-builders` | The same | 1,000 (3) | 2 (C) |
+| 13 | 283c7c94 | `franchise` | `queries-9`, 47 | 1,000 (1), 8 (2) | 0 |
+| 14 | 283c7c94 | `builders` with `split_threshold = 60` | `queries-10`, 30 | 1,000 (4), 8 (5) | 3 (C) |
+| 15 | 283c7c94 | `even-clients` | `queries-11`, 60 | 1,000 (6) | 0 |
+| 16 | 283c7c94 | `uneven-clients` | The same, with the 80th percentile for the median | 1,000 (7) | 5 (C, D) |
+| 17 | 283c7c94 | `uneven-clients` | `queries-12` without query 7, 39; 24 at 5, 50 and 90%, 15 at 50 and 90% | 1,000 (8) | 2 (D, E) |
+| 18 | See below | `subscriptions`, `updates-subscriptions`, `changes-subscriptions` | 26 of `queries-6`, at `sample_percent` 5, 50, 90 and 99 | 200, on a cluster | 0 |
+| 19 | 51d49a5b | `uneven-clients` | `queries-13`, 36 | 1,000 (9), 8 (10), 100 (11) | 5 (E, F, G) |
+| 20 | 51d49a5b | `uneven-clients` | `queries-14`, 30 | 1,000 (13), 8 (12) | 4 (D, E, G) |
+| 21 | dea09812 | `garden`, with a split key and deletes | `queries-15`, 40 | 1,000 (31), 8 (32), 100 (33) | 0 |
+| 22 | 437d5ac2 | `garden` | `queries-16`, 25 | 1,000 (41), 8 (42) | 0 |
+
+The sweep cannot run `UPDATE`, so batch 18 used `measure-cluster-coverage.py` on a cluster of 2 nodes built from 520ae2df, with queries 1-9, 14, 15, 17,
+20-23, 29, 31-37, 39 and 43 and at least 100 draws. Its lowest coverage was 95.0%. No query of any batch had more than 5% wrong `present` rows.
+
+| Kind | Failure | Script | Coverage % (at level) |
+|---|---|---|---|
+| A | A high percentile, over rows, of the customer's total, when all three large customers are sampled | `minimized-resellers`, 1-2 | 87 (50%) |
+| B | Sum of each customer's spend above a threshold, on 8 partitions | `minimized-resellers`, 4-6 | 70-79 (5%) |
+| C | Percentile of a union of partitioned and other rows, when large customers have the high values. Split keys and an outer join from a replicated table also trigger it. | `minimized-builders`; `minimized-clients`, 4 | 73-91; 16 (50%) |
+| D | Count of rows after the first of each window partition, with a filter. The mean estimate is 1.74 times the true value at 50%. | `minimized-clients`, 1-2; `queries-12`, 4 | 20-30; 0 (50, 90%) |
+| E | Count of distinct pairs that a few customers own | `queries-12`, 30; `queries-13`, 11-12; `queries-14`, 27 | 55-91 (1, 5%) |
+| F | Correlation over a union with replicated rows, on 8 partitions. The estimate can be outside [-1, 1]. | `queries-unseen-rows`, 1 | 70-79 of the 98 answers with a value (5%) |
+| G | Ranks, running totals, and sums over `LIMIT` or over maxima, when a few customers own the rows; on 8 or 100 partitions | `queries-unseen-rows`, 2-7 | 65-92.9 |
+
+### After the fixes
+
+The repeats used new seeds and at least 100 draws, at the levels that had failed.
+
+| Kind | Repeated on | Result |
+|---|---|---|
+| A, B | 51d49a5b | Pass |
+| C, D | dea09812 | Both minimized scripts pass |
+| E | 8a2c4843 | Passes on 1,000 and 8 partitions |
+| G | dea09812 | Passes on 8 partitions, and on 100 at 99.9% |
+| F | dea09812 | Not fixed. At 5%, 92.7% of the answers are open. Of the 85 in 1,000 that the sweep scores, 71.8% cover, so 2.4% of all answers miss. The sweep reports a failure, and a bound can still exceed 1. |
+
+Batches 21 and 22 are new queries, each run after the then latest change of the estimator. Their lowest coverage was 95.0% and 95.4%, with at least 60 and 80 draws.
+That is weak evidence that no failure remains: 7 of the 12 batches before them found one, and between the two, the estimator's own sweep found further failures that batch 21 had missed.
+
+### What the third round showed
+
+- Ordinary totals, ratios and regressions directly over rows passed everywhere. They are often wide: in batch 9 the median interval is 43 times the true error at 1% and 12 times at 50%.
+- The productive data was `uneven-clients`, where 250 of 15,000 clients own half of the rows and have the higher fares. The 60 queries of batch 15
+  pass when clients have equal sizes, and 5 fail when size and fare are correlated.
+- The partition count matters: C failed only on 1,000 partitions, and B, F and G only on 8 or 100.
+- Wrong guess: C first looked specific to windows over split keys. `UNION ALL SELECT 1` fails without either.
+- Batch 10 reported 0% coverage for `avg(age(...))` at 99.9%. The printed bounds contain the true value; the harness compared durations as text, which has since been fixed.
+- The first run of batch 17 was ended after it had printed nothing for over 10 minutes, while the machine was out of memory. Its query 7, an `EXISTS` with an inequality, was left out as the likely slowest and never ran.
+
+The hashes of the later runs name builds that never landed. Their changes of the estimator landed together, after `bb043029`.

@@ -55,3 +55,18 @@ Removal does not find a term that is present but too small. Fresh seeds and an i
 |---|---:|---|---:|
 | Sums of 10 regions with five heavy keys, at half | 89.5% | A missing customer's effect on x was divided among the groups like its contribution, but it inflates all of them | 97.3% |
 | A sum with refunds and 40 outlying customers, at 75% | 80.7% | Two shared a partition, and its excess was ignored for signed sums and products. It is now counted per column, in largest families. | 100% |
+
+## A repeatable check
+
+The removals above were edits by hand, and went stale with each new term. `estimation/src/test/resources/interval-terms.txt` now lists 105 of them, each with the test that must fail.
+`TermMutationCheck` compiles each edit, loads the module anew, and expects an assertion error:
+
+```sh
+mvn -Dquick -pl estimation -am -Dtest=TermMutationCheck -Dsurefire.failIfNoSpecifiedTests=false test
+```
+
+Its first run had 84 entries. Seven terms had no test: the deviation of few replicates, summed distinct counts, three terms of a distinct count and two of an extreme.
+The test of rounded estimates passed without its term, by a coincidence of its standard error.
+
+Several new tests passed without their term at first. Rows with the price 2 made a customer of 15 rows an outlier, whose allowance covered everything.
+A table in which every row is a new value is estimated exactly from the manifest's row count. So a test counts only after its term was removed.

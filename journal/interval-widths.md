@@ -85,11 +85,11 @@ Half-widths are in percent. The 4,000-partition figures use seed 8, which no cha
 | `days_between_orders` | 0.073 | 3.1 | 7 | 15 | 18 | 8.7 | 17 | 590 |
 | `first_order_channel` | 0.035 | 1.9 | 1.1 | 2.4 | 7 | 0.96 | 2.5 | 610 |
 | `repurchase_price_ratio` | 1.3 | 6,400 | 3,800 | 150,000 | 160,000 | 12,000 | 380,000 | 2,700,000 |
-| `cohort_retention` | 0.013 | 1 | open | – | 8.8 | 0.37 | 1.9 | 200 |
+| `cohort_retention` | 0.013 | 1 | 0.98 | 3 | 8.8 | 0.37 | 1.9 | 200 |
 | `category_affinity` | 0.069 | 1.3 | 2.2 | 1.4 | 1,500 | 6.1 | 5.9 | 16,000,000 |
-| `price_percentile` | 0.1 | 2.5 | 1.1 | 5.3 | 6.2 | 2.2 | 13 | 3,900 |
+| `price_percentile` | 0.14 | 2.5 | 1.7 | 7.6 | 6.2 | 2.2 | 13 | 3,900 |
 | `median_basket` | 0.026 | 5 | 1.1 | 3 | 3.4 | 1.4 | 11 | 170 |
-| `category_elasticity` | 2.8 | 6.5 | open | – | – |  |  |  |
+| `category_elasticity` | 5.5 | 13 | 610 | 37 | – |  |  |  |
 | `top_customers` | 0.87 | 1.3 | 94 | 4.5 | 7 | open | 15 | 420 |
 | `overall_margin` | 0.0046 | 2.9 | 0.14 | 2 | 2.4 | 0.41 | 8.9 | 280 |
 | `two_distinct_counts` | 0.0077 | 1.2 | 1.2 | 1 | 2.5 | 0.26 | 1.1 | 130 |
@@ -97,8 +97,123 @@ Half-widths are in percent. The 4,000-partition figures use seed 8, which no cha
 | `never_returned` | 0.04 | 1.3 | 1.2 | 1 | 1 | 0.97 | 1.2 | 1.3 |
 | `dearest_line_last_week` | 0.18 | 1.4 | 15 | 4.4 | 9.3 | 64 | 29 | 720 |
 | `line_price_spread` | 3.6 | 3.2 | 16,000 | 42,000 | 300,000 | 46,000 | 150,000 | 2,700,000 |
-| `abc_classes` | 0.12 | 18 | 76 | 110 | 8.9 | 11 | 20 | 77 |
-| `best_day_by_category` | 0.35 | 19 | 16 | 24 | 15 | 13 | 14 | 18 |
+| `abc_classes` | 0.12 | 26 | 19 | 36 | 8.9 | 11 | 20 | 77 |
+| `best_day_by_category` | 0.35 | 19 | 16 | 25 | 15 | 13 | 14 | 18 |
 
-`cohort_retention` was open in this run, because a split key whose cohort is uncertain could add any count to a group. It now adds at most the number of split keys.
-A test on 100,000 lines has no open bound; this sweep was not repeated.
+The first four columns were measured again at 3a963d28, with the allowance for [correlated errors](correlated-errors.md); no bound is open.
+
+## Three queries that a sample of buckets cannot answer
+
+20 million lines in 8 partitions, 10 draws, seed 1, before that allowance. The rows of the split keys were read completely, as the nodes try to do.
+
+| Half-width and true error, % | 30% | 50% | 90% |
+|---|---:|---:|---:|
+| `category_elasticity` | 1,650 and 25 | 710 and 17 | 66 and 9.4 |
+| `line_price_spread` | 210,000 and 12 | 110,000 and 11 | 25,000 and 4.1 |
+| `repurchase_price_ratio` | 22 and 0.009 | 15 and 0.003 | 4.6 and 0.001 |
+
+The first two have slopes near zero, so their true errors are about 5% or more. The spread must also allow for one row that sells the cheapest product at the highest price,
+which would dominate it. Assuming a quotient of 3 in the other rows of a square would gain about 6 times by my estimate, so I left it.
+
+The third is all allowance for the largest customers, which shrinks with the square root of the data. If the split keys' rows are sampled too, it is thousands of percent.
+Two bounds for that case were designed and not built. The true pairs of neighbors are a share p of the seen pairs, so their mean lies between the means of the lowest and the highest such share.
+Or an unseen neighbor lies outside the range of k seen ones with probability 2/(k + 1). Both leave the orders from before the split, which are missing together and may have any price:
+2,500 lines with a ratio of up to 1,000 are about ±250% by themselves.
+
+## A second narrowing
+
+The median ratio at half was 1.39 on seed 8, but 1.52 on seed 103. With 100 draws of the queries near the median it was 1.56 on seed 104 and about 1.7 on seed 103, so the target had been met by luck.
+
+| Change | Queries that it moved, at half (seed 103, 100 draws) |
+|---|---|
+| A rank by known values under an aggregate is no selection. The first orders of the split keys had lowered the error rate of every customer. | `first_order_channel` 2.0 to under 1.25 |
+| A distinct count of split keys is at most their number, also where their group is uncertain | `cohort_retention` 3.2 to under 1.25 |
+| The weights and rates of the combined miss rate step by √2, not 2; each of the first ranks has its own size | `promoted_share` 2.1 to 1.8, `discount_elasticity` 1.9 to 1.6, `category_affinity` 1.5 to 1.3 |
+
+They were measured together, on queries that only one of the first two affects. With [the wider terms](few-customers.md) of the same day, new seeds gave:
+
+| Seed | Commit | Median ratio at half | Within ±5% at 99.9% | `category_elasticity` | `line_price_spread` |
+|---|---|---:|---:|---:|---:|
+| 133 | d9ff2104 | 1.34 | 57 | 6.0% | 8.6% |
+| 143 | 437d5ac2 | 1.28 | 58 | 6.6% | 3.2% |
+| 153 | 2f4641a1 | 1.32 | 57 | 6.5% | 5.4% |
+
+No bound was open. On a quarter of the buckets of 8 partitions (20 million lines, seed 155, 6 draws) the median went from 8.2 to 7.9, and 19 queries instead of 20 were within ±5%.
+
+### Why the elasticity stays above 5%
+
+Its slope is about −0.07. On seed 8 the independent margin times √S (S = 107) is 4.7% of that, and the common shift is 4.1%; the larger of the two and the bias terms give 5.5%.
+
+| Idea | Why it was not built |
+|---|---|
+| Remove the noise of the 8 replicates of 25,000 sampled groups | I took the common shift for noise. On all groups it is still about 3.7%, so this gains a tenth by my estimate. |
+| Measure S within the filter | It needs two more columns from the nodes, also in exact answers. The largest missing customer may lie wholly in the filter, so by my estimate it gains a fifth of one term. |
+| Assume that a customer's rows spread over categories and years | True only of generated customers. |
+
+### Each query at 2f4641a1
+
+Seed 153, 20 draws; half-widths in percent. A ratio is uncertain by about a fifth.
+
+| Query | 99.9% | Ratio | 50% | Ratio |
+|---|---:|---:|---:|---:|
+| `discount_cost` | 0.015 | 1.6 | 0.5 | 1.6 |
+| `discount_summary` | 0.017 | 1.6 | 0.43 | 1.2 |
+| `period_revenue` | 0.028 | 1.9 | 0.69 | 1.2 |
+| `monthly_segment_revenue` | 0.11 | 1.1 | 3.5 | 1.1 |
+| `category_region_margin` | 0.05 | 1.7 | 1.1 | 1.2 |
+| `category_margin_rate` | 0.029 | 1.6 | 4.8 | 12 |
+| `product_revenue` | 0.051 | 0.42 | 46 | 1.2 |
+| `top_products` | 0.25 | 3 | 7.8 | 3.7 |
+| `top_stores` | 0.21 | 2.3 | 4 | 1.6 |
+| `deep_discount_brands` | 0.058 | 1.4 | 1.6 | 1.1 |
+| `realized_price` | 0.16 | 1.9 | 8.1 | 3 |
+| `promoted_share` | 0.062 | 1.9 | 1.4 | 1.3 |
+| `promotion_lift` | 0.024 | 2.1 | 1 | 2.3 |
+| `price_bands` | 0.0056 | 1.7 | 0.12 | 1.2 |
+| `weekday_demand` | 0.041 | 1.3 | 1 | 1.2 |
+| `weekly_product_price` | 0.19 | 1.7 | 53 | 86 |
+| `daily_orders` | 0.12 | 1.3 | 2.9 | 1 |
+| `guest_revenue` | 0.059 | 1.7 | 1.3 | 1.2 |
+| `loyalty_discount` | 0.097 | 2 | 6.4 | 4.5 |
+| `rare_segment_revenue` | 0.45 | 1.8 | 81 | 7 |
+| `discount_range` | 0.012 | 2 | 0.21 | 1.1 |
+| `below_cost_sales` | 0.082 | 1.4 | 57 | 11 |
+| `year_over_year` | 0.038 | 1.6 | 0.95 | 1.1 |
+| `refund_reasons` | 0.13 | 1.2 | 3 | 1.1 |
+| `signup_cohorts` | 0.12 | 1.5 | 2.8 | 0.99 |
+| `store_category_revenue` | 0.27 | 1.2 | 6.7 | 1.1 |
+| `high_spenders` | 0.034 | 0.95 | 0.99 | 0.99 |
+| `basket_size` | 0.016 | 1.5 | 0.33 | 1.3 |
+| `category_buyers` | 0.028 | 0.86 | 0.96 | 1 |
+| `promoted_orders` | 0.018 | 1.5 | 0.4 | 1.1 |
+| `lapsed_customers` | 0.044 | 1.1 | 1.3 | 0.99 |
+| `above_average_lines` | 0.014 | 1.5 | 0.43 | 1.4 |
+| `return_rate` | 0.056 | 1.3 | 1.4 | 0.98 |
+| `median_line` | 0.13 | 1.8 | 7.1 | 11 |
+| `category_share` | 0.054 | 2 | 1.6 | 1.8 |
+| `discount_elasticity` | 0.055 | 1.8 | 2.1 | 1.5 |
+| `revenue_by_text_expression` | 0.05 | 1.3 | 1.8 | 1 |
+| `buyers_by_category` | 0.011 | 1.1 | 0.33 | 1.1 |
+| `monthly_buyers` | 0.02 | 1 | 0.65 | 1.1 |
+| `products_by_store` | 0.43 | 1.6 | 22 | 2.2 |
+| `promotion_share_bands` | 0.086 | 2.1 | 1.2 | 1.1 |
+| `orders_above_own_average` | 0.12 | 10 | 3.2 | 8.6 |
+| `days_between_orders` | 0.085 | 5.6 | 12 | 23 |
+| `first_order_channel` | 0.037 | 2.2 | 0.59 | 1.1 |
+| `repurchase_price_ratio` | 1.2 | 5,300 | 6,000 | 230,000 |
+| `cohort_retention` | 0.013 | 1.1 | 0.41 | 1 |
+| `category_affinity` | 0.08 | 1.4 | 2.9 | 1.5 |
+| `price_percentile` | 0.14 | 1.5 | 2.8 | 8.7 |
+| `median_basket` | 0.024 | 2.5 | 1.1 | 3.8 |
+| `category_elasticity` | 6.5 | 12 | 600 | 44 |
+| `top_customers` | 0.89 | 1.9 | 110 | 5.3 |
+| `overall_margin` | 0.0046 | 1.9 | 0.13 | 1.7 |
+| `two_distinct_counts` | 0.084 | 13 | 2.4 | 1.5 |
+| `returning_share` | 0.036 | 1.1 | 1.1 | 1 |
+| `never_returned` | 0.042 | 1.2 | 1.2 | 1.1 |
+| `dearest_line_last_week` | 0.17 | 1.7 | 12 | 3.9 |
+| `line_price_spread` | 5.4 | 3.3 | 20,000 | 47,000 |
+| `abc_classes` | 0.11 | 31 | 48 | 20 |
+| `best_day_by_category` | 0.26 | 22 | 13 | 21 |
+
+The hashes of the later runs name builds that never landed. Their changes of the estimator landed together, after `bb043029`.

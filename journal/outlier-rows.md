@@ -72,3 +72,16 @@ candidates, and only above 2.7 times the typical one, the cube root of 20.
 
 The first data set for this case did not show the defect: in a table without a parent any column may be constant within a
 family, and the allowance for large families happened to cover it (100% at ±31% before, 99.3% at ±37% after).
+
+## Estimating the missing outliers
+
+A missing outlier partition was estimated at the ratio of the ordinary ones. Where 40 accounts dominate a filtered sum, the estimate was then little more than the seen total.
+Scaling the outliers as a stratum of their own repairs that, but repeats a lone outlier in its group: under 1% of such groups kept their exact value. The weight (1 − 1/k)/(1 − 1/m) is how well each of m
+counted units predicts the others when k contribute. It costs one more moment, only in queries with outliers.
+
+| Mean estimate per true value, `large_accounts.sql` without its deletions, 200 draws | 5% | 50% | 90% |
+|---|---:|---:|---:|
+| Before | 0.15 | 0.55 | 0.91 |
+| After | 0.89 | 1.00 | 1.00 |
+
+At 5%, one sample in eight has no account. The interval did not change, so the estimate now lies near its upper end.

@@ -40,6 +40,27 @@ each of 32 sampling units sent up to 63,000 bins. Fewer bins were the remedy. Th
 
 Bins were first numbered by the bits of distance + 2ⁿ. Those of different n do not nest, so a third round would have selected rows outside its bins.
 
+## Text
+
+A prefix is an interval of strings in byte order, and a longer one lies within a shorter one. That is all the selection needs, so `Binning` has two
+implementations and the rounds are the same. The two ends of a bin give its common prefix, which a further round skips.
+
+| Option | Verdict |
+|---|---|
+| The first 8 bytes as a number | Cannot divide values that share them, such as URLs. |
+| Bins by the common prefix with an origin, as for numbers | The manifest has no bounds of text, so there is no origin. |
+| Refuse past a number of values | The number is known only after the nodes have grouped every value. |
+| A prefix whose length grows in each round | Chosen; the others were not built. |
+
+`PercentileSelectionTest` has 300,000 rows. Hashes, UUIDs and printed numbers take at most 2 rounds there, and values with a common prefix of 80 characters at most 3.
+I had expected 3 for everything. Where the bins at the ranks have common prefixes of different lengths it took 5, because one length serves all bins
+and the shortest decides. A length per bin would need a range join instead of the semi-join. Times were not measured.
+
+The price is the estimate of an approximate answer. It used to be the percentile of the seen values, and is now only right in its first 2 or 3 characters; both have open bounds.
+So text keeps its values when the manifest proves that there are few, as for a column of a replicated table.
+
+`OversizedQueryTest` expected a percentile of 10 billion strings to fail for memory. It now uses arrays, which still send every value.
+
 ## Not done
 
-Text has no bin function. With split keys, the planner aggregates a percentile of per-customer values in two phases, grouped by value, which bypasses the histogram.
+Arrays have no bin function. With split keys, the planner aggregates a percentile of per-customer values in two phases, grouped by value, which bypasses the histogram.

@@ -73,7 +73,7 @@ aggregates are open, where their worst case was 8,000 times the true error.
 - A cast from double to numeric in the untaken branch of a CASE took a fifth of the nodes' time.
 - The repeated round first asked the slow holder again, and missed the deadline in simulation. A lost holder is now asked last, and gets no duplicate to warm it up.
 
-## Not solved
+## When the merge is too slow
 
-A merge has no partial result. If it outlasts the deadline, the query fails with 53000; this happened on cold JVMs and on a saturated machine.
+A merge has no partial result; [fallback-answer.md](fallback-answer.md) has what the query then returns.
 A node that can finish its scan keeps no time for the merge beyond the last quarter of the deadline.

@@ -18,7 +18,7 @@ A simulation outside the project had compared seven methods. Its best one delete
 
 The missing correlation is bounded instead of measured. Errors are at most perfectly correlated, which one variant with every group
 shifted shows. They are also correlated only among the F groups of one root key, so by Cauchy-Schwarz the deviation is at most √F times the
-independent one. The smaller of the two is used. This is the price of the choice: linear aggregates are 3 to 10 times wider than their true error.
+independent one. The smaller of the two is used, which [was wrong for contrasts](correlated-errors.md). This is the price of the choice: linear aggregates are 3 to 10 times wider than their true error.
 
 ## Telling when replicates fail
 
@@ -83,4 +83,6 @@ I removed each term from the source and ran `SecondLevelTest`. A test fails with
 sparse groups, emptied totals, unseen customers (also in formulas, in noisy groups and spread over all), turnover, its centering, vanishing rows, rows beyond a percentile, simultaneous quantiles,
 a customer in an extreme, summed extremes, summed percentiles, and a percentile's deviation, unseen rows, outlier weight and bin.
 `GroupReplicatorTest` and `QuantileBounderTest` assert mirroring, rounding and a percentile's step directly, since other terms covered for them on my data.
-The module has no test of the factor 1 + z²q of a spread, the separate shifts of joined inputs, the factor k/(k − 1) or even rounding; `CoverageSweepTest` has cases of all but the second.
+The last four terms to get a test were even rounding (65% coverage without it), the factor 1 + z²q of a spread, the factor k/(k − 1) and Student's factor of a group's standard error; the last three
+are asserted directly. The test for the separate shifts of joined inputs found that they were too small, and [correlated-errors.md](correlated-errors.md) has what replaced them.
+With three threads, the module's tests took 38 s at a load average of 90 on 32 cores.

@@ -14,7 +14,7 @@ The random queries had missed it because all their groups are skewed. Of 13 rela
 |---|---|
 | Divide the whole error rate by the group count G | Not built. The allowance for unseen customers would give every group the largest missing one, which is several days of a category's revenue. |
 | Divide only the error rate of the quantiles | Chosen. |
-| The same, but only for the inner end of an extreme | Not built. It is a quarter narrower, and needs the groups twice. |
+| The same, but only for the inner end of an extreme | Not built at first. It is a quarter narrower, and needs the groups twice. [A larger step](few-customers.md) later made it necessary. |
 | Replicates for extremes when under 2.5% is missing | Removed: 85%. If the least estimate is alone and 3 deviations off, no replicate shows a bias. |
 
 `GroupComparisons` finds the plans in which an aggregate or window combines comparisons of estimates.

@@ -57,6 +57,7 @@ import java.util.concurrent.CompletableFuture;
 final class QueryWarmUp {
   private static final int PARTITION_COUNT = 8;
   private static final int REPETITION_COUNT = 3;
+  private static final long SAMPLE_BYTE_COUNT = 1024;
   private static final long STAGING_ID = 1;
   private static final long CONTENT_ID = PartitionEntry.computeContentId(0, STAGING_ID);
   private static final ExecutionContext CONTEXT =
@@ -131,17 +132,20 @@ final class QueryWarmUp {
         Planner.planQuery(
             ((Statement.Query) bindStatement(parsed)).plan(), catalog, manifest, () -> {});
     long deadlineNanos = System.nanoTime() + Duration.ofHours(1).toNanos();
-    QueryExecutor.executeQuery(
-        plan,
-        new QueryEnvironment(
-            catalog,
-            manifest,
-            runner,
-            deadlineNanos,
-            AnswerMode.BEST_EFFORT,
-            1,
-            VersionStatus.COMPLETE,
-            CONTEXT));
+    QueryExecutor executor =
+        new QueryExecutor(
+            plan,
+            new QueryEnvironment(
+                catalog,
+                manifest,
+                runner,
+                deadlineNanos,
+                AnswerMode.BEST_EFFORT,
+                1,
+                VersionStatus.COMPLETE,
+                CONTEXT));
+    executor.computeAnswer();
+    executor.computeFallback(SAMPLE_BYTE_COUNT);
   }
 
   private FragmentRunner createRunner(ReplicaStore store, int includedCount) {

@@ -42,7 +42,13 @@ public record OptimizedFragment(
             .map(rows -> rewritePlan(rows, tablesById, fragment.inputs()))
             .orElse(null),
         WireCodec.encodeValue(
-            new Fragment(fragment.plan(), fragment.mergePlan(), List.of(), List.of()),
+            new Fragment(
+                fragment.plan(),
+                fragment.mergePlan(),
+                List.of(),
+                List.of(),
+                1,
+                fragment.rangeKeyIndexes()),
             Fragment.class),
         tablesById,
         fragment.inputs().stream().map(Batch::toPackedBytes).toList(),

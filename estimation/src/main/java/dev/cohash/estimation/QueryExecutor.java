@@ -1,5 +1,7 @@
 package dev.cohash.estimation;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
@@ -26,20 +28,24 @@ import dev.cohash.estimation.round.RoundResult;
 import dev.cohash.estimation.round.RoundScheduler;
 import dev.cohash.estimation.round.Stage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Runs planned queries and labels their answers. */
 public final class QueryExecutor {
   private final QueryPlan plan;
   private final QueryEnvironment environment;
   private final AnswerShape shape;
+  private final Supplier<RoundScheduler> scheduler = Suppliers.memoize(this::createScheduler);
 
-  private QueryExecutor(QueryPlan plan, QueryEnvironment environment) {
+  /** Prepares one execution of a planned query. */
+  public QueryExecutor(QueryPlan plan, QueryEnvironment environment) {
     this.plan = plan;
     this.environment = environment;
     this.shape = AnswerShape.deriveShape(plan, environment.answerMode());
@@ -56,13 +62,39 @@ public final class QueryExecutor {
   }
 
   /**
-   * Runs a planned query, blocking until its answer is ready. A plan without a Gather runs locally.
+   * Runs the query, blocking until its answer is ready. A plan without a Gather runs locally.
    *
    * @throws SqlException with SQLSTATE 53000 if fewer than 1% of the partitions answer, or if the
    *     answer mode requires an exact answer and there is none
    */
-  public static Answer executeQuery(QueryPlan plan, QueryEnvironment environment) {
-    return new QueryExecutor(plan, environment).computeAnswer();
+  public Answer computeAnswer() {
+    if (plan.readsUserTable() && !shape.allowsApproximation()) {
+      checkVersionComplete();
+    }
+    while (true) {
+      try {
+        return createAnswer(scheduler.get().runRounds(), scheduler.get().getRounds());
+      } catch (ResultLostException _) {
+        // The next pass reads the replacement. Closing the query ends this loop with an error.
+      }
+    }
+  }
+
+  /**
+   * Answers from a sample of each large grouping, in case {@link #computeAnswer}, whose rounds it
+   * shares, cannot merge and bound all groups in time. Returns empty if the query has no large
+   * grouping, or must be exact. See journal/fallback-answer.md.
+   */
+  public Optional<Answer> computeFallback(long maxSampleBytes) {
+    if (!plan.readsUserTable() || !shape.allowsApproximation()) {
+      return Optional.empty();
+    }
+    RoundScheduler sampling = scheduler.get().createSamplingScheduler(maxSampleBytes);
+    Stage stage = sampling.runRounds();
+    List<RoundResult> rounds = sampling.getRounds();
+    return rounds.stream().anyMatch(round -> round.isDiscarded() && round.rowCount() > 0)
+        ? Optional.of(createAnswer(stage, rounds))
+        : Optional.empty();
   }
 
   /** Returns the lines of EXPLAIN for a planned query: its plan, rounds and bounds. */
@@ -73,10 +105,7 @@ public final class QueryExecutor {
         plan, new QueryScope(plan.root(), plan.variables(), catalog, manifest, needsEstimates));
   }
 
-  private Answer computeAnswer() {
-    if (plan.readsUserTable() && !shape.allowsApproximation()) {
-      checkVersionComplete();
-    }
+  private RoundScheduler createScheduler() {
     QueryScope scope =
         new QueryScope(
             plan.root(),
@@ -84,24 +113,11 @@ public final class QueryExecutor {
             environment.catalog(),
             environment.manifest(),
             shape.allowsApproximation());
-    RoundScheduler scheduler =
-        new RoundScheduler(
-            scope,
-            environment.runner(),
-            environment.executionContext(),
-            environment.deadlineNanos());
-    while (true) {
-      try {
-        return runRounds(scheduler);
-      } catch (ResultLostException _) {
-        // The next pass reads the replacement. Closing the query ends this loop with an error.
-      }
-    }
+    return new RoundScheduler(
+        scope, environment.runner(), environment.executionContext(), environment.deadlineNanos());
   }
 
-  private Answer runRounds(RoundScheduler scheduler) {
-    Stage stage = scheduler.runRounds();
-    List<RoundResult> rounds = scheduler.getRounds();
+  private Answer createAnswer(Stage stage, List<RoundResult> rounds) {
     BoundedPlan result = stage.computeEstimates();
     AnswerLabel label = createLabel(rounds, false);
     Batch rows;
@@ -227,19 +243,28 @@ public final class QueryExecutor {
     result
         .missingPartitions()
         .forEach((reason, partitions) -> missingCounts.put(reason, partitions.cardinality()));
-    if (round.skippedDataShare() > 0) {
+    boolean lacksNoBucket = missingCounts.values().stream().allMatch(count -> count == 0);
+    if (round.skippedDataShare() > 0 || (round.isDiscarded() && lacksNoBucket)) {
       missingCounts.merge(
           MissingReason.SAMPLED, result.getCompletePartitions().cardinality(), Integer::sum);
     }
     missingCounts.values().removeIf(count -> count == 0);
+    // A partly read partition is both included and missing.
+    BitSet requested = round.isPartitioned() ? result.includedPartitions() : new BitSet();
+    Maps.filterKeys(result.missingPartitions(), reason -> reason != MissingReason.SAMPLED)
+        .values()
+        .forEach(requested::or);
     return new RoundStatistics(
         round.roundNumber(),
         round.elapsedTime(),
+        requested.cardinality(),
         round.isPartitioned() ? result.includedPartitions().cardinality() : 0,
-        (int)
-                (result.units().stream().mapToInt(SamplingUnit::bucketCount).sum()
-                    * (1 - round.skippedDataShare()))
-            - (round.isDiscarded() ? 1 : 0),
+        Math.max(
+            0,
+            (int)
+                    (result.units().stream().mapToInt(SamplingUnit::bucketCount).sum()
+                        * (1 - round.skippedDataShare()))
+                - (round.isDiscarded() ? 1 : 0)),
         missingCounts,
         result.executionCount(),
         result.hedgeCount(),

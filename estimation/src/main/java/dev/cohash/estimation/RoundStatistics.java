@@ -18,6 +18,7 @@ import java.util.Map;
 public record RoundStatistics(
     int roundNumber,
     Duration elapsedTime,
+    int requestedPartitionCount,
     int includedPartitionCount,
     int countedBucketCount,
     Map<MissingReason, Integer> missingPartitionCounts,

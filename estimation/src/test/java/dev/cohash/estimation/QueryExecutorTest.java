@@ -88,17 +88,19 @@ final class QueryExecutorTest {
                 : Map.of(),
             2,
             0);
-    return QueryExecutor.executeQuery(
-        new QueryPlan(root, List.of(new QueryPlan.OutputColumn("amount", false)), true, variables),
-        new QueryEnvironment(
-            new Catalog(2, List.of(TABLE), List.of()),
-            new Manifest(
-                0, List.of(PartitionEntry.EMPTY, PartitionEntry.EMPTY), PartitionEntry.EMPTY),
-            (_, _) -> CompletableFuture.completedFuture(result),
-            System.nanoTime() + TimeUnit.MINUTES.toNanos(10),
-            mode,
-            20,
-            VersionStatus.COMPLETE,
-            ExecutionContext.createSerial(() -> false, 1 << 24)));
+    return new QueryExecutor(
+            new QueryPlan(
+                root, List.of(new QueryPlan.OutputColumn("amount", false)), true, variables),
+            new QueryEnvironment(
+                new Catalog(2, List.of(TABLE), List.of()),
+                new Manifest(
+                    0, List.of(PartitionEntry.EMPTY, PartitionEntry.EMPTY), PartitionEntry.EMPTY),
+                (_, _) -> CompletableFuture.completedFuture(result),
+                System.nanoTime() + TimeUnit.MINUTES.toNanos(10),
+                mode,
+                20,
+                VersionStatus.COMPLETE,
+                ExecutionContext.createSerial(() -> false, 1 << 24)))
+        .computeAnswer();
   }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rangeKeyIndexes some outputs of {@code plan}, which are keys of the Aggregate that {@code
  *     mergePlan} is unless it is null. A large result stays on its node, split by their hash;
  *     without any, every result is sent to the coordinator.
+ * @param isPilot whether a few buckets of each large partition suffice
  */
 public record Fragment(
     PlanNode plan,
@@ -27,7 +28,8 @@ public record Fragment(
     List<Table> tables,
     List<Batch> inputs,
     int minUnitsPerPartition,
-    List<Integer> rangeKeyIndexes) {
+    List<Integer> rangeKeyIndexes,
+    boolean isPilot) {
 
   /** The hint of an error about {@code inputs} that are too large. */
   public static final String BROADCAST_LIMIT_HINT =
@@ -39,5 +41,20 @@ public record Fragment(
   public Fragment(
       PlanNode plan, @Nullable PlanNode mergePlan, List<Table> tables, List<Batch> inputs) {
     this(plan, mergePlan, tables, inputs, 1, List.of());
+  }
+
+  public Fragment(
+      PlanNode plan,
+      @Nullable PlanNode mergePlan,
+      List<Table> tables,
+      List<Batch> inputs,
+      int minUnitsPerPartition,
+      List<Integer> rangeKeyIndexes) {
+    this(plan, mergePlan, tables, inputs, minUnitsPerPartition, rangeKeyIndexes, false);
+  }
+
+  public Fragment toPilot() {
+    return new Fragment(
+        plan, mergePlan, tables, inputs, minUnitsPerPartition, rangeKeyIndexes, true);
   }
 }

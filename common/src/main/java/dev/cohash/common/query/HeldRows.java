@@ -25,6 +25,12 @@ public interface HeldRows {
    */
   CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int sampleDivisor);
 
+  /**
+   * Merges the samples that came with the round's results, so it depends on no node. A replacement
+   * returns the sample of the fragment's first result, whose units may differ from its own.
+   */
+  GroupSample mergeSample();
+
   /** Once some rows are lost, returns a result in which they are computed again or left out. */
   Optional<CompletableFuture<FragmentResult>> findReplacement();
 }

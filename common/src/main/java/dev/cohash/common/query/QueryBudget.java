@@ -59,6 +59,16 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
     return endNanos + Math.clamp(getExtendedEndNanos() - endNanos, 0, getScaledNanos() / 16);
   }
 
+  /** Returns when a query without an answer starts to compute its fallback answer. */
+  public long getFallbackStartNanos() {
+    return deadlineNanos - getScaledNanos() / 4;
+  }
+
+  /** Returns when a fallback answer replaces a large one, which could no longer be sent in time. */
+  public long getFallbackEndNanos() {
+    return deadlineNanos - getScaledNanos() / 32;
+  }
+
   /** Returns when all work is abandoned, so that even the error is ready by the deadline. */
   public long getAbortNanos() {
     return deadlineNanos - Math.min(getScaledNanos() / 50, Duration.ofMillis(100).toNanos());

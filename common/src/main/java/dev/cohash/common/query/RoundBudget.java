@@ -47,9 +47,13 @@ public record RoundBudget(long startNanos, long endNanos) {
     return startNanos + getTimeoutNanos() / 2;
   }
 
-  /** From this time on, the round does not wait for a few stalled partitions. */
-  public long getEarlyEndNanos() {
-    return endNanos - getTimeoutNanos() / 3;
+  /**
+   * From this time on, the round does not wait for a few stalled partitions.
+   *
+   * @param hasHeldResults whether a further round must merge the results
+   */
+  public long getEarlyEndNanos(boolean hasHeldResults) {
+    return hasHeldResults ? startNanos + getTimeoutNanos() / 3 : endNanos - getTimeoutNanos() / 3;
   }
 
   /** Returns when the round must end for the final plan to process {@code resultBytes} in time. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** One of {@code count} equal ranges of the 64-bit hashes; {@code count} is a power of two. */
@@ -20,6 +21,15 @@ public record HashRange(int index, int count) {
   /** Returns whether equal values of {@code type} are known to have equal hashes. */
   public static boolean canHash(DataType type) {
     return type.kind() != TypeKind.INTERVAL && type.kind() != TypeKind.ARRAY;
+  }
+
+  /** Returns the rows for which the hash of the columns {@code keyIndexes} is in this range. */
+  public Batch selectRows(Batch rows, List<Integer> keyIndexes) {
+    int[] rangeIndexes = findIndexes(rows.selectColumns(keyIndexes), count);
+    return rows.selectRows(
+        IntStream.range(0, rows.rowCount())
+            .filter(rowIndex -> rangeIndexes[rowIndex] == index)
+            .toArray());
   }
 
   /** Returns, for each row of {@code keys}, the index of its range among {@code count}. */

@@ -69,12 +69,12 @@ public final class SplitBatches {
   /** Returns the rows in {@code range} of a result of {@link #encodeRows}, in either form. */
   public static List<Batch> decodeRange(byte[] bytes, List<Integer> keyIndexes, HashRange range) {
     if (!isSplit(bytes)) {
-      return List.of(selectRange(Batch.fromBytes(bytes), keyIndexes, range));
+      return List.of(range.selectRows(Batch.fromBytes(bytes), keyIndexes));
     }
     int pieceCount = wrapBytes(bytes).getInt(HEADER_BYTES - Integer.BYTES);
     int firstIndex = range.index() * pieceCount / range.count();
     return pieceCount < range.count()
-        ? List.of(selectRange(decodePiece(bytes, firstIndex), keyIndexes, range))
+        ? List.of(range.selectRows(decodePiece(bytes, firstIndex), keyIndexes))
         : IntStream.range(firstIndex, firstIndex + pieceCount / range.count())
             .mapToObj(index -> decodePiece(bytes, index))
             .toList();
@@ -83,14 +83,6 @@ public final class SplitBatches {
   private static Batch decodePiece(byte[] bytes, int pieceIndex) {
     ByteBuffer offsets = wrapBytes(bytes).position(HEADER_BYTES + Integer.BYTES * pieceIndex);
     return Batch.fromBytes(Arrays.copyOfRange(bytes, offsets.getInt(), offsets.getInt()));
-  }
-
-  private static Batch selectRange(Batch rows, List<Integer> keyIndexes, HashRange range) {
-    int[] rangeIndexes = HashRange.findIndexes(rows.selectColumns(keyIndexes), range.count());
-    return rows.selectRows(
-        IntStream.range(0, rows.rowCount())
-            .filter(rowIndex -> rangeIndexes[rowIndex] == range.index())
-            .toArray());
   }
 
   private static ByteBuffer wrapBytes(byte[] bytes) {

@@ -1,6 +1,5 @@
 package dev.cohash.coordinator.monitoring;
 
-import dev.cohash.common.query.MissingReason;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.RoundStatistics;
 import dev.cohash.rpc.MessageTraffic;
@@ -31,12 +30,7 @@ final class QueryTotals {
       (answer.label().isExact() ? exactCount : approximateCount).increment();
     }
     for (RoundStatistics round : answer.rounds()) {
-      int missingCount =
-          round.missingPartitionCounts().values().stream().mapToInt(Integer::intValue).sum();
-      requestedPartitionCount.add(
-          (long) round.includedPartitionCount()
-              + missingCount
-              - round.missingPartitionCounts().getOrDefault(MissingReason.SAMPLED, 0));
+      requestedPartitionCount.add(round.requestedPartitionCount());
       executionCount.add(round.executionCount());
       hedgeCount.add(round.hedgeCount());
     }

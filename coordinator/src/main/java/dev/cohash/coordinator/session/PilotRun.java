@@ -41,8 +41,8 @@ final class PilotRun {
   }
 
   /**
-   * Returns the pilot's estimate only if the second execution has none, so the pilot biases
-   * nothing.
+   * Returns the pilot's answer only if the second execution has none, or one from less data. Its
+   * estimates never decide, so the pilot biases nothing.
    */
   static Answer runQuery(
       int competitorCount, int partitionCount, long deadlineNanos, Runner runner) {
@@ -54,13 +54,19 @@ final class PilotRun {
       return pilot;
     }
     try {
-      return runner.runSample(100, new Goal(false, predictUsefulShare(pilot), 1), deadlineNanos);
+      Answer answer =
+          runner.runSample(100, new Goal(false, predictUsefulShare(pilot), 1), deadlineNanos);
+      return pilot != null && countBuckets(pilot) > countBuckets(answer) ? pilot : answer;
     } catch (SqlException error) {
       if (pilot == null || error.getSqlState() != SqlState.INSUFFICIENT_RESOURCES) {
         throw error;
       }
       return pilot;
     }
+  }
+
+  private static int countBuckets(Answer answer) {
+    return requireNonNull(answer.label()).countedBucketCount();
   }
 
   private static @Nullable Answer runPilot(int partitionCount, long deadlineNanos, Runner runner) {
@@ -84,7 +90,10 @@ final class PilotRun {
     }
     AnswerLabel label = requireNonNull(pilot.label());
     double percent =
-        100.0 * label.countedBucketCount() / Buckets.COUNT / label.totalPartitionCount();
+        100.0
+            * Math.max(1, label.countedBucketCount())
+            / Buckets.COUNT
+            / label.totalPartitionCount();
     return pilot.medianError() == 0
         ? 0
         : ErrorTarget.predictPercent(percent, pilot.medianError(), USEFUL_ERROR) / 100;

@@ -1,9 +1,12 @@
 package dev.cohash.coordinator.session;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.QueryBudget;
+import dev.cohash.common.query.QueryFutures;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,15 +21,45 @@ final class PlanThreads {
 
   private PlanThreads() {}
 
-  /** Returns the result of {@code plan}. After a timeout, the caller must cancel it. */
-  static <T> T runUntil(long deadlineNanos, Supplier<T> plan) throws TimeoutException {
-    try {
-      return requireNonNull(
-          Uninterruptibles.getUninterruptibly(
-              THREADS.submit(plan::get), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
-    } catch (ExecutionException e) {
-      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
-      throw new IllegalStateException(e);
+  /**
+   * Returns the result of {@code plan}, or if it runs out of time, that of {@code fallback}. The
+   * caller must then cancel both.
+   */
+  static <T> T runUntil(QueryBudget budget, Supplier<T> plan, Supplier<Optional<T>> fallback)
+      throws TimeoutException {
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(plan, THREADS);
+    if (awaitCompletion(result, budget.getFallbackStartNanos())) {
+      return QueryFutures.awaitResult(result);
     }
+    // A sample may cause an error that the whole result does not, so only the plan's errors count.
+    CompletableFuture<Optional<T>> substitute =
+        CompletableFuture.supplyAsync(fallback, THREADS).exceptionally(_ -> Optional.empty());
+    if (!awaitCompletion(result, budget.getFallbackEndNanos())) {
+      var _ = substitute.thenAccept(value -> value.ifPresent(result::complete));
+      if (!awaitCompletion(result, budget.deadlineNanos())) {
+        throw new TimeoutException();
+      }
+    }
+    try {
+      return QueryFutures.awaitResult(result);
+    } catch (SqlException error) {
+      // Held results were lost, and too few partitions answered again.
+      if (error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
+          && awaitCompletion(substitute, budget.deadlineNanos())) {
+        return substitute.join().orElseThrow(() -> error);
+      }
+      throw error;
+    }
+  }
+
+  /** Returns whether {@code future} has completed, in any way, by {@code endNanos}. */
+  private static boolean awaitCompletion(CompletableFuture<?> future, long endNanos) {
+    try {
+      Uninterruptibles.getUninterruptibly(
+          future, endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // The caller reads the outcome.
+    }
+    return future.isDone();
   }
 }

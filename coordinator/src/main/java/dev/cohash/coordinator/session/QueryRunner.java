@@ -9,6 +9,7 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.dispatch.coordinator.DispatchedQuery;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
+import dev.cohash.engine.GroupSampler;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.ErrorTarget;
@@ -280,9 +281,12 @@ final class QueryRunner {
               settings.getMaxMissingGroups(),
               new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
               query.getExecutionContext());
+      QueryExecutor executor = new QueryExecutor(plan, environment);
       // On a timeout, closing the query stops its plan at the next chunk of rows.
       return PlanThreads.runUntil(
-          deadlineNanos, () -> QueryExecutor.executeQuery(plan, environment));
+          QueryBudget.fromDeadline(deadlineNanos),
+          executor::computeAnswer,
+          () -> executor.computeFallback(GroupSampler.DEFAULT_BYTE_COUNT));
     } catch (TimeoutException e) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,

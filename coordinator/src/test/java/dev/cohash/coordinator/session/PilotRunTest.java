@@ -52,6 +52,12 @@ class PilotRunTest {
   }
 
   @Test
+  void returnsThePilotIfItHasMoreData() {
+    Answer pilot = createAnswer(32, 0.5);
+    assertThat(runQuery(() -> pilot, () -> createAnswer(8, 0.01))).isSameAs(pilot);
+  }
+
+  @Test
   void overloadRunsOnlyThePilot() {
     competitorCount = 300;
     Answer pilot = createAnswer(32, 1);

@@ -1,5 +1,8 @@
 package dev.cohash.dispatch.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
@@ -9,6 +12,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.ResultLostException;
@@ -23,6 +27,7 @@ import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.protocol.Usage;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.GroupSampler;
 import dev.cohash.engine.RangePlan;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.rpc.Address;
@@ -30,6 +35,7 @@ import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.PartitionSet;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -42,7 +48,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link FragmentRunner} of one query. Thread-safe. */
@@ -99,12 +105,11 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));
     }
-    return runRound(
-        new Round(fragment, encoded, deadlineNanos), List.of(), UnaryOperator.identity());
+    return runRound(new Round(fragment, encoded, deadlineNanos), List.of(), null);
   }
 
   private CompletableFuture<FragmentResult> runRound(
-      Round round, List<PartialResult> earlierResults, UnaryOperator<Outcome> addEarlier) {
+      Round round, List<PartialResult> earlierResults, @Nullable RoundRanges replaced) {
     boolean isReplicatedOnly = !readsPartitions(round.fragment().plan());
     QueryRounds.TaskFactory tasks =
         createTaskFactory(round.fragment(), round.encodedFragment(), isReplicatedOnly);
@@ -114,12 +119,21 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
             rounds.addRound(
                 tasks, isReplicatedOnly, round.deadlineNanos(), earlierResults, outcome));
     return outcome.thenApplyAsync(
-        finished -> decodeOutcome(round, addEarlier.apply(finished), isReplicatedOnly), decoder);
+        finished ->
+            decodeOutcome(
+                round,
+                replaced == null ? finished : finished.addEarlier(replaced.outcome),
+                isReplicatedOnly,
+                replaced),
+        decoder);
   }
 
   private QueryRounds.TaskFactory createTaskFactory(
       Fragment fragment, byte[] encodedPlan, boolean isReplicatedOnly) {
-    Goal goal = Objects.requireNonNullElseGet(queryGoal, () -> chooseGoal(fragment));
+    Goal goal =
+        fragment.isPilot()
+            ? Goal.PILOT
+            : Objects.requireNonNullElseGet(queryGoal, () -> chooseGoal(fragment));
     return (taskId, queryId, sampleShare) ->
         new Task(
             taskId,
@@ -142,7 +156,8 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         : Goal.PREFER_EXACT;
   }
 
-  private FragmentResult decodeOutcome(Round round, Outcome outcome, boolean isReplicatedOnly) {
+  private FragmentResult decodeOutcome(
+      Round round, Outcome outcome, boolean isReplicatedOnly, @Nullable RoundRanges replaced) {
     List<Batch> rows =
         decodeRows(
             outcome.results().stream()
@@ -169,7 +184,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         collectMissing(outcome),
         usage.executionCount(),
         usage.hedgeCount(),
-        layout == null ? null : new RoundRanges(round, outcome, layout, rows));
+        layout == null ? null : new RoundRanges(round, outcome, layout, rows, replaced));
   }
 
   /** The decoded rows stay charged until the query is closed. */
@@ -244,21 +259,48 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     private final MergeLayout layout;
 
     /** One for each range, or none. */
-    private final List<byte[]> sentPieces;
+    private final Supplier<List<byte[]>> sentPieces;
+
+    private final Supplier<GroupSample> sample;
 
     private @Nullable CompletableFuture<FragmentResult> replacement;
 
-    RoundRanges(Round round, Outcome outcome, MergeLayout layout, List<Batch> sentRows) {
+    RoundRanges(
+        Round round,
+        Outcome outcome,
+        MergeLayout layout,
+        List<Batch> sentRows,
+        @Nullable RoundRanges replaced) {
       this.round = round;
       this.outcome = outcome;
       this.layout = layout;
+      sample = replaced != null ? replaced.sample : Suppliers.memoize(() -> mergeSamples(sentRows));
       sentPieces =
-          sentRows.isEmpty()
-              ? List.of()
-              : SplitBatches.encodePieces(
-                  Engine.mergeResults(round.fragment(), sentRows, context),
-                  round.fragment().rangeKeyIndexes(),
-                  layout.getRangeCount());
+          Suppliers.memoize(
+              () ->
+                  sentRows.isEmpty()
+                      ? List.of()
+                      : SplitBatches.encodePieces(
+                          Engine.mergeResults(round.fragment(), sentRows, context),
+                          round.fragment().rangeKeyIndexes(),
+                          layout.getRangeCount()));
+    }
+
+    @Override
+    public GroupSample mergeSample() {
+      return sample.get();
+    }
+
+    private GroupSample mergeSamples(List<Batch> sentRows) {
+      GroupSampler sampler =
+          new GroupSampler(round.fragment(), GroupSampler.DEFAULT_BYTE_COUNT, context);
+      List<GroupSample> samples = new ArrayList<>(List.of(sampler.sampleResults(sentRows)));
+      for (PartialResult result : outcome.results()) {
+        if (!result.held().isEmpty()) {
+          samples.add(requireNonNull(result.sample()));
+        }
+      }
+      return sampler.mergeSamples(List.of(), samples);
     }
 
     @Override
@@ -277,10 +319,11 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
       byte[] ownerPlan = plan.toBytes();
       QueryRounds.TaskFactory tasks =
           createTaskFactory(round.fragment(), plan.removeOwnerFragment().toBytes(), false);
+      List<byte[]> pieces = sentPieces.get();
       IntFunction<RangeRequest.Owner> owners =
           index ->
               new RangeRequest.Owner(
-                  ownerPlan, sentPieces.isEmpty() ? List.of() : List.of(sentPieces.get(index)));
+                  ownerPlan, pieces.isEmpty() ? List.of() : List.of(pieces.get(index)));
       return Futures.composeOn(
               eventLoop, () -> rounds.mergeRanges(tasks, layout, sampleDivisor, owners))
           .thenApplyAsync(this::decodeRanges, decoder);
@@ -301,7 +344,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
                 .map(result -> result.removeHolders(lostHolders))
                 .filter(result -> !result.partitions().isEmpty())
                 .toList();
-        replacement = runRound(round, remaining, repeated -> repeated.addEarlier(outcome));
+        replacement = runRound(round, remaining, this);
       }
     }
 

@@ -96,18 +96,18 @@ final class TreeDispatch implements Dispatch {
     if (awaited.isEmpty()) {
       return true;
     }
-    long nowNanos = query.getTimeNanos();
-    if (nowNanos - budget.getEarlyEndNanos() <= 0 || requiresExact || hasTooFewPartitions()) {
+    if (requiresExact || hasTooFewPartitions()) {
       return false;
     }
+    long nowNanos = query.getTimeNanos();
     long heldBytes =
         group.getResults().stream()
             .flatMap(result -> result.held().stream())
             .mapToLong(held -> held.byteCount())
             .sum();
-    // Held results need a further round, so they wait for no stalled partition.
     boolean awaitsOnlyFewStalled =
-        (heldBytes > 0 || 100 * awaited.getCount() < getIncludedCount())
+        nowNanos - budget.getEarlyEndNanos(heldBytes > 0) > 0
+            && (heldBytes > 0 || 100 * awaited.getCount() < getIncludedCount())
             && getStalled().minus(group.getRunning()).containsAll(awaited);
     return awaitsOnlyFewStalled
         || (nowNanos - budget.getEndNanos(group.getResultBytes() + heldBytes) > 0

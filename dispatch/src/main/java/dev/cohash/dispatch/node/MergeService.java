@@ -1,6 +1,7 @@
 package dev.cohash.dispatch.node;
 
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.dispatch.attempt.Requester;
@@ -18,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges a node's small results. It holds the large ones while their lease lasts, and answers the
@@ -49,21 +53,35 @@ final class MergeService implements ResultCombiner {
     List<byte[]> rows =
         results.stream().map(PartialResult::rows).filter(bytes -> bytes.length > 0).toList();
     if (rows.size() < 2 || rows.stream().anyMatch(SplitBatches::isSplit)) {
-      return CompletableFuture.completedFuture(rows)
-          .thenApply(parts -> createResult(task, results, parts));
+      return createResult(task, results, rows);
     }
     return scheduler
         .chargeCore(task.policy().user(), backend.mergeResults(task, rows, cancellation))
-        .thenApplyAsync(
+        .thenComposeAsync(
             merged -> createResult(task, results, List.of(merged)), transport.getEventLoop());
   }
 
-  private PartialResult createResult(Task task, List<PartialResult> results, List<byte[]> rows) {
-    PartialResult result =
-        PartialResult.combineResults(results, rows.isEmpty() ? new byte[0] : rows.getFirst());
-    if (rows.stream().noneMatch(SplitBatches::isSplit)) {
-      return result;
+  private CompletableFuture<PartialResult> createResult(
+      Task task, List<PartialResult> results, List<byte[]> rows) {
+    List<GroupSample> samples =
+        results.stream().flatMap(result -> Stream.ofNullable(result.sample())).toList();
+    Function<@Nullable GroupSample, PartialResult> union =
+        sample ->
+            PartialResult.combineResults(
+                results, rows.isEmpty() ? new byte[0] : rows.getFirst(), sample);
+    if (rows.stream().anyMatch(SplitBatches::isSplit)) {
+      return backend
+          .mergeSamples(task, rows, samples)
+          .thenApplyAsync(
+              sample -> holdRows(task, union.apply(sample), rows), transport.getEventLoop());
     }
+    return samples.size() < 2
+        ? CompletableFuture.completedFuture(
+            union.apply(samples.isEmpty() ? null : samples.getFirst()))
+        : backend.mergeSamples(task, List.of(), samples).thenApply(sample -> union.apply(sample));
+  }
+
+  private PartialResult holdRows(Task task, PartialResult result, List<byte[]> rows) {
     long queryId = task.policy().queryId();
     HeldQuery query =
         queries.computeIfAbsent(

@@ -1,6 +1,7 @@
 package dev.cohash.dispatch.node;
 
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.vector.HashRange;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.scheduler.Worker;
@@ -57,6 +58,10 @@ public interface QueryBackend {
   /** Merges encoded results of disjoint sets of buckets. */
   CompletableFuture<byte[]> mergeResults(
       Task task, List<byte[]> results, BooleanSupplier cancellation);
+
+  /** Returns the sample of the union of encoded {@code results} and those of {@code samples}. */
+  CompletableFuture<GroupSample> mergeSamples(
+      Task task, List<byte[]> results, List<GroupSample> samples);
 
   /** Executes {@code merge} as the only step of {@code worker}, and returns its encoded result. */
   CompletableFuture<byte[]> mergeRange(Worker worker, RangeMerge merge);

@@ -1,6 +1,7 @@
 package dev.cohash.dispatch.protocol;
 
 import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.Address;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a fragment over all or some buckets of {@code partitions}, each bucket counted at
@@ -18,16 +20,18 @@ import java.util.Set;
  * @param units the counted units of the bucketed partitions; any other partition is counted whole
  * @param cutOff the partitions that lack a bucket which was abandoned while it ran
  * @param rows an encoded batch for the partitions outside {@code held}; empty if there are none
+ * @param sample of the rows of {@code held}; null if there are none, or some were split off
  */
 public record PartialResult(
     PartitionSet partitions,
     List<SamplingUnit> units,
     PartitionSet cutOff,
     byte[] rows,
-    List<HeldResult> held) {
+    List<HeldResult> held,
+    @Nullable GroupSample sample) {
   public PartialResult(
       PartitionSet partitions, List<SamplingUnit> units, PartitionSet cutOff, byte[] rows) {
-    this(partitions, units, cutOff, rows, List.of());
+    this(partitions, units, cutOff, rows, List.of(), null);
   }
 
   /** Creates the result of partitions that are not bucketed. */
@@ -36,13 +40,15 @@ public record PartialResult(
   }
 
   /** Returns the union of {@code results}, which count no bucket twice, given its rows. */
-  public static PartialResult combineResults(List<PartialResult> results, byte[] mergedRows) {
+  public static PartialResult combineResults(
+      List<PartialResult> results, byte[] mergedRows, @Nullable GroupSample sample) {
     return new PartialResult(
         PartitionSet.collectUnion(results, PartialResult::partitions),
         results.stream().flatMap(result -> result.units.stream()).toList(),
         PartitionSet.collectUnion(results, PartialResult::cutOff),
         mergedRows,
-        results.stream().flatMap(result -> result.held.stream()).toList());
+        results.stream().flatMap(result -> result.held.stream()).toList(),
+        sample);
   }
 
   /** Returns this result after {@code holder} has stored its rows under {@code id}. */
@@ -54,7 +60,7 @@ public record PartialResult(
             id,
             partitions.minus(PartitionSet.collectUnion(held, HeldResult::partitions)),
             byteCount));
-    return new PartialResult(partitions, units, cutOff, new byte[0], allHeld);
+    return new PartialResult(partitions, units, cutOff, new byte[0], allHeld, sample);
   }
 
   /** Returns this result without the partitions whose rows are on {@code holders}. */
@@ -69,7 +75,8 @@ public record PartialResult(
         units.stream().filter(unit -> remaining.contains(unit.partitionIndex())).toList(),
         cutOff.intersectWith(remaining),
         rows,
-        held.stream().filter(part -> !holders.contains(part.holder())).toList());
+        held.stream().filter(part -> !holders.contains(part.holder())).toList(),
+        null);
   }
 
   /** Returns the memory that {@link #rows} needs once it is decoded. */

@@ -12,6 +12,7 @@ import dev.cohash.rpc.Address;
 import dev.cohash.simulation.NetworkFaults;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,17 @@ class RangeMergeSimulationTest {
             () -> cluster.getReplicas(0).forEach(nodeId -> cluster.nodes[nodeId].pauseProcess()));
     assertThat(query.getMissing(MissingReason.DOWN).stream()).containsExactly(0);
     assertThat(query.getIncludedCount()).isEqualTo(199);
+  }
+
+  @Test
+  void blockedPartitionDelaysTheMergeByAThirdOfTheRound() {
+    SimulatedCluster cluster = createCluster(1, 100, 8 << 20);
+    cluster.getReplicas(5).forEach(nodeId -> cluster.injectDelays(nodeId, Map.of(5, 10_000)));
+    cluster.simulation.runFor(ofMillis(1));
+    SimulatedQuery query = runWithFault(cluster, false, () -> {});
+    assertThat(query.getMissing(MissingReason.LATE).stream()).containsExactly(5);
+    assertThat(query.getIncludedCount()).isEqualTo(199);
+    assertThat(query.getLatency()).isBetween(ofMillis(750), ofMillis(1_200));
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.cohash.dispatch.coordinator;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.node.QueryBackend;
@@ -120,6 +121,13 @@ final class SimulatedBackend implements QueryBackend {
         Duration.ofNanos(mergeNanos.applyAsLong(task)),
         () -> future.complete(encodeResult(merged)));
     return future;
+  }
+
+  @Override
+  public CompletableFuture<GroupSample> mergeSamples(
+      Task task, List<byte[]> results, List<GroupSample> samples) {
+    return CompletableFuture.completedFuture(
+        SimulatedGroups.SAMPLER.mergeSamples(results, samples));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Fragment;
@@ -16,10 +17,15 @@ import dev.cohash.common.query.ResultLostException;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.SplitBatches;
+import dev.cohash.dispatch.scheduler.Step;
+import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.GroupSampler;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -58,6 +64,11 @@ record SimulatedGroups(long heldByteCount) {
 
   static final Fragment OWNER_FRAGMENT = new Fragment(ROWS, null, List.of(), List.of());
 
+  /** The claimed sizes of the results give divisors from 1 to 8. */
+  static final GroupSampler SAMPLER =
+      new GroupSampler(
+          FRAGMENT, 4 << 20, ExecutionContext.createSerial(() -> false, Long.MAX_VALUE));
+
   /** Each of {@code steps} is a content id and a bucket index. */
   static Batch createRows(List<List<Long>> steps) {
     List<List<Long>> rows = new ArrayList<>();
@@ -84,7 +95,33 @@ record SimulatedGroups(long heldByteCount) {
    * the same steps, each once, and returns a result with the steps of one group as its rows.
    */
   static CompletableFuture<FragmentResult> runFragment(DispatchedQuery runner, long endNanos) {
-    return runner.runFragment(FRAGMENT, endNanos).thenCompose(SimulatedGroups::mergeGroups);
+    return runner
+        .runFragment(FRAGMENT, endNanos)
+        .thenApply(SimulatedGroups::checkSample)
+        .thenCompose(SimulatedGroups::mergeGroups);
+  }
+
+  /** Checks that each sampled group counts the buckets of the result's units, each once. */
+  private static FragmentResult checkSample(FragmentResult result) {
+    if (result.heldRows() != null) {
+      Multiset<Long> expected = HashMultiset.create();
+      result
+          .units()
+          .forEach(
+              unit ->
+                  expected.add(
+                      SimulatedCluster.FIRST_CONTENT_ID + (long) unit.partitionIndex(),
+                      unit.bucketCount()));
+      Map<Object, Multiset<Long>> bucketsByGroup = new HashMap<>();
+      for (List<?> row : Batch.fromBytes(result.heldRows().mergeSample().rows()).toRows()) {
+        assertThat(row.getLast()).as("the count of a sampled step").isEqualTo(1L);
+        bucketsByGroup
+            .computeIfAbsent(row.getFirst(), _ -> HashMultiset.create())
+            .add((Long) row.get(1), (Long) row.get(2) == Step.WHOLE_PARTITION ? Buckets.COUNT : 1);
+      }
+      assertThat(bucketsByGroup.values()).allMatch(expected::equals);
+    }
+    return result;
   }
 
   private static CompletableFuture<FragmentResult> mergeGroups(FragmentResult result) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.protocol.Assignment;
 import dev.cohash.dispatch.protocol.PartialResult;
@@ -40,7 +41,7 @@ class LocalAttemptTest {
           simulation,
           (_, results, _) ->
               CompletableFuture.completedFuture(
-                  PartialResult.combineResults(results, backend.createRows())));
+                  PartialResult.combineResults(results, backend.createRows(), null)));
 
   /** Each bucket takes a millisecond. */
   private final class FakeBackend implements QueryBackend, QueryBackend.Replica {
@@ -109,6 +110,12 @@ class LocalAttemptTest {
     public CompletableFuture<byte[]> mergeResults(
         Task task, List<byte[]> results, BooleanSupplier cancellation) {
       return CompletableFuture.completedFuture(createRows());
+    }
+
+    @Override
+    public CompletableFuture<GroupSample> mergeSamples(
+        Task task, List<byte[]> results, List<GroupSample> samples) {
+      throw new UnsupportedOperationException("no result is held");
     }
 
     @Override

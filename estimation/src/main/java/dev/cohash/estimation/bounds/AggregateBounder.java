@@ -180,7 +180,7 @@ public final class AggregateBounder {
     Expression estimate = reduceEstimates(call);
     BoundedValue bounds =
         switch (function) {
-          case COUNT -> boundDistinctCount(estimate, value, reduction);
+          case COUNT -> boundDistinctCount(call, estimate, value, reduction);
           case PERCENTILE_CONT, PERCENTILE_DISC ->
               boundPercentile(call, estimate, argument, value, reduction);
           // A key determines the value, so unseen rows cannot change it.
@@ -243,7 +243,7 @@ public final class AggregateBounder {
   }
 
   private BoundedValue boundDistinctCount(
-      Expression estimate, BoundedValue value, Reduction reduction) {
+      AggregateCall call, Expression estimate, BoundedValue value, Reduction reduction) {
     Expression isKnown = createAnd(rowState.certain(), value.isCertain());
     Expression low = countDistinct(keepWhere(isKnown, value.estimate()), Reduction.Side.LOW);
     Expression isPoint = createAnd(hasCertainKeys, value.isPoint());
@@ -261,7 +261,11 @@ public final class AggregateBounder {
             .mapToDouble(rows -> rows.frequency().maxCount())
             .sum();
     return BoundedValue.createBounded(
-        estimate, low, createSum(createSum(high, otherCount.high()), createDouble(sampleCount)));
+        estimate,
+        low,
+        createLeast(
+            createSum(createSum(high, otherCount.high()), createDouble(sampleCount)),
+            createDouble(unseenGroups.getMaxCount(call))));
   }
 
   private Expression countDistinct(Expression term, Reduction.Side side) {

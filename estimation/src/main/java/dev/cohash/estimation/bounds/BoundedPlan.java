@@ -81,6 +81,16 @@ public record BoundedPlan(
         order);
   }
 
+  /**
+   * Returns the relation of which this one has one in {@code divisor} rows. Estimates of totals are
+   * scaled up, but nothing bounds the other rows.
+   */
+  public BoundedPlan addUnsampledRows(int divisor) {
+    return new BoundedPlan(
+            node, values, state.multiplyWeight(createDouble(divisor)), unseenRows, order)
+        .addUnseenRows(UnseenRows.UNKNOWN);
+  }
+
   /** Returns this relation without the claim that its rows are a sample, which only sums use. */
   public BoundedPlan dropSample() {
     List<UnseenRows> rows =

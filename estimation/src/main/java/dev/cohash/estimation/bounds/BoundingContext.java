@@ -47,8 +47,10 @@ public final class BoundingContext {
   private final @Nullable Function<PlanNode, Batch> executor;
   private final double errorRate;
   private double selectedShare = 1;
+  private double presentShare = 1;
   private long simultaneousCount = 1;
   private Set<AggregateFunction> selectedExtremes = Set.of();
+  private boolean isOneSided;
 
   /**
    * @param executor null if the plan will run on the data nodes, so that no part can run now
@@ -80,16 +82,27 @@ public final class BoundingContext {
    * sampling errors share the error rate.
    *
    * @param extremes MIN, MAX or both, if the query selects the group with such an estimate
+   * @param comparesOnlyExtremes whether {@code extremes} are the only comparisons
    */
-  public BoundingContext compareGroups(long groupCount, Set<AggregateFunction> extremes) {
+  public BoundingContext compareGroups(
+      long groupCount, Set<AggregateFunction> extremes, boolean comparesOnlyExtremes) {
     BoundingContext shared = new BoundingContext(variables, properties, facts, executor, errorRate);
     shared.simultaneousCount = Math.max(1, groupCount);
     shared.selectedExtremes = extremes;
+    shared.isOneSided = comparesOnlyExtremes && extremes.size() == 1;
     return shared;
   }
 
   public Set<AggregateFunction> getSelectedExtremes() {
     return selectedExtremes;
+  }
+
+  /**
+   * Returns whether the outer ends need not hold together. The upper bound of a maximum is right if
+   * that of the one group with the true maximum is.
+   */
+  public boolean isOneSided() {
+    return isOneSided;
   }
 
   /** Returns the probability that the sampling error of one group exceeds its margins. */
@@ -106,9 +119,23 @@ public final class BoundingContext {
     return selectedShare;
   }
 
+  /**
+   * Returns the share of the rows that a filter selects by their estimates which certainly satisfy
+   * it, or 1 if none does.
+   */
+  public double getPresentShare() {
+    return presentShare;
+  }
+
   /** Returns whether this is the pass that finds {@link #getSelectedShare}. */
   boolean measuresSelection() {
     return canExecute() && errorRate == ERROR_RATE;
+  }
+
+  void recordPresentRows(long presentCount, long selectedCount) {
+    if (presentCount > 0) {
+      presentShare = Math.min(presentShare, (double) presentCount / selectedCount);
+    }
   }
 
   void recordSelection(long selectedCount, long candidateCount) {

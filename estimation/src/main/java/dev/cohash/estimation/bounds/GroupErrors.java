@@ -18,14 +18,15 @@ import java.util.stream.IntStream;
  * @param columns by total, and by smooth expression over the totals
  * @param supports for each group, the number of sampling units in which it was seen
  * @param missingShare the probability that a given root key is missing
- * @param clusterSize the most groups that a missing root key contributes to
+ * @param unseenGroupCount the most groups that only root keys unlike the counted ones have
  */
 public record GroupErrors(
     PlanNode.Values certainColumns,
     Map<Expression, GroupErrors.Column> columns,
     double[] supports,
     double missingShare,
-    double clusterSize) {
+    double unseenGroupCount,
+    Clustering clustering) {
 
   /**
    * One value of every group.
@@ -63,6 +64,32 @@ public record GroupErrors(
     public static final UnseenAmounts NONE = new UnseenAmounts(Range.ZERO, 0);
   }
 
+  /** Returns the largest unseen amount of a column, per standard error of the column's sum. */
+  double standardizeUnseenAmount() {
+    double largest = 0;
+    for (Column column : columns.values()) {
+      double variance =
+          Arrays.stream(column.standardErrors)
+              .filter(error -> error > 0)
+              .map(error -> error * error)
+              .sum();
+      if (variance > 0) {
+        largest = Math.max(largest, column.unseen.overall.getMagnitude() / Math.sqrt(variance));
+      }
+    }
+    return largest;
+  }
+
+  public GroupErrors limitUnseenGroups(double maxCount) {
+    return new GroupErrors(
+        certainColumns,
+        columns,
+        supports,
+        missingShare,
+        Math.min(unseenGroupCount, maxCount),
+        clustering);
+  }
+
   int getGroupCount() {
     return supports.length;
   }
@@ -98,6 +125,7 @@ public record GroupErrors(
         selected,
         select.apply(supports),
         missingShare,
-        clusterSize);
+        unseenGroupCount * share,
+        clustering.selectGroups(select));
   }
 }

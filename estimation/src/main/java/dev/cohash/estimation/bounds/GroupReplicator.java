@@ -136,6 +136,14 @@ final class GroupReplicator {
     return createRows(GroupErrors.Column::estimates, _ -> true);
   }
 
+  /** Returns the estimates with {@code values} in the column of {@link #getSign}. */
+  Batch replaceSigns(double[] values) {
+    Batch rows = getEstimates();
+    List<Vector> vectors = new ArrayList<>(rows.columns());
+    vectors.set(vectors.size() - 1, new DoubleVector(values, null));
+    return new Batch(rows.types(), vectors, rows.rowCount());
+  }
+
   /**
    * Lets each group lose further units by itself. The truth differs from the estimates in the other
    * direction, so with {@code isMirrored} the values gain what they would lose.
@@ -162,6 +170,23 @@ final class GroupReplicator {
           return values;
         },
         group -> fractions[group] >= getLossProbability(group));
+  }
+
+  /**
+   * Lets each group lose the same units in all of the {@code changed} columns, so that their errors
+   * are perfectly correlated. No group vanishes. Equal seeds lose equal units.
+   */
+  Batch drawJointErrors(Collection<Variable> changed, boolean isMirrored, long seed) {
+    return createRows(
+        column ->
+            changed.contains(getVariable(column))
+                ? drawValues(column, isMirrored ? -1 : 1, new SplittableRandom(seed))
+                : column.estimates(),
+        _ -> true);
+  }
+
+  private Variable getVariable(GroupErrors.Column column) {
+    return List.copyOf(variables.values()).get(columns.indexOf(column));
   }
 
   /**
@@ -230,6 +255,35 @@ final class GroupReplicator {
                     * Math.sqrt(getLossProbability(group) * (1 - getLossProbability(group))));
   }
 
+  /**
+   * Appends the groups that only unseen root keys may have, at most as many as there are. Each is a
+   * random group with the totals of one of its units.
+   */
+  Batch addUnseenGroups(RandomGenerator random) {
+    int groupCount = errors.getGroupCount();
+    int[] models =
+        random
+            .ints(
+                (long) Math.ceil(Math.min(errors.unseenGroupCount(), groupCount)),
+                0,
+                Math.max(1, groupCount))
+            .toArray();
+    Batch added =
+        createRows(
+            column ->
+                IntStream.range(0, groupCount)
+                    .mapToDouble(
+                        group ->
+                            column.estimates()[group]
+                                * (column.isTotal()
+                                    ? (1 - errors.missingShare()) / errors.supports()[group]
+                                    : 1))
+                    .toArray(),
+            _ -> true);
+    return Batch.concatenateBatches(
+        added.types(), List.of(getEstimates(), added.selectRows(models)));
+  }
+
   boolean hasUnseenAmount() {
     return columns.stream().anyMatch(column -> column.unseen().overall().getMagnitude() > 0);
   }
@@ -282,20 +336,6 @@ final class GroupReplicator {
     return fractions
         .mapToInt(fraction -> Arrays.binarySearch(weights, fraction * weights[weights.length - 1]))
         .map(index -> Math.min(index < 0 ? ~index : index, weights.length - 1));
-  }
-
-  /** Adds one end of each unseen amount to all groups, in proportion to their totals. */
-  Batch spreadUnseenAmounts(boolean isHigh) {
-    return changeTotals(
-        column -> {
-          Range amount = column.unseen().overall();
-          double size =
-              Arrays.stream(column.estimates()).filter(Double::isFinite).map(Math::abs).sum();
-          double factor = size == 0 ? 0 : (isHigh ? amount.high() : amount.low()) / size;
-          return Arrays.stream(column.estimates())
-              .map(total -> total + factor * Math.abs(total))
-              .toArray();
-        });
   }
 
   private Batch changeTotals(Function<GroupErrors.Column, double[]> change) {
@@ -354,11 +394,10 @@ final class GroupReplicator {
 
   /** Integers carry their remainders to the next group, or rounding would undo a small shift. */
   private Batch createShiftedRows(Function<GroupErrors.Column, double[]> shift) {
-    List<Variable> outputs = List.copyOf(variables.values());
     return createRows(
         column -> {
           double[] values = shift.apply(column);
-          if (outputs.get(columns.indexOf(column)).type().kind().isInteger()) {
+          if (getVariable(column).type().kind().isInteger()) {
             double remainder = 0;
             for (int group = 0; group < values.length; group++) {
               double exact = values[group] + remainder;

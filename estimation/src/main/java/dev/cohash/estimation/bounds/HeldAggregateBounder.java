@@ -7,6 +7,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 import static java.util.Objects.requireNonNull;
 
@@ -96,7 +97,10 @@ record HeldAggregateBounder(
         : Optional.of(groups.adaptOperator(node.replaceInputs(inputs)));
   }
 
-  /** Returns, for each reliable row, its keys, TRUE, and the two margins of each result or NULL. */
+  /**
+   * Returns, for each bounded row, its keys, whether it is reliable, and the two margins of each
+   * result or NULL.
+   */
   private List<List<@Nullable Object>> computeMargins(
       PlanNode site, HeldGroups groups, List<Expression> results) {
     // Replicates would gather any other held groups.
@@ -124,10 +128,10 @@ record HeldAggregateBounder(
     for (int rowIndex = 0;
         envelope != null && rowIndex < envelope.getEstimates().rowCount();
         rowIndex++) {
-      if (envelope.isReliable(rowIndex)) {
+      if (envelope.hasBoundedResult(rowIndex)) {
         List<@Nullable Object> sampled = envelope.getEstimates().getRow(rowIndex);
         List<@Nullable Object> row = new ArrayList<>(sampled.subList(0, plan.keyCount()));
-        row.add(true);
+        row.add(envelope.isReliable(rowIndex));
         for (Expression result : results) {
           int index = plan.results().indexOf(result);
           Range margins =
@@ -183,10 +187,7 @@ record HeldAggregateBounder(
     }
     RowState state =
         columns.bindState(
-            new RowState(
-                Literal.TRUE,
-                keys.isEmpty() ? Literal.TRUE : negatePredicate(isAbsent(isReliable)),
-                ZERO));
+            new RowState(Literal.TRUE, keys.isEmpty() ? Literal.TRUE : isTrue(isReliable), ZERO));
     PlanNode joined =
         new PlanNode.Join(
             JoinType.LEFT,

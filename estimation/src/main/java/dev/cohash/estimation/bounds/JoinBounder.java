@@ -137,6 +137,7 @@ final class JoinBounder {
     return PlanBounder.boundFilter(
         new BoundedPlan(columns.buildPlan(node), values, state, List.of(), List.of()),
         uncertainCondition,
+        true,
         context);
   }
 

@@ -102,8 +102,9 @@ public final class PlanBounder {
               boundFilter(
                   new UnseenWindowRows(window, input, context).limitByRowNumber(predicate),
                   predicate,
+                  !context.isAggregated(node) || readsEstimates(window, input),
                   context);
-          case PlanNode.Filter filter -> boundFilter(input, filter.predicate(), context);
+          case PlanNode.Filter filter -> boundFilter(input, filter.predicate(), true, context);
           case PlanNode.Project project -> boundProject(input, project.assignments());
           case PlanNode.Sort sort -> sortByEstimates(input, sort.keys(), context);
           case PlanNode.Limit limit -> new LimitBounder(limit, input, context).boundLimit();
@@ -122,7 +123,27 @@ public final class PlanBounder {
           case PlanNode.Expand expand -> BranchBounder.boundExpand(expand, input, context);
           default -> throw new IllegalArgumentException("no source provides " + node);
         };
+    if (listsEstimatedSelection(node, inputs)) {
+      result = context.materializePlan(result);
+      context.recordPresentRows(
+          context.countRows(result.node(), result.state().certain()),
+          context.countRows(result.node(), result.state().estimated()));
+    }
     return result.retainVariables(node.getOutputs());
+  }
+
+  /** Returns whether intervals decide the predicate of {@code node} for the rows of an answer. */
+  private boolean listsEstimatedSelection(PlanNode node, List<BoundedPlan> inputs) {
+    Expression predicate =
+        switch (node) {
+          case PlanNode.Filter filter -> filter.predicate();
+          case PlanNode.Join join -> join.condition();
+          default -> Literal.TRUE;
+        };
+    return context.canExecute()
+        && !context.requiresHardBounds()
+        && inputs.stream().anyMatch(input -> input.isUncertain(predicate))
+        && !context.isAggregated(node);
   }
 
   private BoundedPlan boundJoin(PlanNode.Join join, BoundedPlan left, BoundedPlan right) {
@@ -134,8 +155,18 @@ public final class PlanBounder {
         .orElseGet(() -> new JoinBounder(join, left, right, context).boundJoin());
   }
 
-  /** Keeps the rows that may satisfy {@code predicate}. */
-  static BoundedPlan boundFilter(BoundedPlan input, Expression predicate, BoundingContext context) {
+  /** A rank by known values, as that of a customer's first order, selects no lucky estimate. */
+  private static boolean readsEstimates(PlanNode.Window window, BoundedPlan rows) {
+    return window.input().getOutputs().stream().anyMatch(rows::isUncertain);
+  }
+
+  /**
+   * Keeps the rows that may satisfy {@code predicate}.
+   *
+   * @param recordsSelection whether the share of the kept rows lowers the error rate
+   */
+  static BoundedPlan boundFilter(
+      BoundedPlan input, Expression predicate, boolean recordsSelection, BoundingContext context) {
     List<UnseenRows> unseenRows =
         input.unseenRows().stream().flatMap(rows -> rows.applyFilter(predicate).stream()).toList();
     Map<Boolean, List<Expression>> conjunctsByUncertainty =
@@ -157,7 +188,7 @@ public final class PlanBounder {
             input.state().restrictRows(truth.isEstimatedTrue(), truth.isCertainlyTrue()));
     BoundedPlan result =
         new BoundedPlan(columns.buildPlan(node), input.values(), state, unseenRows, input.order());
-    if (context.measuresSelection()) {
+    if (recordsSelection && context.measuresSelection()) {
       result = context.materializePlan(result);
       // Rows that are decided by their bounds were not selected by luck.
       if (context.countRows(result.node(), createAnd(truth.mayBeTrue(), truth.mayBeFalse())) > 0) {

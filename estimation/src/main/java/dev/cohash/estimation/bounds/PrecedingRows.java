@@ -4,11 +4,14 @@ import static dev.cohash.common.plan.Expressions.createCoalesce;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.common.plan.Expressions.createNot;
 import static dev.cohash.estimation.bounds.DoubleExpressions.MINUS_INFINITY;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAtMost;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
@@ -150,9 +153,8 @@ final class PrecedingRows {
       if (Double.isFinite(frequency.ratio())) {
         // Unseen rows are no more frequent among the first rows than seen rows from one partition.
         Expression limit =
-            getCountLimit(
-                createProduct(seenPosition, createDouble(frequency.ratio())), frequency.ratio());
-        count = createLeast(count, createSum(limit, createDouble(frequency.outlierCount())));
+            getCountLimit(createProduct(seenPosition, createDouble(frequency.ratio())), frequency);
+        count = createLeast(count, createSum(limit, createDouble(frequency.countClusteredRows())));
       }
       if (!order.isEmpty()) {
         SortKey key = order.getFirst();
@@ -166,18 +168,26 @@ final class PrecedingRows {
   }
 
   /** The upper confidence limit of a negative binomial count, by its Cornish-Fisher expansion. */
-  private static Expression getCountLimit(Expression mean, double ratio) {
+  private static Expression getCountLimit(Expression mean, UnseenRows.Frequency frequency) {
+    double ratio = frequency.ratio();
+    // A larger cluster among so few rows is rarely missing.
+    Expression clusterSize =
+        createLeast(
+            createDouble(frequency.clusterSize()),
+            createGreatest(
+                ONE, createQuotient(mean, createDouble(BoundingContext.ERROR_RATE / 2))));
     double quantile = BoundingContext.NORMAL_QUANTILE;
     Expression deviation =
         applyFunction(
             ScalarFunction.SQRT,
-            createProduct(mean, createDouble(quantile * quantile * (1 + ratio))));
+            createProduct(
+                createProduct(mean, clusterSize), createDouble(quantile * quantile * (1 + ratio))));
     double skew = (quantile * quantile - 1) / 6 * (1 + 2 * ratio);
+    Expression steps = createProduct(clusterSize, createDouble(skew + 0.5));
     return selectCase(
         isLess(mean, createDouble(BoundingContext.ERROR_RATE)),
         ZERO,
-        applyFunction(
-            ScalarFunction.FLOOR, createSum(createSum(mean, deviation), createDouble(skew + 0.5))));
+        applyFunction(ScalarFunction.FLOOR, createSum(createSum(mean, deviation), steps)));
   }
 
   private Variable addRunningSum(Expression term) {

@@ -43,7 +43,7 @@ public final class QuantileBounder {
    *
    * @param ratio the rows missing at random per seen row
    * @param quantile the critical value of the interval
-   * @param clusterSize the most rows that are missing together
+   * @param clusterSize the most rows that are counted or missing together
    * @param extraRowCount the other rows that may be missing
    * @param isSummedAgain whether the bounds of many groups are added, so that no loss is rare
    * @param range the values of the missing rows

@@ -1,7 +1,5 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-
 /** A closed interval of values in the encoding of {@link ValueEncoding}; ends may be infinite. */
 public record Range(double low, double high) {
   public static final Range UNBOUNDED =
@@ -28,6 +26,10 @@ public record Range(double low, double high) {
     return new Range(Math.min(low, other.low), Math.max(high, other.high));
   }
 
+  public Range spanValue(double value) {
+    return spanRange(new Range(value, value));
+  }
+
   public Range intersectRange(Range other) {
     return new Range(Math.max(low, other.low), Math.min(high, other.high));
   }
@@ -42,11 +44,9 @@ public record Range(double low, double high) {
 
   /** Returns the range of {@code factor} times a value; zero times infinity is zero. */
   public Range scaleRange(double factor) {
-    if (factor == 0) {
-      return ZERO;
-    }
-    double first = low == 0 ? 0 : low * factor;
-    double second = high == 0 ? 0 : high * factor;
-    return factor > 0 ? new Range(first, second) : new Range(second, first);
+    double first = low == 0 || factor == 0 ? 0 : low * factor;
+    double second = high == 0 || factor == 0 ? 0 : high * factor;
+    // One allocation site lets escape analysis remove it from the loops over groups.
+    return new Range(factor > 0 ? first : second, factor > 0 ? second : first);
   }
 }

@@ -14,6 +14,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
@@ -328,12 +329,21 @@ public final class Reduction {
             ScalarFunction.SQRT,
             createProduct(
                 squares, createDouble(quantileSquared * clusterSize * maxRatio * (1 + maxRatio))));
-    Expression jump =
+    Expression step =
         createProduct(
             createCoalesce(
                 reduceDouble(AggregateFunction.MAX, magnitude, Side.HIGH),
                 createDouble(range.getMagnitude())),
-            createDouble(clusterSize * getStepFactor(maxRatio)));
+            createDouble(clusterSize));
+    // By Chebyshev's inequality, a larger step is rarer than the error rate.
+    Expression maxStep =
+        createQuotient(
+            createCoalesce(deviation, ZERO),
+            createDouble(Math.sqrt(quantileSquared * BoundingContext.ERROR_RATE)));
+    Expression jump =
+        createGreatest(
+            createProduct(step, createDouble(getStepFactor(maxRatio))),
+            createProduct(createLeast(step, maxStep), createDouble(0.5)));
     Expression margin = createSum(createCoalesce(deviation, ZERO), jump);
     Expression lowAddition = createDifference(sumExpansion(terms.low(), Side.LOW), margin);
     Expression highAddition = createSum(sumExpansion(terms.high(), Side.HIGH), margin);

@@ -5,6 +5,7 @@ import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 
@@ -79,9 +80,13 @@ record ReplicateBounder(
               envelope,
               IntStream.range(0, envelope.getEstimates().rowCount()).toArray(),
               aggregate.keys());
-      return aggregate.keys().isEmpty() ? rows : rows.addUnseenRows(UnseenRows.UNKNOWN);
+      return addUnseenRows(rows, UnseenRows.UNKNOWN);
     }
-    if (reliableRows.length == 0) {
+    int[] boundedRows =
+        IntStream.range(0, envelope.getEstimates().rowCount())
+            .filter(envelope::hasBoundedResult)
+            .toArray();
+    if (boundedRows.length == 0) {
       return worstCase.get();
     }
     if (reliableRows.length < envelope.getEstimates().rowCount()
@@ -90,13 +95,19 @@ record ReplicateBounder(
           aggregate.keys().stream()
               .map(key -> context.createVariable(key.name(), key.type()))
               .toList();
-      return replaceRows(worstCase.get(), collectRows(plan, envelope, reliableRows, keys), keys);
+      return replaceRows(worstCase.get(), collectRows(plan, envelope, boundedRows, keys), keys);
     }
     BoundedPlan rows = collectRows(plan, envelope, reliableRows, aggregate.keys());
     // Further rows cannot be ruled out, but none is expected beside rows that never vanish.
+    return addUnseenRows(
+        rows, new UnseenRows(Map.of(), UnseenRows.Frequency.createLimited(0), null));
+  }
+
+  /** An Aggregate without keys has exactly one row. */
+  private BoundedPlan addUnseenRows(BoundedPlan rows, UnseenRows unseenRows) {
     return aggregate.keys().isEmpty()
-        ? rows
-        : rows.addUnseenRows(new UnseenRows(Map.of(), UnseenRows.Frequency.createLimited(0), null));
+        ? new BoundedPlan(rows.node(), rows.values(), RowState.CERTAIN, List.of(), List.of())
+        : rows.addUnseenRows(unseenRows);
   }
 
   static <T> Optional<T> runVariants(Supplier<T> execution) {
@@ -123,11 +134,7 @@ record ReplicateBounder(
       List<Range> ranges =
           Arrays.stream(rows)
               .mapToObj(
-                  row ->
-                      (envelope.isReliable(row)
-                              ? envelope.computeInterval(index, row)
-                              : Range.UNBOUNDED)
-                          .intersectRange(getDomain(result)))
+                  row -> envelope.computeInterval(index, row).intersectRange(getDomain(result)))
               .toList();
       Variable estimate =
           context.createVariable(
@@ -146,9 +153,7 @@ record ReplicateBounder(
     outputs.add(isReliable);
     vectors.add(
         new LongVector(
-            Arrays.stream(rows)
-                .mapToLong(row -> aggregate.keys().isEmpty() || envelope.isReliable(row) ? 1 : 0)
-                .toArray(),
+            Arrays.stream(rows).mapToLong(row -> envelope.isReliable(row) ? 1 : 0).toArray(),
             null));
     Batch batch = new Batch(outputs.stream().map(Variable::type).toList(), vectors, rows.length);
     return new BoundedPlan(
@@ -180,6 +185,7 @@ record ReplicateBounder(
       BoundedPlan worstCase, BoundedPlan replicated, List<Variable> replicatedKeys) {
     PlanNode joined = joinOnKeys(worstCase.node(), replicated.node(), replicatedKeys);
     ProjectionBuilder columns = new ProjectionBuilder(context);
+    Expression isReliable = columns.bindExpression(isTrue(replicated.state().certain()));
     Expression isReplicated =
         columns.bindExpression(
             negatePredicate(isAbsent(replicated.values().values().iterator().next().low())));
@@ -198,7 +204,10 @@ record ReplicateBounder(
                           value.getParts().stream(),
                           fallback.getParts().stream(),
                           (part, other) ->
-                              selectCase(isReplicated, part, createCast(other, part.type())))
+                              selectCase(
+                                  result instanceof Variable ? isReliable : isReplicated,
+                                  part,
+                                  createCast(other, part.type())))
                       .toList();
               values.put(result, columns.bindValue(BoundedValue.fromParts(parts)));
             });
@@ -206,7 +215,7 @@ record ReplicateBounder(
         columns.bindState(
             new RowState(
                 createOr(isReplicated, worstCase.state().estimated()),
-                createOr(isReplicated, worstCase.state().certain()),
+                createOr(isReliable, worstCase.state().certain()),
                 ZERO));
     return new BoundedPlan(
         columns.buildPlan(joined), values, state, worstCase.unseenRows(), List.of());

@@ -1,20 +1,19 @@
 package dev.cohash.estimation.bounds;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.DoubleUnaryOperator;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.commons.statistics.distribution.NormalDistribution;
 import org.apache.commons.statistics.distribution.TDistribution;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link ReplicatePlan} on its estimates and on variants, and derives an interval for each
@@ -39,10 +38,16 @@ final class ReplicateEnvelope {
   /** A spread that is all noise has 1 / (√2 - 1) times the bias of its replicates. */
   private static final double MAX_BIAS_FACTOR = 1 / (Math.sqrt(2) - 1);
 
+  /**
+   * If the share s of a regressor's spread is noise, a slope has (1 + s) / (1 - s) times the bias
+   * of its replicates. At this share that is {@link #MAX_BIAS_FACTOR}.
+   */
+  private static final double MAX_NOISE_SHARE = Math.sqrt(2) - 1;
+
   private final ReplicatePlan plan;
   private final BoundingContext context;
   private final Batch estimates;
-  private final Map<List<@Nullable Object>, Integer> rowIndexes = new HashMap<>();
+  private final VariantRunner runner;
 
   /** By output after the keys, and by row. The variants hold differences, or NaN without a row. */
   private final double[][] values;
@@ -57,9 +62,13 @@ final class ReplicateEnvelope {
   private final List<double[][]> unseenShifts = new ArrayList<>();
   private final double[][] scalingChanges;
   private final double[][] roundingChanges;
+  private final double[][] covarianceBiases;
+  private final Supplier<Optional<double[]>> noiseShares;
   private final double normalQuantile;
   private final double studentQuantile;
-  private final double clusterSize;
+  private final double maxFamilySize;
+  private final double unseenDeviations;
+  private final double[] designEffects;
   private final double missingShare;
 
   /** {@code fullPlan} reads a random {@code givenShare} of the groups; the margins are for all. */
@@ -73,8 +82,7 @@ final class ReplicateEnvelope {
                 .flatMap(input -> input.getErrors().columns().values().stream())
                 .mapToLong(column -> Arrays.hashCode(column.estimates()))
                 .sum());
-    double groupCount =
-        fullPlan.inputs().stream().mapToInt(input -> input.getErrors().getGroupCount()).sum();
+    double groupCount = fullPlan.countGroups();
     sampledShare =
         fullPlan.isSeparable() ? givenShare * Math.min(1, MAX_SAMPLED_GROUP_COUNT / groupCount) : 1;
     plan = fullPlan.selectGroups(sampledShare, givenShare, random);
@@ -87,43 +95,50 @@ final class ReplicateEnvelope {
         NormalDistribution.of(0, 1).inverseSurvivalProbability(context.getErrorRate() / 2);
     studentQuantile =
         TDistribution.of(replicateCount).inverseSurvivalProbability(context.getErrorRate() / 2);
-    clusterSize =
-        plan.inputs().stream()
-            .mapToDouble(input -> input.getErrors().clusterSize())
-            .max()
-            .orElseThrow();
     missingShare =
         plan.inputs().stream()
             .mapToDouble(input -> input.getErrors().missingShare())
             .max()
             .orElseThrow();
     estimates = fullPlan.computeResults(GroupReplicator::getEstimates, context);
-    fullValues = readValues(estimates);
-    IntStream.range(0, estimates.rowCount())
-        .forEach(row -> rowIndexes.put(readKeys(estimates, row), row));
-    values = executeVariant(GroupReplicator::getEstimates);
+    runner = new VariantRunner(plan, estimates, context);
+    fullValues = runner.readValues(estimates);
+    values = runner.getValues();
     for (int index = 0; index < replicateCount; index++) {
       boolean isMirrored = index % 2 == 1;
-      replicates.add(measureChanges(input -> input.drawReplicate(isMirrored, random)));
+      replicates.add(runner.measureChanges(input -> input.drawReplicate(isMirrored, random)));
     }
-    scalingChanges = measureChanges(GroupReplicator::unscaleSparseGroups);
-    roundingChanges = measureChanges(GroupReplicator::roundEvenly);
+    scalingChanges = runner.measureChanges(GroupReplicator::unscaleSparseGroups);
+    roundingChanges = runner.measureChanges(GroupReplicator::roundEvenly);
     commonShifts.add(measureCommonEvent(GroupReplicator::shiftValues));
     commonShifts.add(measureCommonEvent((input, quantile) -> input.dropGroups(quantile, random)));
-    if (plan.inputs().size() > 1) {
-      commonShifts.add(measureSeparateShifts());
-    }
+    ErrorCorrelations correlations = new ErrorCorrelations(plan, runner);
+    maxFamilySize = correlations.getMaxFamilySize();
+    designEffects = correlations.boundDesignEffects(sampledShare);
+    unseenDeviations =
+        plan.inputs().stream()
+                .mapToDouble(input -> input.getErrors().standardizeUnseenAmount())
+                .max()
+                .orElseThrow()
+            / Math.sqrt(sampledShare);
     if (plan.inputs().stream().anyMatch(GroupReplicator::hasUnseenAmount)) {
-      unseenShifts.add(measureChanges(input -> input.spreadUnseenAmounts(true)));
-      unseenShifts.add(measureChanges(input -> input.spreadUnseenAmounts(false)));
       for (int index = 0; index < replicateCount * 3 / 4; index++) {
         boolean isHigh = index % 2 == 0;
         boolean prefersNoisyGroups = index >= replicateCount / 2;
         unseenShifts.add(
-            measureChanges(
+            runner.measureChanges(
                 input -> input.addUnseenAmounts(isHigh, prefersNoisyGroups, random.nextLong())));
       }
     }
+    long seed = random.nextLong();
+    boolean hasUnseenGroups =
+        plan.inputs().stream().anyMatch(input -> input.getErrors().unseenGroupCount() > 0);
+    if (hasUnseenGroups) {
+      unseenShifts.add(runner.measureChanges(input -> input.addUnseenGroups(random)));
+    }
+    covarianceBiases = correlations.measureCovarianceBiases(seed);
+    noiseShares =
+        Suppliers.memoize(() -> ReplicateBounder.runVariants(() -> measureNoiseShares(seed)));
   }
 
   /** Returns the keys and the results at the estimates. */
@@ -135,8 +150,8 @@ final class ReplicateEnvelope {
     return sampledShare < 1;
   }
 
-  /** Returns whether the replicates can bound every result of {@code row}. */
-  boolean isReliable(int row) {
+  /** Returns whether {@code row} has enough input rows, and all its results in every variant. */
+  private boolean hasFiniteResults(int row) {
     int firstProbe = plan.results().size();
     for (int result = 0; result < firstProbe; result++) {
       if (!Double.isFinite(
@@ -144,10 +159,22 @@ final class ReplicateEnvelope {
               + sumChanges(result, row, change -> change)
               + scalingChanges[result][row]
               + roundingChanges[result][row]
+              + covarianceBiases[result][row]
               + findUnseenChanges(result, row).getMagnitude())) {
         return false;
       }
     }
+    return values[firstProbe][row] * plan.getTailShare() >= MIN_INPUT_ROW_COUNT;
+  }
+
+  /** Returns whether the replicates can bound every result of {@code row}. */
+  boolean isReliable(int row) {
+    if (plan.inputs().stream()
+        .map(GroupReplicator::getErrors)
+        .anyMatch(errors -> errors.unseenGroupCount() > errors.getGroupCount())) {
+      return false;
+    }
+    int firstProbe = plan.results().size();
     for (int probe = firstProbe; probe < values.length; probe += ReplicatePlan.PROBE_SIZE) {
       double squares = values[probe][row];
       double sum = values[probe + 2][row];
@@ -166,13 +193,37 @@ final class ReplicateEnvelope {
     // If nearly all rows vanish, every replicate has the same signed sum, which may be small by
     // chance.
     double rowCount = values[firstProbe][row];
-    return rowCount * plan.getTailShare() >= MIN_INPUT_ROW_COUNT
+    return hasFiniteResults(row)
         && Math.abs(sumChanges(firstProbe, row, change -> change)) / replicates.size()
             <= MAX_TURNOVER * rowCount;
   }
 
-  /** Returns the interval of one of {@link ReplicatePlan#results} in a reliable row. */
+  boolean hasBoundedResult(int row) {
+    return isReliable(row)
+        || IntStream.range(0, plan.results().size())
+            .anyMatch(result -> !computeInterval(result, row).equals(Range.UNBOUNDED));
+  }
+
+  /** Returns the interval of one of {@link ReplicatePlan#results}, which may be unbounded. */
   Range computeInterval(int result, int row) {
+    double estimate = fullValues[result][row];
+    if (isReliable(row)) {
+      return computeMargins(result, row).addOffset(estimate);
+    }
+    // A regression has no finite worst case, so its replicates are extrapolated.
+    boolean canExtrapolate =
+        !ReplicatePlan.findSpreadDivisors(plan.results().get(result)).isEmpty()
+            && hasFiniteResults(row)
+            && noiseShares.get().filter(shares -> shares[row] <= MAX_NOISE_SHARE).isPresent();
+    if (!canExtrapolate) {
+      return Range.UNBOUNDED;
+    }
+    // Each group that vanishes in a replicate stands for up to 1 + r unseen ones.
+    double margin = computeMargins(result, row).getMagnitude() / (1 - missingShare);
+    return new Range(estimate - margin, estimate + margin);
+  }
+
+  private Range computeMargins(int result, int row) {
     double estimate = fullValues[result][row];
     double meanChange = sumChanges(result, row, change -> change) / replicates.size();
     double meanSquare = sumChanges(result, row, change -> change * change) / replicates.size();
@@ -190,13 +241,24 @@ final class ReplicateEnvelope {
         Math.max(
             findLargestChange(replicates, result, row) * Math.sqrt(sampledShare),
             studentQuantile * deviation + Math.abs(bias));
-    // Errors are at most perfectly correlated, and only among the groups of one root key.
-    double correlatedMargin =
+    double randomMargin = independentMargin - Math.abs(bias);
+    double clusteredMargin =
+        randomMargin * Math.sqrt(designEffects[row])
+            + Math.abs(bias)
+            + covarianceBiases[result][row];
+    // The groups that decide a result may have larger families than the others of its row.
+    double commonMargin =
         Math.min(
-            findLargestChange(commonShifts, result, row),
-            (independentMargin - Math.abs(bias)) * Math.sqrt(clusterSize));
-    double margin = Math.max(independentMargin, correlatedMargin);
+            findLargestChange(commonShifts, result, row), randomMargin * Math.sqrt(maxFamilySize));
+    double margin = Math.max(clusteredMargin, commonMargin);
     Range sampling = new Range(-margin, margin);
+    // Rows in random groups cancel too, so the unseen amount also counts like that much error.
+    double oneSidedChange =
+        randomMargin == 0 ? 0 : randomMargin / normalQuantile * unseenDeviations;
+    Range unseen =
+        findUnseenChanges(result, row)
+            .scaleRange(getUnseenFactor())
+            .spanRange(new Range(-oneSidedChange, oneSidedChange));
     Range changes =
         sampling
             .spanRange(sampling.addOffset((1 - MAX_BIAS_FACTOR) * bias))
@@ -204,13 +266,10 @@ final class ReplicateEnvelope {
             .spanRange(
                 new Range(-independentMargin, independentMargin)
                     .addOffset(roundingChanges[result][row]))
-            .addRange(findUnseenChanges(result, row).scaleRange(getUnseenFactor()));
+            .addRange(unseen);
     double resolution =
         2 * ValueEncoding.getResolution(plan.results().get(result).type(), estimate);
-    return changes
-        .scaleRange(getSampleScale(result))
-        .spanRange(new Range(-resolution, resolution))
-        .addOffset(estimate);
+    return changes.scaleRange(getSampleScale(result)).spanRange(new Range(-resolution, resolution));
   }
 
   /**
@@ -256,67 +315,31 @@ final class ReplicateEnvelope {
   private double[][] measureCommonEvent(BiFunction<GroupReplicator, Double, Batch> event) {
     double quantile =
         isSampled() ? Math.max(normalQuantile, 0.5 / Math.sqrt(missingShare)) : normalQuantile;
-    double[][] changes = measureChanges(input -> event.apply(input, quantile));
+    double[][] changes = runner.measureChanges(input -> event.apply(input, quantile));
     for (double[] column : changes) {
       Arrays.setAll(column, row -> column[row] * normalQuantile / quantile);
     }
     return changes;
   }
 
-  /** Returns the change if each input moves by itself, since in a difference one shift cancels. */
-  private double[][] measureSeparateShifts() {
-    double[][] combined = new double[values.length][estimates.rowCount()];
-    for (GroupReplicator shifted : plan.inputs()) {
-      double[][] changes =
-          measureChanges(input -> input.shiftValues(input.equals(shifted) ? normalQuantile : 0));
-      for (int output = 0; output < combined.length; output++) {
-        for (int row = 0; row < estimates.rowCount(); row++) {
-          combined[output][row] = Math.hypot(combined[output][row], changes[output][row]);
-        }
+  /**
+   * Returns, by row, the largest share of a divisor's spread that is noise. As much noise again
+   * raises the spread by that share, and the linear terms of a mirrored pair of variants cancel.
+   */
+  private double[] measureNoiseShares(long seed) {
+    VariantRunner divisors =
+        new VariantRunner(plan.selectSpreadDivisors(context), estimates, context);
+    double[][] losses =
+        divisors.measureChanges(input -> input.drawJointErrors(input.getOutputs(), false, seed));
+    double[][] gains =
+        divisors.measureChanges(input -> input.drawJointErrors(input.getOutputs(), true, seed));
+    double[] shares = new double[estimates.rowCount()];
+    for (int divisor = 0; divisor < losses.length; divisor++) {
+      for (int row = 0; row < shares.length; row++) {
+        double noise = (losses[divisor][row] + gains[divisor][row]) / 2;
+        shares[row] = Math.max(shares[row], Math.abs(noise / divisors.getValues()[divisor][row]));
       }
     }
-    return combined;
-  }
-
-  private double[][] measureChanges(Function<GroupReplicator, Batch> variants) {
-    double[][] changes = executeVariant(variants);
-    for (int output = 0; output < changes.length; output++) {
-      for (int row = 0; row < estimates.rowCount(); row++) {
-        changes[output][row] -= values[output][row];
-      }
-    }
-    return changes;
-  }
-
-  /** Returns the values of a variant in the order of the estimated rows. */
-  private double[][] executeVariant(Function<GroupReplicator, Batch> variants) {
-    Batch rows = context.executePlan(plan.readVariant(variants));
-    double[][] variantValues = readValues(rows);
-    double[][] ordered = new double[variantValues.length][estimates.rowCount()];
-    Arrays.stream(ordered).forEach(column -> Arrays.fill(column, Double.NaN));
-    for (int variantRow = 0; variantRow < rows.rowCount(); variantRow++) {
-      Integer row = rowIndexes.get(readKeys(rows, variantRow));
-      for (int output = 0; row != null && output < ordered.length; output++) {
-        ordered[output][row] = variantValues[output][variantRow];
-      }
-    }
-    return ordered;
-  }
-
-  private double[][] readValues(Batch rows) {
-    double[][] columns =
-        IntStream.range(plan.keyCount(), rows.columns().size())
-            .mapToObj(column -> ValueEncoding.encodeColumn(rows, column))
-            .toArray(double[][]::new);
-    // A probe of no value is NULL.
-    Arrays.stream(columns, plan.results().size(), columns.length)
-        .forEach(sums -> Arrays.setAll(sums, row -> Double.isNaN(sums[row]) ? 0 : sums[row]));
-    return columns;
-  }
-
-  private List<@Nullable Object> readKeys(Batch rows, int row) {
-    return IntStream.range(0, plan.keyCount())
-        .<@Nullable Object>mapToObj(column -> rows.getValue(row, column))
-        .toList();
+    return shares;
   }
 }

@@ -2,12 +2,16 @@ package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import com.google.common.primitives.Ints;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
@@ -84,7 +88,10 @@ record ReplicatePlan(
       return Optional.empty();
     }
     PlanNode.Aggregate plain =
-        (PlanNode.Aggregate) rewriter.readSmoothColumns(aggregate.replaceInputs(List.of(rows)));
+        (PlanNode.Aggregate)
+            Plans.mapExpressions(
+                rewriter.readSmoothColumns(aggregate.replaceInputs(List.of(rows))),
+                root -> Expressions.transformBottomUp(root, ReplicatePlan::computeInDoubles));
     List<AggregateCall> probes = new ArrayList<>();
     for (Expression value : listProbedValues(plain, sign)) {
       for (Expression factor : List.of(value, sign, ONE)) {
@@ -98,14 +105,7 @@ record ReplicatePlan(
     List<Variable> outputs = aggregate.calls().stream().map(AggregateCall::output).toList();
     List<Expression> results =
         Stream.concat(outputs.stream(), context.findExpressions(outputs).stream()).toList();
-    List<Assignment> assignments =
-        new ArrayList<>(Plans.createIdentityAssignments(aggregate.keys()));
-    results.forEach(
-        result ->
-            assignments.add(
-                new Assignment(
-                    context.createVariable("result", DataType.DOUBLE),
-                    ValueEncoding.encodeExpression(result))));
+    List<Assignment> assignments = assignResults(aggregate, results, context);
     assignments.addAll(
         Plans.createIdentityAssignments(probes.stream().map(AggregateCall::output).toList()));
     PlanNode probed =
@@ -125,6 +125,80 @@ record ReplicatePlan(
   /** Returns whether a result has as many operands as a variance, and so may measure a spread. */
   boolean measuresSpread() {
     return results.stream().anyMatch(result -> Expressions.getVariables(result).size() >= 3);
+  }
+
+  /** Returns the divisors in {@code result} that contain a sum of squared deviations. */
+  static List<Expression> findSpreadDivisors(Expression result) {
+    return Streams.stream(Traverser.forGraph(Expressions::getOperands).breadthFirst(result))
+        .filter(operand -> operand instanceof Call call && call.function() == ScalarFunction.DIVIDE)
+        .map(quotient -> Expressions.getOperands(quotient).getLast())
+        .filter(divisor -> Expressions.containsMatch(divisor, ReplicatePlan::subtractsSquare))
+        .toList();
+  }
+
+  /** Recognizes the form of n·Σx² − Σx·Σx. */
+  private static boolean subtractsSquare(Expression expression) {
+    return expression instanceof Call difference
+        && difference.function() == ScalarFunction.SUBTRACT
+        && difference.arguments().getLast() instanceof Call product
+        && product.function() == ScalarFunction.MULTIPLY
+        && product.arguments().getFirst().equals(product.arguments().getLast());
+  }
+
+  /** Returns a plan without probes whose results are those of {@link #findSpreadDivisors}. */
+  ReplicatePlan selectSpreadDivisors(BoundingContext context) {
+    List<Expression> divisors =
+        results.stream().flatMap(result -> findSpreadDivisors(result).stream()).distinct().toList();
+    PlanNode rows =
+        new PlanNode.Project(getAggregate(), assignResults(getAggregate(), divisors, context));
+    return new ReplicatePlan(rows, inputs, keyCount, divisors, extremes);
+  }
+
+  /** Returns the keys of {@code aggregate}, and then {@code results} as doubles. */
+  private static List<Assignment> assignResults(
+      PlanNode.Aggregate aggregate, List<Expression> results, BoundingContext context) {
+    List<Assignment> assignments =
+        new ArrayList<>(Plans.createIdentityAssignments(aggregate.keys()));
+    for (Expression result : results) {
+      assignments.add(
+          new Assignment(
+              context.createVariable("result", DataType.DOUBLE),
+              ValueEncoding.encodeExpression(result)));
+    }
+    return assignments;
+  }
+
+  int countGroups() {
+    return inputs.stream().mapToInt(input -> input.getErrors().getGroupCount()).sum();
+  }
+
+  /**
+   * Returns how many columns one row can move together, at least 1. The error of a total is nearly
+   * uncorrelated with that of a formula such as a mean.
+   */
+  int countCorrelatedColumns() {
+    int totalCount = 0;
+    int formulaCount = 0;
+    for (GroupReplicator input : inputs) {
+      for (Variable column : listReadColumns(input)) {
+        if (input.getVariables().containsKey(column)) {
+          totalCount++;
+        } else {
+          formulaCount++;
+        }
+      }
+    }
+    return Ints.max(1, totalCount, formulaCount);
+  }
+
+  /** Returns the estimated columns of {@code input} that an operator reads. */
+  List<Variable> listReadColumns(GroupReplicator input) {
+    Set<Variable> read = new HashSet<>();
+    for (PlanNode operator : Traverser.forTree(PlanNode::getInputs).breadthFirst(node)) {
+      Plans.getExpressions(operator)
+          .forEach(expression -> read.addAll(Expressions.getVariables(expression)));
+    }
+    return input.getVariables().values().stream().filter(read::contains).toList();
   }
 
   /** Returns the smallest share of the input rows that lies beyond a percentile, or 1. */
@@ -279,6 +353,20 @@ record ReplicatePlan(
               : encodeProbedValue(value));
     }
     return values;
+  }
+
+  /** A numeric logarithm takes many times as long, for digits that its cast discards. */
+  private static Expression computeInDoubles(Expression expression) {
+    return expression instanceof Call cast
+            && cast.function() == ScalarFunction.CAST
+            && cast.type().equals(DataType.DOUBLE)
+            && cast.arguments().getFirst() instanceof Call logarithm
+            && logarithm.function() == ScalarFunction.LN
+        ? applyFunction(
+            ScalarFunction.LN,
+            createCast(
+                Expressions.stripLosslessCasts(logarithm.arguments().getFirst()), DataType.DOUBLE))
+        : expression;
   }
 
   /** Skips the exact terms of a variance, which a probe does not need and would box row by row. */

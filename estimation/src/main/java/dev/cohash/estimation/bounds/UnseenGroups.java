@@ -73,15 +73,17 @@ record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingCon
   }
 
   /** A distinct count of listed values, such as the split keys, is at most their number. */
+  double getMaxCount(AggregateCall count) {
+    return count.distinct() && count.arguments().getFirst() instanceof Variable value
+        ? context.getMaxGroupCount(aggregate.input(), List.of(value))
+        : Double.POSITIVE_INFINITY;
+  }
+
   private Map<Variable, Range> boundCounts() {
     Map<Variable, Range> ranges = new HashMap<>();
     for (AggregateCall call : aggregate.calls()) {
       if (call.function() == AggregateFunction.COUNT) {
-        double maxCount =
-            call.distinct() && call.arguments().getFirst() instanceof Variable value
-                ? context.getMaxGroupCount(aggregate.input(), List.of(value))
-                : Double.POSITIVE_INFINITY;
-        ranges.put(call.output(), new Range(0, maxCount));
+        ranges.put(call.output(), new Range(0, getMaxCount(call)));
       }
     }
     return ranges;

@@ -61,11 +61,19 @@ public record UnseenRows(
      * Returns whether a given seen row is unlikely to have an unseen row beside it in any order.
      */
     boolean isSparse() {
-      return ratio < BoundingContext.ERROR_RATE / 2 || isLikelyEmpty();
+      return ratio < BoundingContext.ERROR_RATE / 2 || maxCount == 0;
+    }
+
+    /** Returns how many of the rows may lie together at any one position of an order. */
+    double countClusteredRows() {
+      // The groups that only one family has need not resemble the seen ones.
+      return isSample || isSparse() || Double.isInfinite(expectedCount)
+          ? outlierCount
+          : Math.max(outlierCount, maxCount - expectedCount);
     }
 
     boolean isLikelyEmpty() {
-      return expectedCount < BoundingContext.ERROR_RATE / 2;
+      return isSparse() && expectedCount < BoundingContext.ERROR_RATE / 2;
     }
 
     public Frequency limitCount(double limit) {
@@ -78,14 +86,23 @@ public record UnseenRows(
           isSample);
     }
 
+    /** Returns the frequency of groups each of which can reach the end of its range. */
+    public Frequency expectMaxCount() {
+      return new Frequency(maxCount, maxCount, ratio, outlierCount, clusterSize, isSample);
+    }
+
     Frequency scaleCount(double factor) {
       return new Frequency(
           factor * maxCount, factor * expectedCount, ratio, outlierCount, clusterSize, isSample);
     }
 
-    /** Returns the frequency after an operator whose output rows are no longer a sample. */
+    /**
+     * Returns the frequency after an operator whose output rows are no longer a sample. Unlike
+     * unseen groups, each such row can reach the end of its range.
+     */
     Frequency dropSample() {
-      return new Frequency(maxCount, expectedCount, ratio, outlierCount, clusterSize, false);
+      return new Frequency(
+          maxCount, isSample ? maxCount : expectedCount, ratio, outlierCount, clusterSize, false);
     }
 
     /**

@@ -145,8 +145,9 @@ public final class ValueEncoding {
     DataType type = batch.types().get(columnIndex);
     Vector vector = batch.columns().get(columnIndex);
     double[] encoded = new double[batch.rowCount()];
+    boolean[] nulls = vector.nulls();
     for (int rowIndex = 0; rowIndex < encoded.length; rowIndex++) {
-      if (vector.isNull(rowIndex)) {
+      if (nulls != null && nulls[rowIndex]) {
         encoded[rowIndex] = Double.NaN;
       } else if (vector instanceof DoubleVector doubles) {
         encoded[rowIndex] = doubles.values()[rowIndex];

@@ -26,6 +26,10 @@ public final class PartitionRanking {
     this.partitions = partitions.stream().toArray();
   }
 
+  public int getPartitionCount() {
+    return partitions.length;
+  }
+
   /**
    * Returns a synthetic partition that has the {@code rank}-th most extreme value of each
    * statistic, counting from 1. A rank beyond the partition count gets the least extreme value.

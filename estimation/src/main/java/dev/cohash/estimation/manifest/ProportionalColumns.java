@@ -15,6 +15,7 @@ import dev.cohash.estimation.bounds.ValueEncoding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -102,11 +103,15 @@ record ProportionalColumns(RowSource source, RowCountBounds rowCounts) {
             .flatMap(factor -> findScan(factor).stream())
             .filter(candidate -> rowCounts.getMaxRepetitions(node, candidate, summary) == 1)
             .findFirst();
-    if (pairColumns.size() < pair.size() || scan.isEmpty()) {
+    // No stored column is proportional to a square, whatever its mean.
+    if (Set.copyOf(pairColumns).size() < pair.size() || scan.isEmpty()) {
       return Double.POSITIVE_INFINITY;
     }
     Table table = source.getCatalog().getTable(scan.get().tableId());
     double mean = getMean(pairColumns.getFirst()) * getMean(pairColumns.getLast());
+    // A product is large where either factor is, which a column with a similar mean need not be.
+    double relativeMaximum =
+        pairColumns.stream().mapToDouble(this::getRelativeMaximum).max().orElseThrow();
     List<ColumnReference> factorColumns = findColumns(factors);
     List<ColumnReference> columns = new ArrayList<>();
     IntStream.range(0, table.columns().size())
@@ -114,6 +119,7 @@ record ProportionalColumns(RowSource source, RowCountBounds rowCounts) {
         .mapToObj(index -> new ColumnReference(table.id(), index))
         .filter(column -> !factorColumns.contains(column))
         .filter(column -> isProportional(column, mean))
+        .filter(column -> MAX_MEAN_RATIO * getRelativeMaximum(column) >= relativeMaximum)
         .forEach(columns::add);
     if (columns.isEmpty()) {
       return Double.POSITIVE_INFINITY;
@@ -137,15 +143,23 @@ record ProportionalColumns(RowSource source, RowCountBounds rowCounts) {
 
   /** Returns the mean of the non-NULL values of a column; NaN if they may cancel each other. */
   private double getMean(ColumnReference column) {
-    PartitionSummary summary =
-        source.getCatalog().getTable(column.tableId()).isReplicated()
-            ? PartitionSummary.describePartition(
-                source.getManifest().replicated().statistics()::getTable)
-            : source.getProfile().getOverallSummary();
+    PartitionSummary summary = getTableSummary(column);
     ColumnStatistics statistics = summary.getColumn(column.tableId(), column.columnIndex());
     double valueCount =
         (double) (summary.getRowCount(column.tableId(), Extent.TOTAL) - statistics.nullCount());
     return statistics.min() >= 0 ? statistics.sum() / valueCount : Double.NaN;
+  }
+
+  private double getRelativeMaximum(ColumnReference column) {
+    return getTableSummary(column).getColumn(column.tableId(), column.columnIndex()).max()
+        / getMean(column);
+  }
+
+  private PartitionSummary getTableSummary(ColumnReference column) {
+    return source.getCatalog().getTable(column.tableId()).isReplicated()
+        ? PartitionSummary.describePartition(
+            source.getManifest().replicated().statistics()::getTable)
+        : source.getProfile().getOverallSummary();
   }
 
   private List<ColumnReference> findColumns(List<Expression> factors) {

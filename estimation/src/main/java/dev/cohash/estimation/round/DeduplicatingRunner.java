@@ -28,6 +28,7 @@ final class DeduplicatingRunner implements FragmentRunner {
       List<PlanNode> plans,
       List<Batch> inputs,
       List<Integer> rangeKeyIndexes,
+      boolean isPilot,
       long deadlineNanos,
       CompletableFuture<FragmentResult> result) {}
 
@@ -54,6 +55,7 @@ final class DeduplicatingRunner implements FragmentRunner {
             plans,
             fragment.inputs(),
             fragment.rangeKeyIndexes(),
+            fragment.isPilot(),
             deadlineNanos,
             new CompletableFuture<>());
     Run run = registerRun(request);
@@ -73,14 +75,11 @@ final class DeduplicatingRunner implements FragmentRunner {
                           ? run.result().complete(result)
                           : run.result().completeExceptionally(error));
     }
-    return isFirst
-        ? run.result()
-        : run.result()
-            .thenApply(DeduplicatingRunner::clearCounters)
-            .thenCompose(DeduplicatingRunner::followReplacements);
+    return isFirst ? run.result() : run.result().thenApply(DeduplicatingRunner::clearCounters);
   }
 
-  private static CompletableFuture<FragmentResult> followReplacements(FragmentResult result) {
+  /** Returns {@code result}, or if some of its held rows were lost, its latest replacement. */
+  static CompletableFuture<FragmentResult> followReplacements(FragmentResult result) {
     return Optional.ofNullable(result.heldRows())
         .flatMap(HeldRows::findReplacement)
         .map(replacement -> replacement.thenCompose(DeduplicatingRunner::followReplacements))
@@ -92,6 +91,7 @@ final class DeduplicatingRunner implements FragmentRunner {
     for (Run run : runs) {
       if (run.plans().equals(request.plans())
           && run.rangeKeyIndexes().equals(request.rangeKeyIndexes())
+          && run.isPilot() == request.isPilot()
           && haveEqualRows(run.inputs(), request.inputs())) {
         return run;
       }

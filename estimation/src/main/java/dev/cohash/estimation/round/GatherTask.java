@@ -29,4 +29,10 @@ sealed interface GatherTask permits RowGather, GroupGather {
       FragmentResult result,
       PlanNode mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries);
+
+  /** The same, given only the merged rows with one in {@code divisor} hashes of the range keys. */
+  default Source interpretSample(FragmentResult result, PlanNode sampledRows, int divisor) {
+    Source sampled = interpretResult(result, sampledRows, _ -> Optional.empty());
+    return context -> sampled.boundRows(context).addUnsampledRows(divisor);
+  }
 }

@@ -38,6 +38,7 @@ final class GroupComparisons {
   private final Set<AggregateFunction> selectedExtremes = EnumSet.noneOf(AggregateFunction.class);
   private boolean hasComparison;
   private boolean combinesComparisons;
+  private boolean comparesOnlyExtremes = true;
 
   private GroupComparisons(PlanNode.Aggregate groups) {
     this.groups = groups;
@@ -54,7 +55,8 @@ final class GroupComparisons {
     if (!comparisons.visitAncestors(query) || !comparisons.combinesComparisons) {
       return context;
     }
-    return context.compareGroups(groupCount.getAsLong(), comparisons.selectedExtremes);
+    return context.compareGroups(
+        groupCount.getAsLong(), comparisons.selectedExtremes, comparisons.comparesOnlyExtremes);
   }
 
   /** Visits the operators above the groups bottom-up; returns whether {@code node} reads them. */
@@ -69,9 +71,12 @@ final class GroupComparisons {
     if (readsGroups) {
       addSelectedExtremes(node);
       hasComparison |=
-          listComparedValues(node).anyMatch(this::isEstimate)
-              || Plans.getExpressions(node).stream()
-                  .anyMatch(root -> Expressions.containsMatch(root, this::isComparison));
+          Plans.getExpressions(node).stream()
+              .anyMatch(root -> Expressions.containsMatch(root, this::isComparison));
+      long comparedCount = listComparedValues(node).filter(this::isEstimate).count();
+      comparesOnlyExtremes &=
+          !combinesRows(node) || (!hasComparison && comparedCount == countExtremes(node));
+      hasComparison |= comparedCount > 0;
       combinesComparisons |= hasComparison && combinesRows(node);
       // A rank compares two intervals, so by itself it is wrong only if both are far off.
       hasComparison |=
@@ -98,6 +103,19 @@ final class GroupComparisons {
         && listComparedValues(node).anyMatch(this::isEstimate)) {
       selectedExtremes.addAll(both);
     }
+  }
+
+  /** Returns the number of the MIN and MAX calls of {@code node} that compare estimates. */
+  private long countExtremes(PlanNode node) {
+    return node instanceof PlanNode.Aggregate aggregate
+        ? aggregate.calls().stream()
+            .filter(
+                call ->
+                    call.function() == AggregateFunction.MIN
+                        || call.function() == AggregateFunction.MAX)
+            .filter(call -> isEstimate(call.arguments().getFirst()) && !mergesExtremes(call))
+            .count()
+        : 0;
   }
 
   private static boolean combinesRows(PlanNode node) {

@@ -23,7 +23,10 @@ import dev.cohash.estimation.bounds.GroupErrors;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.Source;
 import dev.cohash.estimation.bounds.UnseenRows;
+import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.NamedPartitions;
+import dev.cohash.estimation.manifest.PartitionSummary;
+import dev.cohash.estimation.manifest.PlanFacts;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.statistics.AggregateDecomposition;
 import dev.cohash.estimation.statistics.GroupErrorEstimator;
@@ -32,10 +35,12 @@ import dev.cohash.estimation.statistics.MomentDesign;
 import dev.cohash.estimation.statistics.PartitionSample;
 import dev.cohash.estimation.statistics.PercentileSelector;
 import dev.cohash.estimation.statistics.PointEstimates;
+import dev.cohash.estimation.statistics.SampledValueSets;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -168,8 +173,12 @@ final class GroupGather implements GatherTask {
         UnseenRows unseen =
             new UnseenRowEstimator(sample, context)
                 .describeGroups(aggregate, smoothExpressions, estimator);
+        UnseenRows.Frequency frequency = unseen.frequency().limitCount(maxCount);
         return groups.addUnseenRows(
-            new UnseenRows(unseen.ranges(), unseen.frequency().limitCount(maxCount), names));
+            new UnseenRows(
+                unseen.ranges(),
+                sumsOtherThanTotals(smoothExpressions) ? frequency.expectMaxCount() : frequency,
+                names));
       }
 
       @Override
@@ -178,8 +187,37 @@ final class GroupGather implements GatherTask {
         return bounder != null || Double.isFinite(maxGroupCount)
             ? Optional.empty()
             : GroupErrorEstimator.describeErrors(
-                decomposition, context.executePlan(mergedRows), sample, smoothExpressions, context);
+                    decomposition,
+                    context.executePlan(mergedRows),
+                    sample,
+                    smoothExpressions,
+                    context)
+                .map(errors -> limitUnseenGroups(errors, context));
       }
+
+      private GroupErrors limitUnseenGroups(GroupErrors errors, BoundingContext context) {
+        return errors.unseenGroupCount() == 0
+            ? errors
+            : candidates
+                .get()
+                .map(all -> findUnseenNames(all, errors.certainColumns().rows(), context))
+                .map(names -> errors.limitUnseenGroups(names.rows().rowCount()))
+                .orElse(errors);
+      }
+    };
+  }
+
+  @Override
+  public Source interpretSample(FragmentResult result, PlanNode sampledRows, int divisor) {
+    if (!decomposition.hasValueSets()
+        || Collections.max(fragment.rangeKeyIndexes()) < aggregate.keys().size()) {
+      return GatherTask.super.interpretSample(result, sampledRows, divisor);
+    }
+    return context -> {
+      BoundedPlan groups =
+          finishGroups(
+              SampledValueSets.estimateGroups(decomposition, sampledRows, divisor, context));
+      return aggregate.keys().isEmpty() ? groups : groups.addUnseenRows(UnseenRows.UNKNOWN);
     };
   }
 
@@ -259,6 +297,29 @@ final class GroupGather implements GatherTask {
         && Plans.containsMatch(node.getInputs().getFirst(), aggregate::equals);
   }
 
+  /** Returns whether a later Aggregate adds up extremes, percentiles or formulas of the groups. */
+  private boolean sumsOtherThanTotals(Set<Expression> smoothExpressions) {
+    Set<Expression> values = new HashSet<>(smoothExpressions);
+    aggregate.calls().stream()
+        .filter(
+            call ->
+                call.function() != AggregateFunction.SUM
+                    && call.function() != AggregateFunction.COUNT)
+        .forEach(call -> values.add(call.output()));
+    PlanFacts facts = new PlanFacts(scope.query());
+    return Plans.containsMatch(
+        scope.query(),
+        node ->
+            node instanceof PlanNode.Aggregate outer
+                && outer.calls().stream()
+                    .filter(
+                        call ->
+                            call.function() == AggregateFunction.SUM
+                                || call.function() == AggregateFunction.REPRODUCIBLE_SUM)
+                    .map(call -> facts.inlineProjections(call.arguments().getFirst()))
+                    .anyMatch(term -> Expressions.containsMatch(term, values::contains)));
+  }
+
   private BoundedPlan finishGroups(BoundedPlan plain) {
     return (bounder == null ? plain : bounder.boundGroups(plain))
         .retainVariables(aggregate.getOutputs());
@@ -283,13 +344,23 @@ final class GroupGather implements GatherTask {
     return bounder == null ? call : bounder.findOrigin(call).orElse(call);
   }
 
-  /** Groups of a few root keys keep their values, so that they are proven in any answer. */
+  /**
+   * Groups of a few root keys keep their values, so that they are proven in any answer. So does
+   * text with few values, whose estimate from a prefix would be coarse.
+   */
   private Optional<Range> findBinnedRange(AggregateCall call) {
+    Expression argument = getOrigin(call).arguments().getFirst();
+    PartitionSummary summary = source.getProfile().getOverallSummary();
+    if (argument.type().kind().isText()
+        && Math.min(
+                source.getDomainSize(argument),
+                source.getMaxDistinctCount(argument, summary, Extent.TOTAL))
+            <= PercentileSelector.MAX_BIN_COUNT) {
+      return Optional.empty();
+    }
     return source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Spanning
             && NamedPartitions.countNamedKeys(source).isEmpty()
-        ? Optional.of(
-            source.getRange(
-                getOrigin(call).arguments().getFirst(), source.getProfile().getOverallSummary()))
+        ? Optional.of(source.getRange(argument, summary))
         : Optional.empty();
   }
 

@@ -13,6 +13,8 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.GroupSample;
+import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
@@ -35,10 +37,8 @@ final class HeldGroupSource implements Source {
 
   private static final long BYTES_PER_VALUE = 16 * Long.BYTES;
 
-  /** The first sample, which only has to tell the number of groups, is this many times smaller. */
-  private static final int PROBE_DIVISOR = 128;
-
   private static final int MIN_SAMPLED_COUNT = 20_000;
+  private static final int MAX_SAMPLE_DIVISOR = 128;
 
   private final Function<PlanNode, Source> interpreter;
   private final Source allGroups;
@@ -71,11 +71,12 @@ final class HeldGroupSource implements Source {
                           MemoryPool.getProcessPool().getAvailableBytes()
                               / BYTES_PER_VALUE
                               / rows.getOutputs().size()));
-              return requireNonNull(result.heldRows()).getByteCount() / Long.BYTES <= maxCount
+              long groupCount = estimateGroupCount(requireNonNull(result.heldRows()));
+              return groupCount <= maxCount
                   ? Optional.empty()
                   : gather
                       .findPointEstimates(result)
-                      .flatMap(estimates -> sampleGroups(maxCount, estimates, keyCount, variables));
+                      .map(estimates -> sampleGroups(groupCount, estimates, keyCount, variables));
             });
   }
 
@@ -94,17 +95,22 @@ final class HeldGroupSource implements Source {
     return heldGroups.get();
   }
 
-  private Optional<HeldGroups> sampleGroups(
-      long maxGatheredCount,
+  /** A sample is empty if the groups of a single range key exceed its size. */
+  private long estimateGroupCount(HeldRows heldRows) {
+    GroupSample sample = heldRows.mergeSample();
+    long sampledCount = Batch.fromBytes(sample.rows()).rowCount();
+    return sampledCount > 0
+        ? sampledCount * sample.divisor()
+        : heldRows.getByteCount() / Long.BYTES / rows.getOutputs().size();
+  }
+
+  private HeldGroups sampleGroups(
+      long groupCount,
       Map<Expression, Expression> estimates,
       int keyCount,
       VariableAllocator variables) {
-    Batch probe = executor.mergeRanges(rows.input(), PROBE_DIVISOR);
-    long groupCount = (long) probe.rowCount() * PROBE_DIVISOR;
-    if (groupCount <= maxGatheredCount) {
-      return Optional.empty();
-    }
-    int divisor = (int) Math.min(PROBE_DIVISOR, Long.highestOneBit(groupCount / MIN_SAMPLED_COUNT));
+    int divisor =
+        (int) Math.min(MAX_SAMPLE_DIVISOR, Long.highestOneBit(groupCount / MIN_SAMPLED_COUNT));
     Map<Variable, Variable> copies =
         Maps.toMap(
             rows.getOutputs(), output -> variables.createVariable(output.name(), output.type()));
@@ -126,14 +132,13 @@ final class HeldGroupSource implements Source {
                         requireNonNull(columns.get(entry.getKey())),
                         Expressions.substituteVariables(entry.getValue(), copies)))
             .toList();
-    return Optional.of(
-        new HeldGroups(
-            Plans.appendAssignments(merged, assignments),
-            Maps.filterKeys(columns, value -> !(value instanceof Variable)),
-            merged.getOutputs(),
-            keyCount,
-            divisor == PROBE_DIVISOR ? probe : executor.mergeRanges(rows.input(), divisor),
-            1.0 / divisor,
-            subset -> interpreter.apply(new PlanNode.Values(rows.getOutputs(), subset))));
+    return new HeldGroups(
+        Plans.appendAssignments(merged, assignments),
+        Maps.filterKeys(columns, value -> !(value instanceof Variable)),
+        merged.getOutputs(),
+        keyCount,
+        executor.mergeRanges(rows.input(), divisor),
+        1.0 / divisor,
+        subset -> interpreter.apply(new PlanNode.Values(rows.getOutputs(), subset)));
   }
 }

@@ -10,8 +10,8 @@ import java.time.Duration;
  * @param isPartitioned false if the fragment read only replicated tables
  * @param rowCount the rows of the merged result
  * @param skippedDataShare the share of the data that was left out within the counted buckets
- * @param isDiscarded whether an incomplete round left percentiles bounded by their histograms. The
- *     units are then those of the histograms, of which the label counts one bucket less.
+ * @param isDiscarded whether only a part of the result was used: a sample of its groups, or the
+ *     histograms that the round failed to refine. The label then counts one bucket less.
  */
 public record RoundResult(
     int roundNumber,

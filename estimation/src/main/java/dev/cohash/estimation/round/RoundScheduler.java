@@ -15,12 +15,14 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.ResultLostException;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.GroupSampler;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Certainty;
@@ -37,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -52,7 +55,18 @@ public final class RoundScheduler {
 
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
-  private record SiteResult(PlanNode replacedNode, Source relation, boolean isExact) {}
+  private record SiteResult(PlanNode replacedNode, Source relation, boolean isExact) {
+    /** For a site whose nodes have applied 95% intervals, from which nothing is proven. */
+    SiteResult dropProofs() {
+      return new SiteResult(
+          replacedNode,
+          context ->
+              context.requiresHardBounds()
+                  ? Certainty.dropProofs(relation.boundRows(context), replacedNode)
+                  : relation.boundRows(context),
+          false);
+    }
+  }
 
   private final QueryScope scope;
   private final FragmentRunner runner;
@@ -61,16 +75,44 @@ public final class RoundScheduler {
   private final QueryBudget budget;
   private final List<RoundResult> rounds = new CopyOnWriteArrayList<>();
 
+  /** If present, a result with more decoded bytes is replaced by a sample of its groups. */
+  private final OptionalLong maxSampleBytes;
+
   /**
    * @param deadlineNanos the {@link System#nanoTime} value by which the answer must be ready
    */
   public RoundScheduler(
       QueryScope scope, FragmentRunner runner, ExecutionContext execution, long deadlineNanos) {
+    this(
+        scope,
+        new DeduplicatingRunner(runner),
+        execution,
+        QueryBudget.fromDeadline(deadlineNanos),
+        OptionalLong.empty());
+  }
+
+  private RoundScheduler(
+      QueryScope scope,
+      FragmentRunner runner,
+      ExecutionContext execution,
+      QueryBudget budget,
+      OptionalLong maxSampleBytes) {
     this.scope = scope;
-    this.runner = new DeduplicatingRunner(runner);
+    this.runner = runner;
     this.execution = execution;
+    this.budget = budget;
+    this.maxSampleBytes = maxSampleBytes;
     executor = new StageExecutor(scope, execution);
-    budget = QueryBudget.fromDeadline(deadlineNanos);
+  }
+
+  /**
+   * Returns a scheduler that shares the rounds of this one, but reads only a sample of each large
+   * grouping. Both may run at the same time.
+   *
+   * @param maxSampleBytes limits the sample of a result that was sent to the coordinator
+   */
+  public RoundScheduler createSamplingScheduler(long maxSampleBytes) {
+    return new RoundScheduler(scope, runner, execution, budget, OptionalLong.of(maxSampleBytes));
   }
 
   /**
@@ -135,6 +177,10 @@ public final class RoundScheduler {
       }
     }
     NodePlan plan = NodePlan.createPlan(site, inputs, ranges, scope);
+    BroadcastLimit.findLimit(site, plan, scope)
+        .ifPresent(
+            limit ->
+                limit.checkRowCount(count -> runExtraRound(count, laterRoundCount), execution));
     boolean hasExactInputs = stages.stream().allMatch(Stage::isExact);
     Optional<WindowShuffle> shuffle =
         WindowShuffle.findShuffle(site, plan, scope).filter(_ -> hasExactInputs);
@@ -153,7 +199,17 @@ public final class RoundScheduler {
 
     long startNanos = System.nanoTime();
     long deadlineNanos = budget.getRoundEndNanos(startNanos, laterRoundCount);
-    FragmentResult result = awaitResult(runner.runFragment(fragment, deadlineNanos));
+    CompletableFuture<FragmentResult> firstResult = runner.runFragment(fragment, deadlineNanos);
+    if (maxSampleBytes.isPresent()
+        && site.isPartitioned()
+        && !fragment.rangeKeyIndexes().isEmpty()) {
+      Optional<SiteResult> sampled = sampleSite(site, task, fragment, awaitResult(firstResult));
+      if (sampled.isPresent()) {
+        return hasExactInputs ? sampled.get() : sampled.get().dropProofs();
+      }
+    }
+    FragmentResult result =
+        awaitResult(firstResult.thenCompose(DeduplicatingRunner::followReplacements));
     checkIncludedPartitions(site, result);
     PlanNode mergedRows = executor.readResult(fragment, result);
 
@@ -178,7 +234,11 @@ public final class RoundScheduler {
                             node,
                             laterRoundCount == 0
                                 ? budget.getExtendedEndNanos()
-                                : budget.getGraceEndNanos(deadlineNanos)));
+                                : budget.getGraceEndNanos(deadlineNanos)))
+                .orElse(null);
+    if (received == null) {
+      return sampleSite(site, task, fragment, firstResult.join()).orElseThrow();
+    }
     PlanNode replacedNode = received.replacedNode();
     PlanNode rows = received.rows();
     Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
@@ -219,20 +279,42 @@ public final class RoundScheduler {
                 scope.variables(),
                 budget.deadlineNanos())
             : interpreter.interpretResult(result, rows, this::runReplicatedQuery);
-    if (hasExactInputs) {
-      return new SiteResult(
-          replacedNode,
-          relation,
-          !site.isPartitioned() || (received.sample().share() == 1 && isComplete(result)));
+    SiteResult interpreted =
+        new SiteResult(
+            replacedNode,
+            relation,
+            !site.isPartitioned() || (received.sample().share() == 1 && isComplete(result)));
+    return hasExactInputs ? interpreted : interpreted.dropProofs();
+  }
+
+  /** Returns empty if the coordinator has all rows of {@code result}, and they are few. */
+  private Optional<SiteResult> sampleSite(
+      GatherSite site, GatherTask task, Fragment fragment, FragmentResult result) {
+    checkIncludedPartitions(site, result);
+    GroupSample sample =
+        result.heldRows() != null
+            ? result.heldRows().mergeSample()
+            : new GroupSampler(fragment, maxSampleBytes.orElseThrow(), execution)
+                .sampleResults(result.partialResults());
+    if (sample.divisor() == 1 && result.heldRows() == null) {
+      return Optional.empty();
     }
-    // The nodes have applied 95% intervals, from which nothing is proven.
-    return new SiteResult(
-        replacedNode,
-        context ->
-            context.requiresHardBounds()
-                ? Certainty.dropProofs(relation.boundRows(context), replacedNode)
-                : relation.boundRows(context),
-        false);
+    Batch rows = Batch.fromBytes(sample.rows());
+    rounds.add(
+        new RoundResult(
+            site.getRoundNumber(scope.createPropertyDeriver()),
+            true,
+            result,
+            Duration.ofNanos(System.nanoTime() - budget.startNanos()),
+            rows.rowCount(),
+            1 - 1.0 / sample.divisor(),
+            true));
+    return Optional.of(
+        new SiteResult(
+            site.getReplacedNode(),
+            task.interpretSample(
+                result, new PlanNode.Values(fragment.plan().getOutputs(), rows), sample.divisor()),
+            false));
   }
 
   private boolean isComplete(FragmentResult result) {
@@ -306,6 +388,12 @@ public final class RoundScheduler {
     }
   }
 
+  /** Runs a fragment that precedes that of its site. */
+  private FragmentResult runExtraRound(Fragment fragment, int laterRoundCount) {
+    long endNanos = budget.getRoundEndNanos(System.nanoTime(), laterRoundCount + 1);
+    return awaitResult(runner.runFragment(fragment, endNanos));
+  }
+
   /** May run a round of its own, which counts the rows. */
   private RowSample chooseRowSample(GatherSite site, NodePlan plan, int laterRoundCount) {
     long startNanos = System.nanoTime();
@@ -316,11 +404,7 @@ public final class RoundScheduler {
               Fragment count =
                   scope.createFragment(
                       sampler.createCountPlan(scope.variables()), null, plan.inputs());
-              return sampler.chooseSample(
-                  awaitResult(
-                      runner.runFragment(
-                          count, budget.getRoundEndNanos(startNanos, laterRoundCount + 1))),
-                  scope);
+              return sampler.chooseSample(runExtraRound(count, laterRoundCount), scope);
             })
         .orElse(RowSample.ALL);
   }

@@ -11,5 +11,4 @@ import dev.cohash.common.plan.Literal;
  */
 record RowSample(Expression isSelected, double share, double skippedDataShare) {
   static final RowSample ALL = new RowSample(Literal.TRUE, 1, 0);
-  static final RowSample NONE = new RowSample(Literal.FALSE, 0, 1);
 }

@@ -21,6 +21,9 @@ public final class Stage {
   /** A selection that keeps more of the rows than this hardly favors lucky estimates. */
   private static final double MAX_SELECTIVE_SHARE = 0.9;
 
+  /** A row is wrongly present at half the error rate, which may therefore exceed its limit. */
+  private static final double PRESENT_RATE_TOLERANCE = 1.5;
+
   private final PlanNode plan;
   private final Map<PlanNode, Source> sources;
   private final boolean isExact;
@@ -48,15 +51,23 @@ public final class Stage {
   /**
    * Returns the relation, not yet executed, with 95% intervals. Rows that a filter or a limit
    * selects by their own estimates are the lucky ones, so if there is such a selection, the error
-   * rate is multiplied by the selected share (Benjamini and Yekutieli's false coverage rate).
+   * rate is multiplied by the selected share (Benjamini and Yekutieli's false coverage rate). If
+   * few of those rows are certain, they are luckier still, and the rate is lowered until it agrees
+   * with their share (Benjamini and Hochberg's false discovery rate).
    */
   public BoundedPlan computeEstimates() {
     BoundingContext context = createContext(BoundingContext.ERROR_RATE);
     BoundedPlan result = boundPlan(context);
-    double share = context.getSelectedShare();
-    return share > MAX_SELECTIVE_SHARE
-        ? result
-        : boundPlan(createContext(BoundingContext.ERROR_RATE * share));
+    double selectedRate = BoundingContext.ERROR_RATE * context.getSelectedShare();
+    while (true) {
+      double presentRate = selectedRate * context.getPresentShare();
+      if (selectedRate > MAX_SELECTIVE_SHARE * context.getErrorRate()
+          && PRESENT_RATE_TOLERANCE * presentRate >= context.getErrorRate()) {
+        return result;
+      }
+      context = createContext(presentRate);
+      result = boundPlan(context);
+    }
   }
 
   /** Returns the relation, not yet executed, with the bounds that hold for certain. */

@@ -94,9 +94,9 @@ record WindowShuffle(
    * Aggregates the rows that the nodes hold if they are complete. Otherwise the window needs
    * bounds, which the coordinator computes from {@code incompleteSample}.
    *
-   * @param executor returns empty after a timeout, and then no row counts as seen
+   * @param executor returns empty after a timeout, and then so does this method
    */
-  ReceivedRows reduceRows(
+  Optional<ReceivedRows> reduceRows(
       PlanNode heldRows,
       Optional<RowSample> incompleteSample,
       Function<PlanNode, Optional<Batch>> executor) {
@@ -114,10 +114,6 @@ record WindowShuffle(
                 new ReceivedRows(
                     incompleteSample.isPresent() ? gather : aggregate,
                     new PlanNode.Values(plan.getOutputs(), rows),
-                    incompleteSample.orElse(RowSample.ALL)))
-        .orElseGet(
-            () ->
-                new ReceivedRows(
-                    gather, Plans.createValues(heldRows.getOutputs(), List.of()), RowSample.NONE));
+                    incompleteSample.orElse(RowSample.ALL)));
   }
 }

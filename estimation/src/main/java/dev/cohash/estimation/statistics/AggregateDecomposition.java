@@ -20,10 +20,10 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.Reduction;
-import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -302,7 +302,7 @@ public final class AggregateDecomposition {
     Expression argument = call.arguments().getFirst();
     boolean isPercentile = call.arguments().size() > 1;
     Range binnedRange =
-        isPercentile && !ValueEncoding.isOpaque(argument.type())
+        isPercentile && argument.type().kind() != TypeKind.ARRAY
             ? binnedRanges.apply(call).orElse(null)
             : null;
     ValueSet set =
@@ -327,14 +327,14 @@ public final class AggregateDecomposition {
 
   private ValueSet createValueSet(ValueSetKey key, @Nullable Range binnedRange) {
     Expression argument = key.argument();
-    Variable value =
-        variables.createVariable(
-            "value", key.isPacked() || key.isBinned() ? DataType.BIGINT : argument.type());
     Histogram histogram =
         binnedRange == null
             ? null
             : Histogram.createHistogram(
                 argument, binnedRange, !aggregate.keys().isEmpty(), variables);
+    DataType valueType = histogram == null ? argument.type() : histogram.binning().getBinType();
+    Variable value =
+        variables.createVariable("value", key.isPacked() ? DataType.BIGINT : valueType);
     if (design == null) {
       return new ValueSet(value, key.isPacked(), histogram, null);
     }
@@ -455,7 +455,7 @@ public final class AggregateDecomposition {
           Histogram bins = set.histogram();
           if (bins != null) {
             binnedValues.put(values.size() + 1, argument);
-            values.add(assignValue(bins.createBin(argument, bins.bitCount()), packing));
+            values.add(assignValue(bins.createBin(argument, bins.precision()), packing));
             outputs.add(copyVariable(bins.min()));
             calls.add(
                 AggregateCall.createCall(bins.min(), AggregateFunction.MIN, outputs.getLast()));

@@ -3,8 +3,10 @@ package dev.cohash.estimation.statistics;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Estimates a smooth function of totals, or one total. The error of the estimate is that of a
@@ -53,10 +55,12 @@ final class FunctionEstimator {
 
   /** Returns the value at the estimated totals, which are neither rounded nor clamped. */
   double computeEstimate(int group) {
-    for (int index = 0; index < point.length; index++) {
-      point[index] = totals.get(index).getEstimate(group);
-    }
-    return function.evaluateAt(point);
+    return evaluateTotals(total -> total.getEstimate(group));
+  }
+
+  /** Returns the value that an answer shows; see {@link SampledTotal#getStratifiedEstimate}. */
+  double computeStratifiedEstimate(int group) {
+    return evaluateTotals(total -> total.getStratifiedEstimate(group));
   }
 
   /** Returns the standard error of the last result of {@link #computeEstimate}. */
@@ -82,6 +86,11 @@ final class FunctionEstimator {
     // A root key adds to one group, but through the covariate it inflates the estimates of all.
     allowances.add(
         new UnseenAllowance(covariate, sample.getRowWeights(), 1, new double[0], interval));
+    Range[][] amountsByLevel = new Range[interval.getLevelCount()][];
+    Arrays.setAll(
+        amountsByLevel,
+        level ->
+            allowances.stream().map(allowance -> allowance.getAmount(level)).toArray(Range[]::new));
     Range covariateStep = covariate.sumLargestContributions(1);
     // Missing root keys that are large but add nothing to a divisor make up this share of it.
     double inflatedShare =
@@ -89,8 +98,8 @@ final class FunctionEstimator {
             weights.getMissingShare(),
             allowances.getLast().getLargestAmount().getMagnitude()
                 / (weights.sum() * (1 + weights.ratio())));
+    boolean hasMissingOutliers = !sample.getMissingOutliers().isEmpty();
     return group -> {
-      double seenValue = computeSeenValue(group);
       double estimate = computeEstimate(group);
       double leverage = computeLeverage(group, inflatedShare, interval);
       if (!Double.isFinite(leverage)) {
@@ -102,11 +111,10 @@ final class FunctionEstimator {
           !isSummedAgain && interval.isRare(estimateMissingContributors(supports[group]));
       Range margins =
           isLikelyComplete
-              ? Range.ZERO.spanRange(new Range(seenValue - estimate, seenValue - estimate))
+              ? Range.ZERO.spanValue(evaluateTotals(total -> total.getSeenTotal(group)) - estimate)
               : computeSamplingMargins(group, covariateStep, interval);
       Range widened =
-          interval.allowForUnseen(
-              margins, level -> combineRanges(index -> allowances.get(index).getAmount(level)));
+          interval.allowForUnseen(margins, level -> combineRanges(amountsByLevel[level]));
       // Only the hard bounds may have no width.
       double resolution =
           Math.max(ValueEncoding.getMinimumMargin(estimate), ROUNDING_ERROR * Math.abs(estimate));
@@ -114,7 +122,8 @@ final class FunctionEstimator {
           .addRange(computeCutOffMargins())
           .scaleRange(leverage)
           .addRange(new Range(-resolution, resolution))
-          .addOffset(estimate);
+          .addOffset(estimate)
+          .spanValue(hasMissingOutliers ? computeStratifiedEstimate(group) : estimate);
     };
   }
 
@@ -134,9 +143,9 @@ final class FunctionEstimator {
     return changes;
   }
 
-  private double computeSeenValue(int group) {
+  private double evaluateTotals(ToDoubleFunction<SampledTotal> values) {
     for (int index = 0; index < point.length; index++) {
-      point[index] = totals.get(index).getSeenTotal(group);
+      point[index] = values.applyAsDouble(totals.get(index));
     }
     return function.evaluateAt(point);
   }
@@ -202,12 +211,19 @@ final class FunctionEstimator {
   }
 
   private Range computeSamplingMargins(int group, Range covariateStep, ScoreInterval interval) {
-    Range skew =
-        combineRanges(
-            index -> index < point.length ? totals.get(index).getSkewRange(group) : Range.ZERO);
-    Range step =
-        combineRanges(
-            index -> index < point.length ? totals.get(index).getStepRange(group) : covariateStep);
+    Range[] skews = new Range[point.length];
+    Range[] steps = new Range[coefficients.length];
+    for (int index = 0; index < point.length; index++) {
+      skews[index] =
+          totals
+              .get(index)
+              .getSkewRange(group, interval)
+              .spanRange(totals.get(index).getRejectedRange(group));
+      steps[index] = totals.get(index).getStepRange(group);
+    }
+    steps[point.length] = covariateStep;
+    Range skew = combineRanges(skews);
+    Range step = combineRanges(steps);
     double ratio = weights.ratio();
     double degrees = weights.getDegrees();
     return new Range(
@@ -224,18 +240,20 @@ final class FunctionEstimator {
       return sample.getCutOffCount() == 0 ? Range.ZERO : new Range(-margin, margin);
     }
     return combineRanges(
-            index ->
-                index < point.length ? totals.get(index).getBounds().getCutOffRange() : Range.ZERO)
+            totals.stream().map(total -> total.getBounds().getCutOffRange()).toArray(Range[]::new))
         .addOffset(-weights.cutOffRatio() * combinedTotal)
         .spanRange(Range.ZERO);
   }
 
   /** Returns the range of the linear combination, given the range of each of its terms. */
-  private Range combineRanges(IntFunction<Range> ranges) {
-    Range sum = Range.ZERO;
-    for (int index = 0; index < coefficients.length; index++) {
-      sum = sum.addRange(ranges.apply(index).scaleRange(coefficients[index]));
+  private Range combineRanges(Range[] ranges) {
+    double low = 0;
+    double high = 0;
+    for (int index = 0; index < ranges.length; index++) {
+      Range term = ranges[index].scaleRange(coefficients[index]);
+      low += term.low();
+      high += term.high();
     }
-    return sum;
+    return new Range(low, high);
   }
 }

@@ -29,9 +29,9 @@ public record GroupColumns(List<Variable> variables, Batch rows) {
       return new double[getGroupCount()];
     }
     double[] sums = readValues(variable);
-    Vector vector = getVector(variable);
-    for (int group = 0; group < sums.length; group++) {
-      sums[group] = vector.isNull(group) ? 0 : sums[group];
+    boolean[] nulls = getVector(variable).nulls();
+    for (int group = 0; nulls != null && group < sums.length; group++) {
+      sums[group] = nulls[group] ? 0 : sums[group];
     }
     return sums;
   }

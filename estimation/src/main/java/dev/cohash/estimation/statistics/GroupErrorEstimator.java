@@ -14,7 +14,6 @@ import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.GroupErrors;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.manifest.Covariate;
-import dev.cohash.estimation.manifest.Extent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -75,6 +74,7 @@ public final class GroupErrorEstimator {
     }
     List<Variable> certainOutputs = new ArrayList<>(decomposition.getAggregate().getOutputs());
     Map<Variable, SampledTotal> totals = new HashMap<>();
+    List<SampledTotal> sizeTotals = new ArrayList<>();
     Map<Expression, GroupErrors.Column> columns = new LinkedHashMap<>();
     for (AggregateCall call : decomposition.getAggregate().calls()) {
       Measure measure = decomposition.findMeasure(call.output()).orElse(null);
@@ -88,6 +88,10 @@ public final class GroupErrorEstimator {
                 : measure.covariate();
         SampledTotal total = new SampledTotal(measure, covariate, bounds, groups, sample);
         totals.put(call.output(), total);
+        if (measure.covariate() instanceof Covariate.ColumnSum
+            || (call.function() == AggregateFunction.COUNT && !call.distinct())) {
+          sizeTotals.add(total);
+        }
         Range unseenAmount =
             new UnseenAllowance(bounds, weights, 1, new double[0], interval).getLargestAmount();
         columns.put(
@@ -117,9 +121,8 @@ public final class GroupErrorEstimator {
             columns,
             supports,
             weights.getMissingShare(),
-            Math.max(
-                1,
-                sample.getSource().getMaxRowCount(sample.getMissingSummary(), Extent.ROOT_KEY))));
+            sample.countUnrepresentedRows(interval),
+            new ClusteringEstimator(sample).estimateClustering(sizeTotals, supports.length)));
   }
 
   private GroupErrors.Column estimateColumn(

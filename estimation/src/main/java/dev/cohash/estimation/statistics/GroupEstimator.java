@@ -57,6 +57,9 @@ public final class GroupEstimator {
   /** Null if only hard bounds are requested. */
   private final @Nullable ScoreInterval interval;
 
+  /** For the ends toward the selected extreme, or null if {@link #interval} serves both ends. */
+  private final @Nullable ScoreInterval outerInterval;
+
   private final ValueSetEstimator valueSets;
   private final KnownFormulas formulas;
   private final GroupColumns groups;
@@ -92,6 +95,10 @@ public final class GroupEstimator {
     this.isSummedAgain = isSummedAgain;
     selectedExtremes = context.getSelectedExtremes();
     interval = ScoreInterval.createInterval(context);
+    outerInterval =
+        interval != null && context.isOneSided() && rarelyLacksAFamily()
+            ? new ScoreInterval(context.getErrorRate())
+            : null;
     valueSets = new ValueSetEstimator(decomposition, sample, origins, isSummedAgain, context);
     formulas = new KnownFormulas(decomposition.getAggregate(), sample.getSource());
     groups = valueSets.readGroups(mergedRows);
@@ -106,8 +113,10 @@ public final class GroupEstimator {
     return (int) Arrays.stream(supports).filter(support -> support == 1).count();
   }
 
-  Optional<SampledTotal> findTotal(Variable output) {
-    return Optional.ofNullable(totals.get(output)).map(Total::sampled);
+  /** Returns the range of the total {@code output} in a group that was not seen. */
+  Optional<Range> findUnseenRange(Variable output) {
+    return Optional.ofNullable(totals.get(output))
+        .map(total -> total.sampled().getUnseenRange(interval));
   }
 
   public BoundedPlan estimateGroups(Set<Expression> smoothExpressions) {
@@ -169,7 +178,7 @@ public final class GroupEstimator {
         group -> clampRange(recorded, bounds.getHardRange().addOffset(total.getSeenTotal(group)));
     IntToDoubleFunction estimates =
         group -> {
-          double estimate = findMidpoint(recorded).orElse(total.getEstimate(group));
+          double estimate = findMidpoint(recorded).orElse(total.getStratifiedEstimate(group));
           return Double.isFinite(estimate)
               ? clampValue(estimate, hardRanges.apply(group))
               : total.getSeenTotal(group);
@@ -187,7 +196,7 @@ public final class GroupEstimator {
           return supports[group] == 0
               ? total.getUnseenRange(interval)
               : clampRange(
-                  sampled.apply(group),
+                  roundLowEnd(sampled.apply(group), call.output().type()),
                   allowForRounding(
                       hardRanges.apply(group), call.output().type(), total.getSeenTotal(group)));
         };
@@ -210,9 +219,8 @@ public final class GroupEstimator {
     if (interval == null) {
       return _ -> Range.UNBOUNDED;
     }
-    IntFunction<Range> intervals = estimator.createIntervals(interval, supports, isSummedAgain);
-    if (selectedExtremes.isEmpty()
-        || sample.getRowWeights().getMissingShare() <= BoundingContext.ERROR_RATE / 2) {
+    IntFunction<Range> intervals = createSampledIntervals(estimator, interval);
+    if (selectedExtremes.isEmpty() || rarelyLacksAFamily()) {
       return intervals;
     }
     List<Range> amounts =
@@ -226,6 +234,33 @@ public final class GroupEstimator {
                   selectedExtremes.contains(AggregateFunction.MIN) ? changes.low() : 0,
                   selectedExtremes.contains(AggregateFunction.MAX) ? changes.high() : 0));
     };
+  }
+
+  /** Otherwise the group with the true extreme may owe it to a missing family. */
+  private boolean rarelyLacksAFamily() {
+    return sample.getRowWeights().getMissingShare() <= BoundingContext.ERROR_RATE / 2;
+  }
+
+  private IntFunction<Range> createSampledIntervals(
+      FunctionEstimator estimator, ScoreInterval innerInterval) {
+    IntFunction<Range> inner = estimator.createIntervals(innerInterval, supports, isSummedAgain);
+    if (outerInterval == null) {
+      return inner;
+    }
+    IntFunction<Range> outer = estimator.createIntervals(outerInterval, supports, isSummedAgain);
+    return selectedExtremes.contains(AggregateFunction.MAX)
+        ? group -> new Range(inner.apply(group).low(), outer.apply(group).high())
+        : group -> new Range(outer.apply(group).low(), inner.apply(group).high());
+  }
+
+  /**
+   * A formula is confined by the bounds of its totals, whose misses add to its own. A count that
+   * lacks a few rejected rows misses by less than 1, so it is rounded down as an answer shows it.
+   */
+  private Range roundLowEnd(Range range, DataType type) {
+    return type.kind().isInteger() && !isSummedAgain
+        ? new Range(Math.floor(range.low()), range.high())
+        : range;
   }
 
   /** A floating-point sum depends on the order of its terms, so its seen part is no exact limit. */
@@ -366,7 +401,9 @@ public final class GroupEstimator {
     boolean[] areNull = new boolean[estimates.length];
     for (int group = 0; group < estimates.length; group++) {
       double estimate =
-          isRecorded ? function.evaluateAt(recordedTotals) : estimator.computeEstimate(group);
+          isRecorded
+              ? function.evaluateAt(recordedTotals)
+              : estimator.computeStratifiedEstimate(group);
       estimates[group] = clampValue(estimate, valueRange);
       areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimate);
     }

@@ -1,7 +1,5 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.common.plan.Expressions.createBigint;
-
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
@@ -19,10 +17,10 @@ import java.math.RoundingMode;
  * of the values, but not on the number of rows.
  *
  * @param source over the input of the Aggregate
- * @param bitCount a bin is at most 2^-bitCount times as wide as its distance from {@code origin}
+ * @param precision of the bins of the first round
  * @param min with {@code max}, the columns of the least and the greatest value in a bin
  */
-record Histogram(Expression source, Literal origin, int bitCount, Variable min, Variable max) {
+record Histogram(Expression source, Binning binning, int precision, Variable min, Variable max) {
   /** Bins add at most 0.2% to the half-width of an approximate answer. */
   private static final int GROUP_BIT_COUNT = 8;
 
@@ -33,16 +31,23 @@ record Histogram(Expression source, Literal origin, int bitCount, Variable min, 
   static Histogram createHistogram(
       Expression source, Range range, boolean hasKeys, VariableAllocator variables) {
     DataType type = source.type();
-    double nearestToZero = Math.max(range.low(), Math.min(0, range.high()));
-    Object origin = ValueEncoding.decodeValue(type, nearestToZero, RoundingMode.HALF_EVEN);
+    Binning binning =
+        type.kind().isText()
+            ? new Binning.Prefix()
+            : new Binning.Logarithmic(chooseOrigin(type, range));
     return new Histogram(
         source,
-        new Literal(
-            type,
-            origin == null ? ValueEncoding.decodeValue(type, 0, RoundingMode.HALF_EVEN) : origin),
-        hasKeys ? GROUP_BIT_COUNT : SINGLE_GROUP_BIT_COUNT,
+        binning,
+        binning.getInitialPrecision(hasKeys ? GROUP_BIT_COUNT : SINGLE_GROUP_BIT_COUNT),
         variables.createVariable("bin_min", type),
         variables.createVariable("bin_max", type));
+  }
+
+  private static Literal chooseOrigin(DataType type, Range range) {
+    double nearestToZero = Math.max(range.low(), Math.min(0, range.high()));
+    Object origin = ValueEncoding.decodeValue(type, nearestToZero, RoundingMode.HALF_EVEN);
+    return new Literal(
+        type, origin == null ? ValueEncoding.decodeValue(type, 0, RoundingMode.HALF_EVEN) : origin);
   }
 
   /** Returns {@code argument} without a cast to double, which preserves the order of numbers. */
@@ -55,9 +60,7 @@ record Histogram(Expression source, Literal origin, int bitCount, Variable min, 
         : argument;
   }
 
-  /** Each bin of a greater {@code binBitCount} lies within one bin of a smaller one. */
-  Expression createBin(Expression value, int binBitCount) {
-    return Call.createCall(
-        DataType.BIGINT, ScalarFunction.HISTOGRAM_BIN, value, origin, createBigint(binBitCount));
+  Expression createBin(Expression value, int binPrecision) {
+    return binPrecision == Binning.FULL_PRECISION ? value : binning.createBin(value, binPrecision);
   }
 }

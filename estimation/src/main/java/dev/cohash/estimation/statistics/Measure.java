@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param covariate the one that estimates the total by itself
  * @param covariateProducts also has the row count if the total is part of a smooth expression
  * @param outlierTotal the sum of y over the outlier partitions; null if there is none
+ * @param outlierSquares likewise the sum of y²
  */
 public record Measure(
     Variable total,
@@ -19,4 +20,5 @@ public record Measure(
     Variable squares,
     Map<Covariate, Variable> covariateProducts,
     Variable maxMagnitude,
-    @Nullable Variable outlierTotal) {}
+    @Nullable Variable outlierTotal,
+    @Nullable Variable outlierSquares) {}

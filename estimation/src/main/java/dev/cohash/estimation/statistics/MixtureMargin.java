@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import dev.cohash.estimation.bounds.Range;
 import org.apache.commons.statistics.distribution.NormalDistribution;
 
 /**
@@ -9,8 +10,8 @@ import org.apache.commons.statistics.distribution.NormalDistribution;
  * spent on the second.
  */
 final class MixtureMargin {
-  /** The first term is tried at its nominal rate, and at a half, a quarter and an eighth of it. */
-  private static final int DIVISION_COUNT = 4;
+  /** The first term is tried at its nominal rate, and at rates that are each √2 times lower. */
+  private static final int DIVISION_COUNT = 8;
 
   private static final NormalDistribution NORMAL = NormalDistribution.of(0, 1);
 
@@ -27,11 +28,18 @@ final class MixtureMargin {
   MixtureMargin(double weight, double samplingRate, double maxRate) {
     double quantile = NORMAL.inverseSurvivalProbability(samplingRate);
     for (int index = 0; index < DIVISION_COUNT; index++) {
-      double ordinaryRate = Math.scalb(samplingRate, -index);
+      double ordinaryRate = samplingRate * Math.pow(2, -index / 2.0);
       double affectedRate = Math.min(1, (maxRate - (1 - weight) * ordinaryRate) / weight);
       ordinaryFactors[index] = NORMAL.inverseSurvivalProbability(ordinaryRate) / quantile;
       affectedFactors[index] = NORMAL.inverseSurvivalProbability(affectedRate) / quantile;
     }
+  }
+
+  /** Returns {@link #computeMargin} for both sides. */
+  Range computeMargins(Range samplingMargins, Range amount) {
+    return new Range(
+        -computeMargin(-samplingMargins.low(), -amount.low()),
+        computeMargin(samplingMargins.high(), amount.high()));
   }
 
   /** Returns h for a sampling margin and an unseen amount, neither of which is negative. */

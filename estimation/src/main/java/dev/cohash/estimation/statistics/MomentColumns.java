@@ -84,6 +84,7 @@ final class MomentColumns {
         call.function() == AggregateFunction.COUNT
             ? value
             : applyFunction(ScalarFunction.ABS, value);
+    Expression outlierValue = keepWhere(isOutlier, encoded);
     return new Measure(
         call.output(),
         covariate,
@@ -92,7 +93,11 @@ final class MomentColumns {
         addMoment("max_y", AggregateFunction.MAX, magnitude),
         design.outliers().isEmpty()
             ? null
-            : addMoment("outlier_y", AggregateFunction.SUM, keepWhere(isOutlier, encoded)));
+            : addMoment("outlier_y", AggregateFunction.SUM, outlierValue),
+        design.outliers().isEmpty()
+            ? null
+            : addMoment(
+                "outlier_yy", AggregateFunction.SUM, createProduct(outlierValue, outlierValue)));
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.SamplingUnit;
+import dev.cohash.estimation.bounds.DoubleExpressions;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
@@ -95,6 +96,11 @@ public final class PartitionSample {
     return namedKeyCounts == null && rowWeights.sum() > 0;
   }
 
+  /** Returns whether the manifest has the true size of each counted unit. */
+  boolean hasWholeUnits() {
+    return units.stream().allMatch(unit -> unit.bucketCount() == Buckets.COUNT);
+  }
+
   /** Returns the number of partitions that were running at the deadline and returned nothing. */
   int getCutOffCount() {
     return cutOff.cardinality();
@@ -135,6 +141,11 @@ public final class PartitionSample {
     return rank == 1 ? ordinaryMissingSummary : ordinaryMissingRanking.getSummary(rank);
   }
 
+  /** Returns the highest rank of {@link #getRankedMissingSummary}. */
+  int countRankedPartitions() {
+    return ordinaryMissingRanking.getPartitionCount();
+  }
+
   /** Returns the statistics of each outlier partition with a missing bucket. */
   List<PartitionSummary> getMissingOutliers() {
     return outliers.stream()
@@ -162,12 +173,35 @@ public final class PartitionSample {
     return sum;
   }
 
+  /** Returns the most rows of missing families that are unlike the counted ones. */
+  double countUnrepresentedRows(ScoreInterval interval) {
+    TotalBounds rows =
+        getBounds(
+            source,
+            source.findCovariates(DoubleExpressions.ONE),
+            (summary, extent) -> new Range(0, source.getMaxRowCount(summary, extent)));
+    return new UnseenAllowance(rows, rowWeights, 1, new double[0], interval)
+        .getLargestAmount()
+        .high();
+  }
+
   UnitWeights getRowWeights() {
     return rowWeights;
   }
 
+  /** Returns the missing rows per counted row, for a caller that scales those of outliers too. */
+  double getPooledRatio() {
+    double countedSum = rowWeights.sum() + computeOutlierWeights(source.getRowCovariate()).sum();
+    return rowWeights.ratio() * rowWeights.sum() / countedSum;
+  }
+
   UnitWeights getWeights(Covariate covariate) {
-    return weights.computeIfAbsent(covariate, this::computeWeights);
+    return weights.computeIfAbsent(covariate, _ -> computeWeights(covariate, false, missing));
+  }
+
+  /** Returns the weights of the outlier partitions as a stratum of their own. */
+  UnitWeights computeOutlierWeights(Covariate covariate) {
+    return computeWeights(covariate, true, subtractSets(missing, subtractSets(missing, outliers)));
   }
 
   /** Returns the bounds of the quantity {@code key}, given its range in any rows. */
@@ -189,13 +223,15 @@ public final class PartitionSample {
         rangeOfRows.apply(missingSummary, Extent.ROOT_KEY).scaleRange(keyCount));
   }
 
-  private UnitWeights computeWeights(Covariate covariate) {
+  /** Weights the outlier units, or else the others, to stand for {@code represented}. */
+  private UnitWeights computeWeights(
+      Covariate covariate, boolean selectsOutliers, BitSet represented) {
     double[] values = source.getProfile().getDistribution(covariate).values();
     int unitCount = 0;
     double sum = 0;
     double squares = 0;
     for (SamplingUnit unit : units) {
-      if (!outliers.get(unit.partitionIndex())) {
+      if (outliers.get(unit.partitionIndex()) == selectsOutliers) {
         double value = values[unit.partitionIndex()] * unit.bucketCount() / Buckets.COUNT;
         unitCount++;
         sum += value;
@@ -209,7 +245,7 @@ public final class PartitionSample {
         unitCount,
         sum,
         squares,
-        sumMissing(values, missing) / sum,
+        sumMissing(values, represented) / sum,
         sumMissing(values, cutOff) / sum);
   }
 

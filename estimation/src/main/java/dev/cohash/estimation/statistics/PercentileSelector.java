@@ -54,12 +54,9 @@ import java.util.stream.Stream;
  */
 public final class PercentileSelector {
   /** A round divides its bins into about this many in all. */
-  private static final int MAX_BIN_COUNT = 1 << 17;
+  public static final int MAX_BIN_COUNT = 1 << 17;
 
   private static final int MIN_ADDED_BIT_COUNT = 8;
-
-  /** With at least this many bits, each value is its own bin. */
-  private static final int VALUE_BIT_COUNT = Double.PRECISION - 1;
 
   /** Leaves most of a fragment's size limit to its other inputs. */
   private static final int MAX_TARGET_BYTES = 4 << 20;
@@ -127,10 +124,12 @@ public final class PercentileSelector {
         values.put(
             call.output(),
             columns.bindValue(
-                BoundedValue.createBounded(
-                    estimate,
-                    ValueEncoding.encodeExpression(estimate),
-                    ValueEncoding.encodeExpression(upperCalls.getLast().output()))));
+                ValueEncoding.isOpaque(estimate.type())
+                    ? BoundedValue.createUnbounded(estimate)
+                    : BoundedValue.createBounded(
+                        estimate,
+                        ValueEncoding.encodeExpression(estimate),
+                        ValueEncoding.encodeExpression(upperCalls.getLast().output()))));
       }
     }
     PlanNode groups = decomposition.finishRows(decomposition.readRows(mergedRows), upperCalls);
@@ -141,21 +140,21 @@ public final class PercentileSelector {
   /** Returns false if a round was incomplete. */
   private boolean refineHistogram(Histogram histogram) {
     rows = materializePlan(rows);
-    int bitCount = histogram.bitCount();
+    int precision = histogram.precision();
     for (PlanNode.Values targets = findTargets(histogram);
         targets.rows().rowCount() > 0;
         targets = findTargets(histogram)) {
-      PlanNode.Values bins = listBins(histogram, targets, bitCount);
-      if (bitCount == VALUE_BIT_COUNT || bins.rows().toBytes().length > MAX_TARGET_BYTES) {
+      PlanNode.Values bins = listBins(histogram, targets, precision);
+      if (precision == Binning.FULL_PRECISION || bins.rows().toBytes().length > MAX_TARGET_BYTES) {
         return gatherAllValues(histogram);
       }
       long rowCount = sumWeights(targets);
-      int finerBitCount = chooseBitCount(bitCount, targets.rows().rowCount(), rowCount);
+      int finerPrecision = choosePrecision(histogram, precision, targets.rows(), rowCount);
       Optional<PlanNode.Values> parts =
           countValues(
               histogram,
-              selectRows(histogram, bins, bitCount),
-              finerBitCount,
+              selectRows(histogram, bins, precision),
+              finerPrecision,
               Stream.concat(inputs.stream(), Stream.of(bins.rows())).toList());
       if (parts.isEmpty()) {
         return false;
@@ -165,28 +164,34 @@ public final class PercentileSelector {
         return gatherAllValues(histogram);
       }
       replaceBins(removeTargets(histogram, targets), parts.get());
-      bitCount = finerBitCount;
+      precision = finerPrecision;
     }
     return true;
   }
 
-  private static int chooseBitCount(int bitCount, int targetCount, long rowCount) {
-    int addedCount = Math.getExponent((double) MAX_BIN_COUNT / targetCount);
+  private int choosePrecision(Histogram histogram, int precision, Batch targets, long rowCount) {
+    int addedCount = Math.getExponent((double) MAX_BIN_COUNT / targets.rowCount());
     return rowCount <= MAX_BIN_COUNT
-        ? VALUE_BIT_COUNT
-        : Math.min(VALUE_BIT_COUNT, bitCount + Math.max(MIN_ADDED_BIT_COUNT, addedCount));
+        ? Binning.FULL_PRECISION
+        : histogram
+            .binning()
+            .refinePrecision(
+                precision,
+                Math.max(MIN_ADDED_BIT_COUNT, addedCount),
+                targets.selectColumns(List.of(keys.size(), keys.size() + 1)));
   }
 
   private boolean gatherAllValues(Histogram histogram) {
     PlanNode input =
         new PlanNode.Filter(
             decomposition.getAggregate().input(), createIsNotNull(histogram.source()));
-    Optional<PlanNode.Values> values = countValues(histogram, input, VALUE_BIT_COUNT, inputs);
+    Optional<PlanNode.Values> values =
+        countValues(histogram, input, Binning.FULL_PRECISION, inputs);
     values.ifPresent(all -> replaceBins(new PlanNode.Filter(rows, isAbsent(histogram.min())), all));
     return values.isPresent();
   }
 
-  /** Returns the keys, least value and weight of the bins that a further round must divide. */
+  /** Returns the keys, both ends and the weight of the bins that a further round must divide. */
   private PlanNode.Values findTargets(Histogram histogram) {
     Variable count = context.createVariable("count", DataType.DOUBLE);
     PlanNode bins =
@@ -219,24 +224,25 @@ public final class PercentileSelector {
     PlanNode targets =
         new PlanNode.Filter(
             ranked, createAnd(isLess(histogram.min(), histogram.max()), createOr(rankTests)));
-    return materializePlan(Plans.selectOutputs(targets, appendAll(keys, histogram.min(), weight)));
+    return materializePlan(
+        Plans.selectOutputs(targets, appendAll(keys, histogram.min(), histogram.max(), weight)));
   }
 
-  /** Returns the keys and the bin number of each of {@code targets}. */
-  private PlanNode.Values listBins(Histogram histogram, PlanNode targets, int bitCount) {
-    Assignment bin = assignBin(histogram.createBin(histogram.min(), bitCount));
+  /** Returns the keys and the bin of each of {@code targets}. */
+  private PlanNode.Values listBins(Histogram histogram, PlanNode targets, int precision) {
+    Assignment bin = assignBin(histogram.createBin(histogram.min(), precision));
     return materializePlan(
         Plans.selectOutputs(
             Plans.appendAssignments(targets, List.of(bin)), appendAll(keys, bin.output())));
   }
 
   /** Returns the rows of a partition that are in {@code bins}, which it reads as its last input. */
-  private PlanNode selectRows(Histogram histogram, PlanNode.Values bins, int bitCount) {
+  private PlanNode selectRows(Histogram histogram, PlanNode.Values bins, int precision) {
     PlanNode.Aggregate aggregate = decomposition.getAggregate();
-    Assignment bin = assignBin(histogram.createBin(histogram.source(), bitCount));
+    Assignment bin = assignBin(histogram.createBin(histogram.source(), precision));
     List<Expression> operands = new ArrayList<>(List.of(bin.expression()));
     IntStream.range(0, bins.rows().rowCount())
-        .mapToObj(row -> new Literal(DataType.BIGINT, bins.rows().getValue(row, keys.size())))
+        .mapToObj(row -> new Literal(bin.output().type(), bins.rows().getValue(row, keys.size())))
         .distinct()
         .forEach(operands::add);
     // The list rejects most rows before their keys are looked up.
@@ -256,11 +262,10 @@ public final class PercentileSelector {
 
   /** Runs a round that returns the keys, both ends and the weight of each bin of {@code input}. */
   private Optional<PlanNode.Values> countValues(
-      Histogram histogram, PlanNode input, int bitCount, List<Batch> roundInputs) {
+      Histogram histogram, PlanNode input, int precision, List<Batch> roundInputs) {
     List<Variable> groupKeys = decomposition.getAggregate().keys();
     Variable value = context.createVariable("value", histogram.source().type());
-    Assignment bin =
-        assignBin(bitCount == VALUE_BIT_COUNT ? value : histogram.createBin(value, bitCount));
+    Assignment bin = assignBin(histogram.createBin(value, precision));
     PlanNode values =
         Plans.appendAssignments(
             Plans.appendAssignments(input, List.of(new Assignment(value, histogram.source()))),

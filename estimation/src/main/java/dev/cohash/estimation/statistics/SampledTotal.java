@@ -2,8 +2,12 @@ package dev.cohash.estimation.statistics;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
+import com.google.common.math.Quantiles;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.manifest.Covariate;
+import java.util.Arrays;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +17,20 @@ final class SampledTotal {
   private final PartitionSample sample;
   private final Covariate covariate;
   private final UnitWeights weights;
+  private final UnitWeights outlierWeights;
+  private final double tableTotal;
   private final double[] totals;
   private final double[] outlierTotals;
+  private final double[] outlierSquares;
   private final double[] squares;
   private final double[] covariateProducts;
   private final double[] maxMagnitudes;
   private final Range largestContribution;
+
+  /** The groups whose total is not NULL, since no interval is judged against a NULL. */
+  private final int valueCount;
+
+  private final Supplier<Double> medianPeak = Suppliers.memoize(this::findMedianPeak);
   private double @Nullable [] dominantContributions;
 
   SampledTotal(
@@ -31,11 +43,19 @@ final class SampledTotal {
     this.sample = sample;
     this.covariate = covariate;
     weights = sample.getWeights(covariate);
+    outlierWeights = sample.computeOutlierWeights(covariate);
+    tableTotal = sample.getWeights(measure.covariate()).sum();
     totals = groups.readSums(measure.total());
     outlierTotals = groups.readSums(measure.outlierTotal());
+    outlierSquares = groups.readSums(measure.outlierSquares());
     squares = groups.readSums(measure.squares());
     covariateProducts = groups.readSums(requireNonNull(measure.covariateProducts().get(covariate)));
     maxMagnitudes = groups.readSums(measure.maxMagnitude());
+    valueCount =
+        (int)
+            Arrays.stream(groups.readValues(measure.total()))
+                .filter(total -> !Double.isNaN(total))
+                .count();
     largestContribution = bounds.sumLargestContributions(1);
   }
 
@@ -56,6 +76,11 @@ final class SampledTotal {
     return totals[group] - outlierTotals[group];
   }
 
+  /** Returns the share of a count, or of a sum of a stored column, in that of all counted rows. */
+  double getTableShare(int group) {
+    return getScaledTotal(group) / tableTotal;
+  }
+
   double getSquares(int group) {
     return squares[group];
   }
@@ -67,6 +92,25 @@ final class SampledTotal {
   /** Returns the ratio estimate. It is not clamped, so that its error is linear in the sample. */
   double getEstimate(int group) {
     return totals[group] + getScaledTotal(group) * weights.ratio();
+  }
+
+  /**
+   * Returns {@link #getEstimate} with the missing outlier partitions scaled from the counted ones
+   * instead of from the ordinary units. If effectively k of m counted units contribute, each
+   * predicts the others with the weight (1 − 1/k)/(1 − 1/m), so a lone outlier is not repeated.
+   */
+  double getStratifiedEstimate(int group) {
+    double total = outlierTotals[group];
+    if (total == 0 || outlierWeights.ratio() == 0 || weights.sum() <= 0) {
+      return getEstimate(group);
+    }
+    double weight =
+        outlierWeights.unitCount() == 1
+            ? 1.0 / totals.length
+            : (1 - outlierSquares[group] / (total * total))
+                / (1 - 1.0 / outlierWeights.unitCount());
+    double excess = total - getScaledTotal(group) * outlierWeights.sum() / weights.sum();
+    return getEstimate(group) + (weight > 0 ? weight * excess * outlierWeights.ratio() : 0);
   }
 
   double getResidualSquares(int group) {
@@ -83,22 +127,56 @@ final class SampledTotal {
    * Returns the range of the contributions that skew the total. Their size Σv³/Σv² is at most the
    * peak, and at least both peak³/Σv² and Σv²/Σv. The geometric mean of these limits is used.
    */
-  Range getSkewRange(int group) {
+  Range getSkewRange(int group, ScoreInterval interval) {
     double peak = getPeak(group);
     if (peak == 0) {
-      return Range.ZERO;
+      return getMinSkewRange(interval);
     }
     double residualSquares = getResidualSquares(group);
     double minSize =
         Math.max(
             peak * peak * peak / residualSquares,
             residualSquares / Math.abs(getScaledTotal(group)));
-    return limitContribution(Math.sqrt(peak * Math.min(peak, minSize)));
+    return limitContribution(Math.sqrt(peak * Math.min(peak, minSize)))
+        .spanRange(getMinSkewRange(interval));
+  }
+
+  /**
+   * Returns the range of the contributions that the covariate has and the total lacks. They skew
+   * the error downward if a filter rejects few rows. Their size is at least Σe² over their sum.
+   */
+  Range getRejectedRange(int group) {
+    double rejectedSum = tableTotal - getScaledTotal(group);
+    return rejectedSum > 0
+        ? limitContribution(Math.min(rejectedSum, getResidualSquares(group) / rejectedSum))
+            .scaleRange(-1)
+        : Range.ZERO;
+  }
+
+  /**
+   * A group may have lost all its ordinary contributions. {@link UnseenAllowance} covers that for a
+   * random group, but a comparison selects this one, so it takes their size from the other groups.
+   */
+  private Range getMinSkewRange(ScoreInterval interval) {
+    return interval.isSimultaneous() ? limitContribution(medianPeak.get()) : Range.ZERO;
+  }
+
+  private double findMedianPeak() {
+    double[] peaks =
+        IntStream.range(0, totals.length)
+            .mapToDouble(this::getPeak)
+            .filter(peak -> peak > 0)
+            .toArray();
+    return peaks.length == 0 ? 0 : Quantiles.median().computeInPlace(peaks);
   }
 
   UnseenAllowance createAllowance(ScoreInterval interval) {
     return new UnseenAllowance(
-        bounds, sample.getRowWeights(), totals.length, getDominantContributions(), interval);
+        bounds,
+        sample.getRowWeights(),
+        Math.max(1, valueCount),
+        getDominantContributions(),
+        interval);
   }
 
   /** Returns the total of a group of which no row was seen, given that it has rows. */
@@ -112,9 +190,11 @@ final class SampledTotal {
         1.0 / (dominant.length + 1) < interval.getLevelWeight(0)
             ? limitContribution(dominant[dominant.length - 1])
             : largestContribution;
+    double marginPerSize = interval.computeMargin(weights.ratio(), 0, weights.getDegrees(), 1, 0);
     return single
         .addRange(bounds.getUnrepresentedRange())
         .spanRange(createAllowance(interval).getLargestAmount())
+        .spanRange(getMinSkewRange(interval).scaleRange(marginPerSize))
         .intersectRange(bounds.getHardRange());
   }
 

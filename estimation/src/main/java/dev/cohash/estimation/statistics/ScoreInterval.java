@@ -56,6 +56,11 @@ final class ScoreInterval {
         : new ScoreInterval(context.getErrorRate(), context.getSamplingErrorRate());
   }
 
+  /** Returns whether the intervals of many groups must all hold together. */
+  boolean isSimultaneous() {
+    return samplingErrorRate < errorRate;
+  }
+
   /** Returns whether an event is too rare for the interval to have to allow for it. */
   boolean isRare(double probability) {
     return getRareEventWeight(probability) < 1;
@@ -83,13 +88,15 @@ final class ScoreInterval {
 
   /** Returns a weight for {@link UnseenAllowance}. One below that of level 0 is ignored. */
   double getLevelWeight(int level) {
-    return Math.scalb(UNSEEN_SHARE * errorRate, level);
+    return UNSEEN_SHARE * errorRate * Math.pow(2, level / 2.0);
   }
 
   /**
    * Returns one margin for the sampling error. If the truth is higher than the estimate by h, more
    * contributions are missing than the sample suggests, and so more variance: {@code h² = t²V +
-   * z²·r·w·h}. Half a step is added, since a total of few contributions is not continuous.
+   * z²·r·w·h}. Half a step is added, since a total of few contributions is not continuous. Further
+   * in the tail, several such contributions are missing together: (z² − 1)/6 of them
+   * (Cornish-Fisher).
    *
    * @param ratio r, the missing size per counted size
    * @param squares the sum of the squared residuals of the counted units
@@ -102,10 +109,11 @@ final class ScoreInterval {
     double shift = normalQuantile * normalQuantile * ratio * skewSize / 2;
     double quantile = getQuantile(degrees);
     // By Chebyshev's inequality, a larger step is rarer than the error rate.
-    double step = Math.min(stepSize, Math.sqrt(Math.min(squares, variance / errorRate)));
+    double step = Math.min(stepSize, Math.sqrt(Math.min(squares, variance / samplingErrorRate)));
+    double stepCount = Math.max(0.5, (normalQuantile * normalQuantile - 1) / 6);
     return shift
         + Math.sqrt(shift * shift + quantile * quantile * variance)
-        + step / (1 + ratio) / 2;
+        + stepCount * step / (1 + ratio);
   }
 
   /** Widens sampling {@code margins} for the unseen amount of each level. */
@@ -113,15 +121,11 @@ final class ScoreInterval {
     Range widened = margins;
     for (int level = 0; level < mixtures.size(); level++) {
       Range amount = amounts.apply(level);
-      if (amount.getMagnitude() == 0) {
+      // The later amounts are no larger, so none matters if this one does not at the last weight.
+      if (widened.spanRange(mixtures.getLast().computeMargins(margins, amount)).equals(widened)) {
         break;
       }
-      MixtureMargin mixture = mixtures.get(level);
-      widened =
-          widened.spanRange(
-              new Range(
-                  -mixture.computeMargin(-margins.low(), -amount.low()),
-                  mixture.computeMargin(margins.high(), amount.high())));
+      widened = widened.spanRange(mixtures.get(level).computeMargins(margins, amount));
     }
     return widened;
   }
@@ -131,7 +135,7 @@ final class ScoreInterval {
     return isRare((seenCount + 1) * ratio)
         ? 0
         : seenCount * ratio
-            + computeMargin(ratio, seenCount * clusterSize, MAX_DEGREES, clusterSize, 0)
-            + clusterSize / (1 + ratio);
+            + computeMargin(ratio, seenCount * clusterSize, MAX_DEGREES, clusterSize, clusterSize)
+            + 0.5 / (1 + ratio);
   }
 }

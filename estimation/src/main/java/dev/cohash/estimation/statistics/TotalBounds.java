@@ -4,6 +4,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
@@ -83,20 +84,46 @@ final class TotalBounds {
     return unrepresentedRange;
   }
 
-  /** Returns the sum of the {@code count} largest other missing contributions. */
+  /**
+   * Returns the sum of the {@code count} largest other missing contributions. The manifest has only
+   * the largest of each partition, which also stands for those that it may hide.
+   */
   Range sumLargestContributions(int count) {
     Range sum = Range.ZERO;
-    // A rank that is a power of two stands for the ranks up to the next one.
-    for (int rank = 1; rank <= count; rank *= 2) {
+    int summedCount = 0;
+    // The contributions change slowly with the rank, so one rank stands for the next few.
+    for (int rank = 1; summedCount < count; rank += 1 + rank / 4) {
+      int lastCount =
+          Math.min(count, countLargerFamilies(rank + 1 + rank / 4, sample.countRankedPartitions()));
       Range contribution =
           contributionsByRank.computeIfAbsent(
               rank,
               key ->
                   rangeOfRows.apply(
                       sample.getRankedMissingSummary(key), Extent.ESTIMATED_ROOT_KEY));
-      sum = sum.addRange(contribution.scaleRange(Math.min(rank, count - rank + 1)));
+      sum = sum.addRange(contribution.scaleRange(lastCount - summedCount));
+      summedCount = lastCount;
     }
     return sum.intersectRange(hardRange);
+  }
+
+  /**
+   * Returns an upper confidence limit of the number of families that exceed the largest one of the
+   * partition with {@code rank}. Hashing the families in descending order until that many
+   * partitions are occupied takes a sum of geometric counts (the coupon collector's problem).
+   */
+  private static int countLargerFamilies(int rank, int partitionCount) {
+    if (rank > partitionCount) {
+      return Integer.MAX_VALUE;
+    }
+    double mean = 0;
+    double variance = 0;
+    for (int occupiedCount = 0; occupiedCount < rank; occupiedCount++) {
+      double expectedCount = (double) partitionCount / (partitionCount - occupiedCount);
+      mean += expectedCount;
+      variance += expectedCount * (expectedCount - 1);
+    }
+    return (int) Math.round(mean + BoundingContext.NORMAL_QUANTILE * Math.sqrt(variance)) - 1;
   }
 
   /** Returns the size of the largest missing contribution, per largest counted one. */

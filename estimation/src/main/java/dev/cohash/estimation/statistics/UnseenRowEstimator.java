@@ -52,7 +52,9 @@ public final class UnseenRowEstimator {
         estimateFrequency(
             seenCount,
             boundClusterSize(seenCount),
-            outlierCount + Math.max(0, largestFamily),
+            Math.max(
+                outlierCount + Math.max(0, largestFamily),
+                interval == null ? 0 : sample.countUnrepresentedRows(interval)),
             true),
         null);
   }
@@ -68,7 +70,7 @@ public final class UnseenRowEstimator {
       return new UnseenRows(ranges, UnseenRows.Frequency.createLimited(hardCount), null);
     }
     // Only the missing units take rows in clusters, of which the sample has its share.
-    double unitRatio = sample.getRowWeights().ratio();
+    double unitRatio = sample.getPooledRatio();
     double ratio = (1 + unitRatio) / share - 1;
     double clusterSize =
         1 + share * (boundClusterSize(seenCount / share) - 1) * unitRatio / (1 + unitRatio);
@@ -105,6 +107,12 @@ public final class UnseenRowEstimator {
     return Math.max(1, squares / Math.max(1, rowCount));
   }
 
+  /** The moments of groups do not show how many of them one family adds to. */
+  private double getMaxFamilySize() {
+    return Math.max(
+        1, source.getMaxRowCount(source.getProfile().getOverallSummary(), Extent.ROOT_KEY));
+  }
+
   private double getRowsPerRootKey() {
     return Math.max(1, source.getMaxRowCount(sample.getTypicalSummary(), Extent.ROOT_KEY));
   }
@@ -128,8 +136,7 @@ public final class UnseenRowEstimator {
       Range range = values;
       if ((isCount || call.function() == AggregateFunction.SUM) && !values.isEmpty()) {
         range =
-            seen.findTotal(call.output())
-                .map(total -> total.getUnseenRange(interval))
+            seen.findUnseenRange(call.output())
                 .orElseGet(() -> boundUnseenTotal(TotalBounds.getBounds(call, sample)));
         if (isCount && !skipsRows) {
           range = new Range(1, Math.max(1, range.high()));
@@ -141,11 +148,13 @@ public final class UnseenRowEstimator {
     KnownFormulas formulas = new KnownFormulas(aggregate, source);
     smoothExpressions.forEach(expression -> ranges.put(expression, formulas.findRange(expression)));
     smoothExpressions.forEach(expression -> ranges.remove(expression, Range.UNBOUNDED));
-    double clusterSize =
-        1 + (double) singletonCount / Math.max(1, sample.getRowWeights().unitCount());
     return new UnseenRows(
         ranges,
-        estimateFrequency(singletonCount, clusterSize, sample.getMissingOutliers().size(), false),
+        estimateFrequency(
+            singletonCount,
+            boundClusterSize(singletonCount),
+            sample.getMissingOutliers().size(),
+            false),
         null);
   }
 
@@ -180,15 +189,17 @@ public final class UnseenRowEstimator {
     if (interval == null) {
       return UnseenRows.Frequency.createLimited(hardCount);
     }
-    double ratio = sample.getRowWeights().ratio();
+    double ratio = isSample ? sample.getPooledRatio() : sample.getRowWeights().ratio();
     double unusualCount = outlierCount + sample.getCutOffCount();
-    double maxCount = interval.computeCountLimit(singletonCount, ratio, clusterSize) + unusualCount;
+    double maxCount =
+        interval.computeCountLimit(singletonCount, ratio, clusterSize)
+            + Math.max(unusualCount, isSample ? 0 : sample.countUnrepresentedRows(interval));
     return new UnseenRows.Frequency(
             maxCount,
             singletonCount * ratio,
             ratio,
             unusualCount,
-            isSample ? clusterSize : getRowsPerRootKey(),
+            isSample ? clusterSize : getMaxFamilySize(),
             isSample)
         .limitCount(hardCount);
   }

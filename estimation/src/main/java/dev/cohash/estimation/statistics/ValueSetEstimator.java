@@ -9,6 +9,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Doubles;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
@@ -23,6 +24,7 @@ import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
+import dev.cohash.estimation.manifest.RowSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -216,10 +218,12 @@ final class ValueSetEstimator {
     // A seen row stands for this many, so each further row moves a rank among them that much less.
     // The ratio of the row counts would include the further rows themselves.
     double expansion = 1 + Math.min(weights.ratio(), sample.getWeights(Covariate.BUCKETS).ratio());
+    // A counted family in the tail moves the seen percentile as far as a missing one the true one.
+    RowSource source = sample.getSource();
     return new QuantileBounder.MissingRows(
         weights.ratio(),
         interval.getQuantile(weights.getDegrees()),
-        sample.getSource().getMaxRowCount(sample.getMissingSummary(), Extent.ROOT_KEY),
+        source.getMaxRowCount(source.getProfile().getOverallSummary(), Extent.ROOT_KEY),
         unseenRows.high() / expansion,
         isSummedAgain,
         getMissingRange(call));
@@ -256,11 +260,16 @@ final class ValueSetEstimator {
           if (interval == null || allowance == null || seen[group] == 0) {
             return rows.getUnseenRange(interval).intersectRange(hard).addOffset(seen[group]);
           }
-          // New values arrive in clusters, as far as rows do and as far as a row has a new value.
+          // The largest families may hold all the singletons, and every other row adds 1 to Σs².
           double rowCount = rows.getSeenTotal(group);
-          double novelty = singletons[group] / rowCount;
+          double excessSquares = Math.max(0, rows.getResidualSquares(group) - rowCount);
           double clusterSize =
-              1 + novelty * Math.max(0, rows.getResidualSquares(group) / rowCount - 1);
+              Math.max(
+                  1,
+                  Doubles.min(
+                      1 + excessSquares / Math.max(1, singletons[group]),
+                      1 + rows.getPeak(group),
+                      singletons[group]));
           double limit =
               Math.max(
                   interval.computeCountLimit(singletons[group], ratio, clusterSize),

@@ -42,11 +42,18 @@ final class GroupReplicatorTest {
         new GroupErrors.Column(
             true,
             repeatValue(5 / 0.9),
-            repeatValue(2.7),
+            repeatValue(2.2),
             GroupErrors.UnseenAmounts.NONE,
             totals -> totals.apply(count),
             0.1);
-    GroupErrors errors = new GroupErrors(keys, Map.of(count, column), repeatValue(5), 0.1, 1);
+    GroupErrors errors =
+        new GroupErrors(
+            keys,
+            Map.of(count, column),
+            repeatValue(5),
+            0.1,
+            0,
+            new Clustering(1, 1, repeatValue(1), true));
     return ValueEncoding.encodeColumn(
         GroupReplicator.createReplicator(errors, context, random).drawReplicate(isMirrored, random),
         0);

@@ -28,6 +28,7 @@ import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
+import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.type.DataType;
@@ -106,7 +107,7 @@ final class RoundSchedulerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void windowThatTheNodesDoNotFinishHasOnlyUnseenRows(boolean exceedsLimit) {
+  void windowThatTheNodesDoNotFinishIsEstimatedFromItsSample(boolean exceedsLimit) {
     PlanNode rows = new PlanNode.Gather(createScan());
     Variable position = variables.createVariable("position", DataType.BIGINT);
     Variable total = variables.createVariable("total", DataType.BIGINT);
@@ -151,6 +152,14 @@ final class RoundSchedulerTest {
                 .createContext(0)
                 .countRows(
                     counts.node(),
+                    DoubleExpressions.isEqual(
+                        Expressions.createBigint(1024), counts.getValue(total).estimate())))
+        .isOne();
+    assertThat(
+            stage
+                .createContext(0)
+                .countRows(
+                    counts.node(),
                     DoubleExpressions.isAtMost(
                         Expressions.createDouble(1000), counts.getValue(total).high())))
         .isEqualTo(1);
@@ -173,6 +182,13 @@ final class RoundSchedulerTest {
           ? CompletableFuture.failedFuture(
               new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the range is too large"))
           : new CompletableFuture<>();
+    }
+
+    @Override
+    public GroupSample mergeSample() {
+      return new GroupSample(
+          512,
+          Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(7L), List.of(9L))).toBytes());
     }
 
     @Override

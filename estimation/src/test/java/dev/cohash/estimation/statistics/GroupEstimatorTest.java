@@ -2,9 +2,13 @@ package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.statistics.SimulatedSales.AMOUNT;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRICE;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
@@ -24,6 +28,7 @@ import dev.cohash.estimation.statistics.SimulatedQuery.Intervals;
 import dev.cohash.estimation.statistics.SimulatedSales.Sale;
 import dev.cohash.estimation.statistics.SimulatedSales.Unit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,10 +37,13 @@ import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test has data on which one term of the interval decides its coverage or its width. */
+@Execution(ExecutionMode.CONCURRENT)
 final class GroupEstimatorTest {
   private static final double MIN_COVERAGE = 0.93;
   private static final int PARTITION_COUNT = 200;
@@ -186,6 +194,68 @@ final class GroupEstimatorTest {
     assertThat(query.drawSamples(90).getHalfWidth()).isLessThan(0.02);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {20, 50})
+  void scalesOutliersThatResembleEachOther(double percent) {
+    addOrdinaryCustomers(2000, 20);
+    addCustomers(20, _ -> createSale(0, 100, random.nextDouble(15, 25)));
+
+    Intervals intervals = sumFirstProduct(storeSales(), AMOUNT).drawSamples(percent);
+
+    assertCovers(intervals);
+    assertThat(intervals.getMean(item -> item.estimate() / item.truth())).isBetween(0.9, 1.1);
+  }
+
+  /** The allowance for the missing outliers is divided among 200 groups, but all are in one. */
+  @Test
+  void containsAnEstimateThatScalesOutliers() {
+    addOrdinaryCustomers(2000, 200);
+    addCustomers(10, _ -> createSale(0, 100, 20));
+
+    SimulatedQuery query = sumByProduct(storeSales());
+
+    assertThat(query.drawSamples(50).all()).allMatch(item -> item.estimate() <= item.high());
+  }
+
+  @Test
+  void doesNotRepeatTheOnlyOutlierOfAGroup() {
+    addOrdinaryCustomers(2000, 1);
+    addCustomers(20, index -> createSale(1 + index, 100, 20));
+
+    Intervals intervals = sumByProduct(storeSales()).drawSamples(80);
+
+    assertThat(intervals.getMean(item -> item.estimate() == item.truth() ? 1 : 0))
+        .isGreaterThan(0.9);
+  }
+
+  /** The standard errors of replicates must be right on average, also for small groups. */
+  @Test
+  void describesTheErrorsOfMeansOfFewUnits() {
+    addCustomers(20_000, index -> createSale(index / 4, 1, 10 + 10 * (index % 2)));
+
+    double[] errors = queryUnitPrice(storeSales(), true).drawStandardizedErrors(98);
+
+    assertThat(
+            Arrays.stream(errors)
+                .filter(error -> Math.abs(error) < 100)
+                .map(error -> error * error)
+                .average()
+                .orElseThrow())
+        .isBetween(0.3, 1.0);
+  }
+
+  @Test
+  void describesTheErrorsOfTotalsOfFourUnits() {
+    for (int customer = 0; customer < 1000; customer++) {
+      addLargeCustomer(200, product -> createSale(product, 1, random.nextGaussian(100, 10)));
+    }
+
+    double[] errors = sumByProduct(storeSales()).drawStandardizedErrors(2);
+
+    assertThat(Arrays.stream(errors).filter(error -> Math.abs(error) < 1.96).count())
+        .isGreaterThan((long) (MIN_COVERAGE * errors.length));
+  }
+
   /** The outlier moves the quotient further if the divisor is smaller than its estimate. */
   @Test
   void allowsForASmallerDivisor() {
@@ -241,6 +311,26 @@ final class GroupEstimatorTest {
     assertThat(intervals.getHalfWidth()).isLessThan(0.3);
   }
 
+  /** The price is constant, so it is not the product of two columns with outliers. */
+  @Test
+  void doesNotBoundAProductByAColumnWithoutItsOutliers() {
+    addCustomers(2000, _ -> createSale(random.nextInt(9), 3 + random.nextInt(3), 16));
+    addLargeCustomer(5, _ -> createSale(40, 200, 16));
+    AggregateCall sum = createSum(FIRST, createProduct(QUANTITY, PRODUCT));
+
+    assertCovers(new SimulatedQuery(storeSales(), Literal.TRUE, false, FIRST, sum).drawSamples(50));
+  }
+
+  /** The mean price happens to be near the square of the mean quantity. */
+  @Test
+  void doesNotBoundASquareByAColumnWithASimilarMean() {
+    addCustomers(2000, _ -> createSale(0, 3 + random.nextInt(3), 16));
+    addCustomers(1, _ -> createSale(0, 1, 300));
+    addLargeCustomer(5, _ -> createSale(0, 200, 1));
+
+    assertCovers(sumFirstProduct(storeSales(), createProduct(QUANTITY, QUANTITY)).drawSamples(50));
+  }
+
   /** The partitions with the most matching rows are the ones that are still running. */
   @Test
   void allowsForAFewPartitionsThatWereCutOff() {
@@ -289,6 +379,20 @@ final class GroupEstimatorTest {
     assertThat(intervals.getWidthRatio()).isLessThan(2.2);
   }
 
+  /** The manifest shows only the larger of the two customers. */
+  @Test
+  void allowsForLargeCustomersWhoShareAPartition() {
+    addCustomers(2000, _ -> createSale(0, 1, 20));
+    IntStream.iterate(customerCount, customer -> customer + 1)
+        .filter(customer -> SimulatedSales.getPosition(customer, 8) < Buckets.COUNT)
+        .limit(2)
+        .forEach(customer -> sales.add(new Sale(customer, 0, 1, 200)));
+    Expression excess = createGreatest(createDifference(AMOUNT, createDouble(20)), ZERO);
+    assertCovers(
+        sumFirstProduct(new SimulatedSales(8, sales), excess)
+            .drawSamples(GroupEstimatorTest::drawBuckets, MissingReason.LATE));
+  }
+
   @Test
   void doesNotTakeFewLargeUnitsForFewContributors() {
     addOrdinaryCustomers(4000, 4);
@@ -333,6 +437,109 @@ final class GroupEstimatorTest {
       assertCovers(
           new SimulatedQuery(table, FIRST_PRODUCT, false, call.output(), call).drawSamples(50));
     }
+  }
+
+  /** Each of 20 products has 300 prices, of which each customer has {@code saleCount}. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void coversADistinctCountOfValuesThatDoNotRepeat(int saleCount) {
+    for (int customer = 0; customer < 6000 / saleCount; customer++) {
+      addLargeCustomer(saleCount, _ -> createSale(customerCount % 20, 1, random.nextDouble()));
+    }
+    assertCovers(countPricesByProduct().drawSamples(80));
+  }
+
+  /** Each product has 1,000 rows of one price, and 20 customers with 5 prices of their own. */
+  @Test
+  void coversADistinctCountWhoseNewValuesTheLargestCustomersHold() {
+    addCustomers(10_000, index -> createSale(index % 10, 1, 1));
+    for (int customer = 0; customer < 200; customer++) {
+      addLargeCustomer(5, _ -> createSale(customerCount % 10, 1, random.nextDouble()));
+    }
+    assertCovers(countPricesByProduct().drawSamples(80));
+  }
+
+  @Test
+  void scalesGatheredRowsByAllCountedRows() {
+    addOrdinaryCustomers(2000, 1);
+    IntStream.range(0, 60).forEach(_ -> addLargeCustomer(30, _ -> createSale(0, 1, 20)));
+    SimulatedQuery query = sumByProduct(storeSales());
+
+    assertThat(query.estimateRowCount(50)).isCloseTo(sales.size(), within(1.0));
+  }
+
+  /** The fewer of the rejected sales a sample has, the smaller is its variance. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 17, 20, 25})
+  void allowsForTheSkewOfFewRejectedRows(int rejectedCount) {
+    addCustomers(1000, index -> createSale(index < rejectedCount ? 1 : 0, 1, 20));
+
+    Intervals intervals = sumFirstProduct(storeSales(), AMOUNT).drawSamples(50);
+
+    assertThat(intervals.getMean(item -> item.truth() < item.low() ? 1 : 0)).isLessThan(0.04);
+  }
+
+  /** The total is NULL in 195 of 200 groups, and the large customer is in one of the others. */
+  @Test
+  void sharesOneCustomerOnlyAmongTheGroupsWithAValue() {
+    addOrdinaryCustomers(2000, 200);
+    addLargeCustomer(15, _ -> createSale(0, 1, 30));
+    Expression amount = keepWhere(isLess(PRODUCT, createDouble(5)), AMOUNT);
+
+    Intervals intervals =
+        new SimulatedQuery(storeSales(), Literal.TRUE, true, FIRST, createSum(FIRST, amount))
+            .drawSamples(50);
+
+    assertCovers(
+        new Intervals(
+            intervals.all().stream().filter(item -> !Double.isNaN(item.truth())).toList()));
+  }
+
+  @Test
+  void roundsTheLowerBoundOfACountDown() {
+    addOrdinaryCustomers(2000, 2);
+    Variable count = new Variable(3_000_002, "count", DataType.BIGINT);
+    SimulatedQuery query =
+        new SimulatedQuery(
+            storeSales(),
+            FIRST_PRODUCT,
+            false,
+            count,
+            AggregateCall.createCall(count, AggregateFunction.COUNT));
+
+    assertThat(query.drawSamples(50).all()).allMatch(item -> item.low() == Math.floor(item.low()));
+  }
+
+  @Test
+  void allowsForTheGreatestValueInAMissingPartition() {
+    addOrdinaryCustomers(1000, 20);
+    addCustomers(400, _ -> createSale(20, 1, 30));
+    assertCovers(findHighestPrices().drawSamples(80));
+  }
+
+  @Test
+  void allowsForAValueThatOnlyAMissingPartitionHas() {
+    addOrdinaryCustomers(1000, 1);
+    int partition = SimulatedSales.getPosition(customerCount, PARTITION_COUNT) / Buckets.COUNT;
+    addCustomers(1, _ -> createSale(0, 1, 100));
+    List<Unit> otherUnits =
+        IntStream.range(0, PARTITION_COUNT)
+            .filter(index -> index != partition)
+            .mapToObj(Unit::createWhole)
+            .toList();
+    assertCovers(findHighestPrices().drawSamples(_ -> otherUnits, MissingReason.DOWN));
+  }
+
+  private SimulatedQuery countPricesByProduct() {
+    Variable count = new Variable(3_000_002, "count", DataType.BIGINT);
+    AggregateCall call =
+        new AggregateCall(count, AggregateFunction.COUNT, List.of(PRICE), true, null, List.of());
+    return new SimulatedQuery(storeSales(), Literal.TRUE, true, count, call);
+  }
+
+  private SimulatedQuery findHighestPrices() {
+    AggregateCall call = AggregateCall.createCall(FIRST, AggregateFunction.MAX, PRICE);
+    return new SimulatedQuery(storeSales(), Literal.TRUE, true, FIRST, call);
   }
 
   private static List<Unit> drawBuckets(SplittableRandom random) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.SortKey;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,32 +38,54 @@ final class SelectionTest {
   private static final int TRUE_TOTAL = 100;
   private static final int DRAW_COUNT = 100;
 
+  private final SimulatedSales sales =
+      new SimulatedSales(
+          200,
+          IntStream.range(0, PRODUCT_COUNT * TRUE_TOTAL)
+              .mapToObj(customer -> new Sale(customer, customer % PRODUCT_COUNT, 1, 1))
+              .toList());
+  private final VariableAllocator variables = new VariableAllocator();
+  private final Variable total = variables.createVariable("total", DataType.DOUBLE);
+  private final PlanNode groups =
+      new PlanNode.Aggregate(
+          new PlanNode.Gather(SCAN),
+          List.of(PRODUCT),
+          List.of(AggregateCall.createCall(total, AggregateFunction.SUM, AMOUNT)));
+
   @Test
   void coversTheGroupWithTheHighestEstimate() {
-    SimulatedSales sales =
-        new SimulatedSales(
-            200,
-            IntStream.range(0, PRODUCT_COUNT * TRUE_TOTAL)
-                .mapToObj(customer -> new Sale(customer, customer % PRODUCT_COUNT, 1, 1))
-                .toList());
-    VariableAllocator variables = new VariableAllocator();
-    Variable total = variables.createVariable("total", DataType.DOUBLE);
-    PlanNode groups =
-        new PlanNode.Aggregate(
-            new PlanNode.Gather(SCAN),
-            List.of(PRODUCT),
-            List.of(AggregateCall.createCall(total, AggregateFunction.SUM, AMOUNT)));
     PlanNode first =
         new PlanNode.Limit(
             new PlanNode.Sort(groups, List.of(new SortKey(total, true, false))), 0, 1L);
-    SplittableRandom random = new SplittableRandom(1);
 
+    assertRarelyWrong(
+        first,
+        rows ->
+            Expressions.createAnd(
+                rows.state().estimated(),
+                DoubleExpressions.isLess(
+                    Expressions.createDouble(TRUE_TOTAL), rows.getValue(total).low())));
+  }
+
+  /** Half of the estimates pass the filter, but no true total does. */
+  @Test
+  void reportsNoGroupAsPresentIfAllNarrowlyFail() {
+    PlanNode selected =
+        new PlanNode.Filter(
+            groups, DoubleExpressions.isLess(total, Expressions.createDouble(TRUE_TOTAL)));
+
+    assertRarelyWrong(selected, rows -> rows.state().certain());
+  }
+
+  /** {@code isWrong} returns a predicate over the rows of an answer. */
+  private void assertRarelyWrong(PlanNode query, Function<BoundedPlan, Expression> isWrong) {
+    SplittableRandom random = new SplittableRandom(1);
     long missCount = 0;
     for (int draw = 0; draw < DRAW_COUNT; draw++) {
       List<Unit> units = sales.drawPartitions(50, random);
       Stage stage =
           new RoundScheduler(
-                  new QueryScope(first, variables, sales.getCatalog(), sales.getManifest(), true),
+                  new QueryScope(query, variables, sales.getCatalog(), sales.getManifest(), true),
                   (fragment, _) ->
                       CompletableFuture.completedFuture(
                           sales.runFragment(fragment.plan(), units, MissingReason.DOWN)),
@@ -69,15 +93,8 @@ final class SelectionTest {
                   System.nanoTime() + TimeUnit.HOURS.toNanos(1))
               .runRounds();
       BoundedPlan rows = stage.computeEstimates();
-      missCount +=
-          stage
-              .createContext(BoundingContext.ERROR_RATE)
-              .countRows(
-                  rows.node(),
-                  Expressions.createAnd(
-                      rows.state().estimated(),
-                      DoubleExpressions.isLess(
-                          Expressions.createDouble(TRUE_TOTAL), rows.getValue(total).low())));
+      BoundingContext context = stage.createContext(BoundingContext.ERROR_RATE);
+      missCount += Math.min(1, context.countRows(rows.node(), isWrong.apply(rows)));
     }
 
     assertThat((double) missCount / DRAW_COUNT).isLessThanOrEqualTo(0.07);

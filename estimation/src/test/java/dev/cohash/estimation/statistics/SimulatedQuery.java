@@ -20,6 +20,7 @@ import dev.cohash.engine.Engine;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundedValue;
 import dev.cohash.estimation.bounds.BoundingContext;
+import dev.cohash.estimation.bounds.GroupErrors;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.round.QueryScope;
@@ -106,7 +107,10 @@ final class SimulatedQuery {
     source = new RowSource(rows, sales.getCatalog(), sales.getManifest(), Map.of());
     List<AggregateCall> totals =
         aggregate.calls().stream()
-            .filter(call -> call.function() == AggregateFunction.SUM)
+            .filter(
+                call ->
+                    call.function() == AggregateFunction.SUM
+                        || (call.function() == AggregateFunction.COUNT && !call.distinct()))
             .toList();
     design = MomentDesign.designMoments(source, aggregate, totals, selectValues(aggregate, value));
     decomposition =
@@ -139,18 +143,6 @@ final class SimulatedQuery {
     List<Interval> intervals = new ArrayList<>();
     for (int draw = 0; draw < DRAW_COUNT; draw++) {
       FragmentResult result = runFragment(samples.apply(random), reason);
-      BoundingContext context =
-          new BoundingContext(
-              variables,
-              new PropertyDeriver(sales.getCatalog(), sales.getManifest()),
-              new QueryScope(
-                  decomposition.getAggregate(),
-                  variables,
-                  sales.getCatalog(),
-                  sales.getManifest(),
-                  true),
-              node -> Engine.executePlan(node, List.of(), EXECUTION),
-              BoundingContext.ERROR_RATE);
       BoundedPlan groups =
           new GroupEstimator(
                   decomposition,
@@ -160,7 +152,7 @@ final class SimulatedQuery {
                   new PartitionSample(source, result, design.outliers()),
                   Function.identity(),
                   isSummedAgain,
-                  context)
+                  createContext())
               .estimateGroups(design.smoothExpressions());
       BoundedValue bounded = requireNonNull(groups.values().get(value));
       double[][] columns =
@@ -171,6 +163,55 @@ final class SimulatedQuery {
       }
     }
     return new Intervals(intervals);
+  }
+
+  GroupErrors describeErrors(List<Unit> units) {
+    FragmentResult result = runFragment(units, MissingReason.DOWN);
+    return GroupErrorEstimator.describeErrors(
+            decomposition,
+            result.partialResults().getFirst(),
+            new PartitionSample(source, result, design.outliers()),
+            design.smoothExpressions(),
+            createContext())
+        .orElseThrow();
+  }
+
+  /** Returns the scaled row count of one sample whose rows were gathered. */
+  double estimateRowCount(double percent) {
+    List<Unit> units = sales.drawPartitions(percent, new SplittableRandom(1));
+    int seenCount = units.stream().mapToInt(unit -> sales.getSales(unit.partition()).size()).sum();
+    PartitionSample sample =
+        new PartitionSample(source, runFragment(units, MissingReason.DOWN), design.outliers());
+    double ratio =
+        new UnseenRowEstimator(sample, createContext())
+            .describeRows(List.of(), seenCount)
+            .frequency()
+            .ratio();
+    return seenCount * (1 + ratio);
+  }
+
+  /** Returns the error per standard error of each group that one sample shows in several units. */
+  double[] drawStandardizedErrors(double percent) {
+    GroupErrors errors = describeErrors(sales.drawPartitions(percent, new SplittableRandom(1)));
+    GroupErrors.Column column = requireNonNull(errors.columns().get(value));
+    double[] keys = ValueEncoding.encodeColumn(errors.certainColumns().rows(), 0);
+    return IntStream.range(0, keys.length)
+        .filter(group -> errors.supports()[group] > 1)
+        .mapToDouble(
+            group ->
+                (column.estimates()[group] - requireNonNull(truths.get(keys[group])))
+                    / column.standardErrors()[group])
+        .toArray();
+  }
+
+  private BoundingContext createContext() {
+    return new BoundingContext(
+        variables,
+        new PropertyDeriver(sales.getCatalog(), sales.getManifest()),
+        new QueryScope(
+            decomposition.getAggregate(), variables, sales.getCatalog(), sales.getManifest(), true),
+        node -> Engine.executePlan(node, List.of(), EXECUTION),
+        BoundingContext.ERROR_RATE);
   }
 
   private FragmentResult runFragment(List<Unit> units, MissingReason reason) {

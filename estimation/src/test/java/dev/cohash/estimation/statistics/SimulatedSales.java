@@ -124,7 +124,9 @@ final class SimulatedSales {
         Plans.transformBottomUp(
             plan,
             node ->
-                node instanceof PlanNode.ForEachPartition loop ? groupByUnit(loop, units) : node);
+                node instanceof PlanNode.ForEachPartition loop
+                    ? Plans.selectOutputs(groupByUnit(loop, units), loop.getOutputs())
+                    : node);
     List<SamplingUnit> counted =
         units.stream().map(unit -> new SamplingUnit(unit.partition(), unit.bucketCount())).toList();
     BitSet missing = new FragmentResult(List.of(), counted, Map.of(), 0, 0).getCompletePartitions();

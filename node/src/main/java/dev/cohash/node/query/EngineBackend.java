@@ -9,6 +9,7 @@ import com.google.common.cache.LoadingCache;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.dispatch.node.QueryBackend;
@@ -16,6 +17,7 @@ import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.scheduler.Worker;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.GroupSampler;
 import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.engine.PreparedFragment;
 import dev.cohash.engine.RangePlan;
@@ -122,6 +124,22 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
           }
         },
         byteCount < MAX_SMALL_MERGE_BYTES ? smallMergeWorker : mergeWorkers);
+  }
+
+  @Override
+  public CompletableFuture<GroupSample> mergeSamples(
+      Task task, List<byte[]> results, List<GroupSample> samples) {
+    return submitComputation(
+        () -> {
+          try (MemoryPool.Reservation memory = getMemoryPool().openReservation()) {
+            return new GroupSampler(
+                    fragments.getUnchecked(task).decodeMergeFragment(),
+                    GroupSampler.DEFAULT_BYTE_COUNT,
+                    ExecutionContext.createSerial(() -> false, memory))
+                .mergeSamples(results, samples);
+          }
+        },
+        smallMergeWorker);
   }
 
   @Override

@@ -157,6 +157,7 @@ public final class NodeWarmUp implements AutoCloseable {
         byte[] rows = run.rows.get(FRAGMENT_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         if (rows.length > 0) {
           backend.mergeResults(task, Collections.nCopies(2, rows), () -> false).get();
+          backend.mergeSamples(task, List.of(rows), List.of()).get();
         }
       }
     }

@@ -45,6 +45,16 @@ final class CoverageSweepTest {
     sweepScenario(Scenario.createRandom(SEED, 10), 8, List.of(30.0));
   }
 
+  @Test
+  void coversAMaximumThatAMissingCustomerDecides() throws IOException {
+    sweepScenario(Scenario.createRandom(154_001, 2).selectQueries(".*/1"), 8, List.of(50.0));
+  }
+
+  @Test
+  void coversContrastsOfEstimatedGroups() throws IOException {
+    sweepScenario(Scenario.createRandomContrasts(1002, 9), 1000, List.of(99.0));
+  }
+
   /** Each of these covered under 93% before the term that it names was added. */
   @ParameterizedTest(name = "{3}")
   @CsvSource({
@@ -59,7 +69,10 @@ final class CoverageSweepTest {
     "2017, 0, 50, a divisor that large missing root keys inflate",
     "2018, 20, 5, unseen values in a percentile of uncertain rows",
     "51002, 15, 90, the error of a mean of few units",
-    "61006, 30, 99.9, the rounding of scaled counts"
+    "61006, 30, 99.9, the rounding of scaled counts",
+    "73016, 17, 50, the proven bound of a square",
+    "131006, 6, 85, the skew of rejected rows",
+    "141006, 18, 50, the count of groups with a value"
   })
   void coversRandomQuery(long dataSeed, int queryIndex, double percent, String unusedTerm)
       throws IOException {
@@ -110,7 +123,10 @@ final class CoverageSweepTest {
             result -> assertThat(result.halfWidth()).as(result.queryName()).isLessThan(0.05));
   }
 
-  /** No honest interval is narrower than the true error, which for two slopes is 5% and 8%. */
+  /**
+   * No honest interval is narrower than the true error, which for two slopes is 5% and 8%. The one
+   * over estimated groups also allows for customers whose rows all move it in one direction.
+   */
   @Test
   void pricingQueriesAreNarrowWhenOnePartitionIsMissing() throws IOException {
     Scenario scenario =
@@ -123,7 +139,10 @@ final class CoverageSweepTest {
         .allSatisfy(
             result -> {
               assertThat(result.trueError()).isGreaterThan(0.045);
-              assertThat(result.halfWidth()).isLessThan(4 * result.trueError());
+              assertThat(result.halfWidth())
+                  .isLessThan(
+                      (result.queryName().equals("category_elasticity") ? 8 : 4)
+                          * result.trueError());
             });
     assertThat(SampleTally.findPercentile(results.stream().map(Result::widthRatio), 50))
         .isLessThan(2);

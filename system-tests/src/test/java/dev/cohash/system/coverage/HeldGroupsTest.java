@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.demo.client.ResultTable;
 import dev.cohash.demo.retail.RetailSpec;
+import dev.cohash.engine.GroupSampler;
 import dev.cohash.system.estimation.InProcessWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,5 +122,58 @@ final class HeldGroupsTest {
         assertThat(tally.getAnswers().getOpenShare()).isLessThan(0.5);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT product_id, sum(amount) AS revenue FROM line_items GROUP BY 1",
+        "SELECT product_id, week, revenue FROM g ORDER BY revenue DESC, 1, 2 LIMIT 20",
+        "SELECT product_id, week, units FROM g WHERE units > 30",
+        "SELECT category, avg(revenue) AS mean_revenue, count(*) AS weeks, max(units) AS most FROM g JOIN products USING (product_id) GROUP BY 1",
+        "SELECT category, regr_slope(ln(units), ln(revenue / units)) AS slope FROM g JOIN products USING (product_id) WHERE revenue > 0 GROUP BY 1",
+        "SELECT count(*) AS unsold FROM products WHERE product_id NOT IN (SELECT product_id FROM g WHERE units > 20)",
+        "SELECT channel, count(DISTINCT product_id * 100 + store_id) AS pairs, sum(amount) AS revenue FROM line_items JOIN orders USING (order_id) GROUP BY 1"
+      })
+  void fallbackAnswerCoversWithoutMergingARange(String sql) {
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(GROUPS + sql);
+    SampleTally tally = new SampleTally(query.computeTruth());
+    LongAdder rowCount = query.holdResults();
+    query.sampleGroups(GroupSampler.DEFAULT_BYTE_COUNT);
+    for (LabeledAnswer answer :
+        List.of(query.runQuery(Map.of()), query.runSample(90, new SplittableRandom(1)))) {
+      assertThat(answer.exact()).isFalse();
+      tally.addAnswer(answer);
+    }
+    assertThat(rowCount.sum()).isZero();
+    assertThat(tally.listFailures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) AS n FROM g",
+        "SELECT sum(least(units, 10)) AS n FROM g JOIN products USING (product_id)",
+        "SELECT avg(least(units, 10)) AS n FROM g",
+        "SELECT count(*) AS n FROM (SELECT sum(least(units, 10)) OVER (ORDER BY revenue) / sum(least(units, 10)) OVER ()::float8 AS share FROM g) s WHERE share < 0.8",
+        "SELECT count(DISTINCT product_id * 100 + store_id) AS n FROM line_items JOIN orders USING (order_id)"
+      })
+  void fallbackAnswerScalesTheSampledGroups(String sql) {
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(GROUPS + sql);
+    double expected = Double.parseDouble(query.computeTruth().getValue(0, "n"));
+    query.holdResults();
+    query.sampleGroups(GroupSampler.DEFAULT_BYTE_COUNT);
+    assertThat(Double.parseDouble(query.runQuery(Map.of()).table().getValue(0, "n")))
+        .isCloseTo(expected, Percentage.withPercentage(30));
+  }
+
+  @Test
+  void fallbackAnswerHasAReasonEvenIfItsSampleHasEveryGroup() {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            "SELECT channel, sum(amount) AS revenue FROM line_items JOIN orders USING (order_id) GROUP BY 1");
+    query.holdResults();
+    query.sampleGroups(GroupSampler.DEFAULT_BYTE_COUNT);
+    assertThat(query.runQuery(Map.of()).notice()).contains("sampled");
   }
 }

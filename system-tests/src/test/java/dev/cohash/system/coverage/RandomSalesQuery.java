@@ -1,5 +1,8 @@
 package dev.cohash.system.coverage;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** Generates an aggregate query on {@link RandomSales} whose rows are identified by their keys. */
@@ -7,6 +10,14 @@ record RandomSalesQuery(SplittableRandom random) {
   private static final String LINES =
       "lines JOIN orders USING (order_id) JOIN products USING (product_id)";
   private static final String MONTH = "extract(month FROM order_date)";
+  private static final List<String> GROUP_VALUES =
+      List.of(
+          "sum(amount)",
+          "sum(quantity)",
+          "count(*)",
+          "sum(amount) / sum(quantity)",
+          "avg(price / list_price)",
+          "avg(quantity)");
 
   String generateSql() {
     return switch (random.nextInt(20)) {
@@ -42,6 +53,68 @@ record RandomSalesQuery(SplittableRandom random) {
               drawRows());
       default -> generateComparison();
     };
+  }
+
+  /** Generates a variance, correlation or regression over estimated groups. */
+  String generateSpreadSql() {
+    String outerKey = choose("0", "0", "category", "channel");
+    List<String> values = new ArrayList<>(GROUP_VALUES);
+    Collections.shuffle(values, random);
+    return "SELECT k::text, %s AS v FROM (SELECT %s AS k, %s AS x, %s AS y FROM %s GROUP BY %s%s) g GROUP BY 1"
+        .formatted(
+            choose(
+                "regr_slope(y, x)",
+                "regr_slope(ln(y::float8), ln(x::float8))",
+                "regr_intercept(y, x)",
+                "regr_r2(y, x)",
+                "corr(y, x)",
+                "covar_pop(y, x)",
+                "stddev(x)",
+                "stddev(ln(x::float8))"),
+            outerKey,
+            values.getFirst(),
+            values.getLast(),
+            drawRows(),
+            choose("product_id", "store", "order_date", "store, " + MONTH, "product_id, " + MONTH),
+            outerKey.equals("0") ? "" : ", " + outerKey);
+  }
+
+  /** Contrasts two sets of estimated groups, of which an order or customer mostly spans one. */
+  String generateContrastSql() {
+    String side =
+        choose("channel = 'h0'", "store < 18", MONTH + " <= 6", "order_id % 2 = 0", "quantity > 1");
+    String value = choose("amount", "quantity", "1");
+    String key = choose("product_id", "product_id", "category", "order_date");
+    String rows = drawRows();
+    String bySide =
+        "(SELECT %s AS k, %s AS s, sum(%s) AS t FROM %s GROUP BY 1, 2) g"
+            .formatted(key, side, value, rows);
+    String byColumn =
+        "(SELECT sum(%3$s) FILTER (WHERE %2$s) AS a, sum(%3$s) FILTER (WHERE NOT %2$s) AS b FROM %4$s GROUP BY %1$s) g"
+            .formatted(key, side, value, rows);
+    String byJoin =
+        ("(SELECT %1$s AS k, sum(%3$s) AS a FROM %4$s AND %2$s GROUP BY 1) l"
+                + " JOIN (SELECT %1$s AS k, sum(%3$s) AS b FROM %4$s AND NOT %2$s GROUP BY 1) r USING (k)")
+            .formatted(key, side, value, rows);
+    return random.nextBoolean()
+        ? "SELECT %s AS v FROM %s"
+            .formatted(
+                choose(
+                    "avg(t) FILTER (WHERE s) / avg(t) FILTER (WHERE NOT s)",
+                    "sum(t) FILTER (WHERE s) / sum(t)::float8",
+                    "sum(CASE WHEN s THEN t ELSE -t END)",
+                    "regr_slope(t, s::integer)",
+                    "corr(ln(t::float8), s::integer)"),
+                bySide)
+        : "SELECT %s AS v FROM %s"
+            .formatted(
+                choose(
+                    "sum(a) / sum(b)::float8",
+                    "avg(a) - avg(b)",
+                    "avg(a / b::float8)",
+                    "count(*) FILTER (WHERE a > b)",
+                    "regr_slope(a, b)"),
+                choose(byColumn, byJoin));
   }
 
   private String generateSparseOuterJoin() {

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -44,17 +45,24 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
           "broadcast_joins",
           "cohashed_joins",
           "bulk_orders",
+          "contract_items",
           "distinct_products",
+          "empty_groups",
           "guest_median",
           "false_neighbors",
           "having_average",
           "huge_order_join",
+          "large_accounts",
           "late_split",
+          "many_outliers",
           "margin_percent",
           "nearly_equal_totals",
           "rare_penalties",
+          "resellers",
           "sparse_child_table",
-          "sparse_rebates");
+          "sparse_rebates",
+          "trade_contrasts",
+          "united_percentiles");
 
   /** Creates the warehouse in an empty directory. */
   interface Loader {
@@ -70,7 +78,10 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
         seed);
   }
 
-  /** {@code script} has CREATE and INSERT statements, which may read {@code draws}, and queries. */
+  /**
+   * {@code script} has CREATE, INSERT and DELETE statements, which may read {@code draws}, and
+   * queries.
+   */
   static Scenario parseScript(String name, String script, long seed) {
     List<String> statements = new ArrayList<>();
     if (!script.contains("VIEW draws")) {
@@ -118,15 +129,37 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
   }
 
   static Scenario createRandom(long seed, int queryCount) {
+    return createRandom(
+        "random",
+        seed,
+        queryCount,
+        (generator, index) ->
+            index < FIRST_FURTHER_QUERY_INDEX
+                ? generator.generateSql()
+                : generator.generateFurtherSql());
+  }
+
+  static Scenario createRandomSpreads(long seed, int queryCount) {
+    return createRandom(
+        "spread", seed, queryCount, (generator, _) -> generator.generateSpreadSql());
+  }
+
+  static Scenario createRandomContrasts(long seed, int queryCount) {
+    return createRandom(
+        "contrast", seed, queryCount, (generator, _) -> generator.generateContrastSql());
+  }
+
+  /** {@code generateSql} receives the generator and the index of each query. */
+  private static Scenario createRandom(
+      String prefix,
+      long seed,
+      int queryCount,
+      BiFunction<RandomSalesQuery, Integer, String> generateSql) {
     RandomSales sales = new RandomSales(seed);
     Map<String, String> queries = new LinkedHashMap<>();
     for (int index = 0; index < queryCount; index++) {
       RandomSalesQuery generator = new RandomSalesQuery(new SplittableRandom(seed * 1000 + index));
-      queries.put(
-          "random-%d/%d".formatted(seed, index),
-          index < FIRST_FURTHER_QUERY_INDEX
-              ? generator.generateSql()
-              : generator.generateFurtherSql());
+      queries.put("%s-%d/%d".formatted(prefix, seed, index), generateSql.apply(generator, index));
     }
     return new Scenario(sales.toString(), sales::loadWarehouse, queries);
   }

@@ -43,6 +43,8 @@ final class SweepCommand implements Callable<Integer> {
         "retail: the pricing mix and each SQL construct.",
         "skewed: the skewed tables of bench coverage.",
         "random: random queries on random data.",
+        "spreads: random variances and regressions of estimated groups, on random data.",
+        "contrasts: random differences and ratios of estimated groups, on random data.",
         "FILE.sql: a script, or queries on the retail data if it creates no table."
       })
   private List<String> sources = List.of();
@@ -130,9 +132,17 @@ final class SweepCommand implements Callable<Integer> {
       case "pricing" ->
           scenarios.add(Scenario.createRetail(retail, batchCount, PricingQuery.listQueries()));
       case "skewed" -> scenarios.add(Scenario.createSkewed(seed, 25_000, batchCount));
-      case "random" -> {
+      case "random", "spreads", "contrasts" -> {
         for (int index = 0; index * RANDOM_QUERIES_PER_DATA_SET < randomQueryCount; index++) {
-          scenarios.add(Scenario.createRandom(1000 * seed + index, RANDOM_QUERIES_PER_DATA_SET));
+          long dataSeed = 1000 * seed + index;
+          scenarios.add(
+              switch (source) {
+                case "spreads" ->
+                    Scenario.createRandomSpreads(-dataSeed, RANDOM_QUERIES_PER_DATA_SET);
+                case "contrasts" ->
+                    Scenario.createRandomContrasts(dataSeed, RANDOM_QUERIES_PER_DATA_SET);
+                default -> Scenario.createRandom(dataSeed, RANDOM_QUERIES_PER_DATA_SET);
+              });
         }
       }
       default -> {

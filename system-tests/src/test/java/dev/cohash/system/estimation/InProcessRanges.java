@@ -2,11 +2,13 @@ package dev.cohash.system.estimation;
 
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.HashRange;
 import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.GroupSampler;
 import dev.cohash.engine.RangePlan;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.ArrayList;
@@ -73,6 +75,18 @@ record InProcessRanges(
       gatheredRowCount.add(ranges.getLast().rowCount());
     }
     return CompletableFuture.completedFuture(ranges);
+  }
+
+  @Override
+  public GroupSample mergeSample() {
+    GroupSampler sampler =
+        new GroupSampler(
+            fragment,
+            GroupSampler.DEFAULT_BYTE_COUNT,
+            ExecutionContext.createSerial(() -> false, Long.MAX_VALUE));
+    return sampler.mergeSamples(
+        results.subList(1, results.size()),
+        List.of(sampler.mergeSamples(results.subList(0, 1), List.of())));
   }
 
   @Override

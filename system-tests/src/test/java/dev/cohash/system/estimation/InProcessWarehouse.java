@@ -24,6 +24,7 @@ import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.BatchBuilder;
 import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.demo.client.ResultTable;
@@ -61,6 +62,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -140,22 +142,37 @@ public final class InProcessWarehouse implements AutoCloseable {
     return warehouse;
   }
 
-  /** Executes CREATE TABLE, CREATE VIEW or INSERT. */
+  /** Executes CREATE TABLE, CREATE VIEW, INSERT or DELETE. */
   public void executeStatement(String sql) {
-    Statement statement = bindStatement(sql);
-    if (statement instanceof Statement.Insert insert) {
-      Answer rows =
-          new RepeatedQuery(insert.source(), manifest).executeRounds(AnswerMode.EXACT, Map::of);
-      loadRows(Map.of(insert.table().id(), rows.rows().toRows()));
-    } else if (((Statement.ChangeCatalog) statement).change()
-        instanceof CatalogChange.CreateView change) {
-      views.add(change.view());
-    } else {
-      tables.add(
-          ((CatalogChange.CreateTable) ((Statement.ChangeCatalog) statement).change())
-              .table()
-              .withId(tables.size()));
+    switch (bindStatement(sql)) {
+      case Statement.Insert insert ->
+          loadRows(Map.of(insert.table().id(), selectRows(insert.source()).toRows()));
+      case Statement.Delete delete -> deleteRows(delete.table(), selectRows(delete.keys()));
+      case Statement.ChangeCatalog(CatalogChange.CreateView change, _) -> views.add(change.view());
+      case Statement.ChangeCatalog(CatalogChange.CreateTable change, _) ->
+          tables.add(change.table().withId(tables.size()));
+      default ->
+          throw new IllegalArgumentException(
+              "expected CREATE TABLE, CREATE VIEW, INSERT or DELETE, but got: " + sql);
     }
+  }
+
+  private Batch selectRows(QueryPlan plan) {
+    return new RepeatedQuery(plan, manifest).executeRounds(AnswerMode.EXACT, Map::of).rows();
+  }
+
+  /** Sends {@code keys} to every partition, which ignores those that it lacks. */
+  private void deleteRows(Table table, Batch keys) {
+    Delta delta = createEncoder().encodeDelta(Map.of(), Set.of(), Map.of(table.id(), keys));
+    List<Integer> partitions =
+        table.isReplicated()
+            ? List.of(PartitionEntry.REPLICATED_PARTITION_INDEX)
+            : IntStream.range(0, partitionCount).boxed().toList();
+    applyDeltas(Maps.toMap(partitions, _ -> delta), true);
+  }
+
+  private DeltaEncoder createEncoder() {
+    return new DeltaEncoder(getCatalog(), router.getSplitRows(getCatalog()));
   }
 
   /** Loads lines of CSV without quoting, by table name. An empty field is NULL. */
@@ -185,24 +202,44 @@ public final class InProcessWarehouse implements AutoCloseable {
   private void loadRows(Map<Integer, List<List<@Nullable Object>>> rowsByTable) {
     Map<Integer, Map<Integer, BatchBuilder>> rowsByPartition =
         router.routeBatch(getCatalog(), rowsByTable);
+    DeltaEncoder encoder = createEncoder();
+    applyDeltas(
+        Maps.transformValues(
+            rowsByPartition,
+            rows ->
+                encoder.encodeDelta(Map.copyOf(Maps.transformValues(rows, BatchBuilder::build)))),
+        false);
+  }
+
+  private void applyDeltas(Map<Integer, Delta> deltasByPartition, boolean removesRows) {
     long version = manifest.loadVersion() + 1;
-    Map<Integer, Long> contentIds = new HashMap<>();
-    DeltaEncoder encoder = new DeltaEncoder(getCatalog(), router.getSplitRows(getCatalog()));
+    Map<Integer, PartitionStatistics> changes = new HashMap<>();
     try (StagingWriter writer = store.beginStaging(version)) {
-      rowsByPartition.forEach(
-          (partition, rows) -> {
-            Delta delta =
-                encoder.encodeDelta(Map.copyOf(Maps.transformValues(rows, BatchBuilder::build)));
+      deltasByPartition.forEach(
+          (partition, delta) -> {
             writer.appendDelta(partition, delta.bytes());
-            PartitionEntry previous = entries.getOrDefault(partition, PartitionEntry.EMPTY);
-            long contentId = PartitionEntry.computeContentId(previous.contentId(), version);
-            contentIds.put(partition, contentId);
-            entries.put(
-                partition,
-                new PartitionEntry(contentId, previous.statistics().merge(delta.statistics())));
+            changes.put(partition, delta.statistics());
           });
       writer.finishStaging();
     }
+    if (removesRows) {
+      store
+          .computeRemovedStatistics(
+              version,
+              Maps.toMap(changes.keySet(), partition -> manifest.getEntry(partition).contentId()))
+          .forEach(
+              (partition, removed) ->
+                  changes.merge(partition, removed, PartitionStatistics::merge));
+    }
+    Map<Integer, Long> contentIds = new HashMap<>();
+    changes.forEach(
+        (partition, change) -> {
+          PartitionEntry previous = manifest.getEntry(partition);
+          long contentId = PartitionEntry.computeContentId(previous.contentId(), version);
+          contentIds.put(partition, contentId);
+          entries.put(
+              partition, new PartitionEntry(contentId, previous.statistics().merge(change)));
+        });
     store.applyBatch(version, version, contentIds);
     manifest = createManifest(version);
   }
@@ -289,6 +326,7 @@ public final class InProcessWarehouse implements AutoCloseable {
         new InProcessNodes(partitionCount, InProcessWarehouse.this::getSnapshot);
 
     private Duration timeout = Duration.ofMinutes(10);
+    private @Nullable Long maxSampleBytes;
     private BiFunction<Fragment, FragmentResult, FragmentResult> holder = (_, result) -> result;
 
     private RepeatedQuery(QueryPlan logicalPlan, Manifest statistics) {
@@ -319,6 +357,11 @@ public final class InProcessWarehouse implements AutoCloseable {
                   getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX),
                   rowCount);
       return rowCount;
+    }
+
+    /** Makes the query return its fallback answer if it has a grouping of more decoded bytes. */
+    public void sampleGroups(long maxByteCount) {
+      maxSampleBytes = maxByteCount;
     }
 
     public ResultTable computeTruth() {
@@ -360,17 +403,21 @@ public final class InProcessWarehouse implements AutoCloseable {
           (fragment, _) ->
               CompletableFuture.completedFuture(holder.apply(fragment, results.apply(fragment)));
       long deadlineNanos = System.nanoTime() + timeout.toNanos();
-      return QueryExecutor.executeQuery(
-          plan,
-          new QueryEnvironment(
-              getCatalog(),
-              manifest,
-              runner,
-              deadlineNanos,
-              mode,
-              20,
-              VersionStatus.COMPLETE,
-              ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)));
+      QueryExecutor executor =
+          new QueryExecutor(
+              plan,
+              new QueryEnvironment(
+                  getCatalog(),
+                  manifest,
+                  runner,
+                  deadlineNanos,
+                  mode,
+                  20,
+                  VersionStatus.COMPLETE,
+                  ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)));
+      return Optional.ofNullable(maxSampleBytes)
+          .flatMap(executor::computeFallback)
+          .orElseGet(executor::computeAnswer);
     }
   }
 

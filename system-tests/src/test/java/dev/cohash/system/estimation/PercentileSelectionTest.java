@@ -110,11 +110,55 @@ final class PercentileSelectionTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      amount::text; 2
+      md5(sale_id::text); 2
+      md5(sale_id::text)::uuid; 2
+      amount::text::char(12); 2
+      'channel ' || sale_id % 7; 2
+      repeat('é😀', 40) || (sale_id * 7919 % 1000003); 3
+      chr((sale_id % 3 * 32000 + 32000)::integer) || repeat('x', (sale_id % 3 * 30)::integer) || sale_id; 5
+      left('aaaaaaaaaa' || sale_id, (sale_id % 19)::integer); 5
+      """)
+  void selectsTextByPrefixesInFewRoundsOfFewRows(String value, int maxRoundCount) {
+    for (String key : List.of("store", "1::bigint")) {
+      String sql =
+          ("SELECT %2$s, percentile_disc(0.6) WITHIN GROUP (ORDER BY %1$s), percentile_disc(0.03) WITHIN GROUP (ORDER BY %1$s DESC)"
+                  + " FROM sales %3$s")
+              .formatted(value, key, key.equals("store") ? "GROUP BY 1 ORDER BY 1" : "");
+      assertMatchesSort(sql);
+      assertThat(warehouse.executeQuery(sql, AnswerMode.BEST_EFFORT, Map.of()).rounds())
+          .hasSizeLessThanOrEqualTo(maxRoundCount)
+          .allSatisfy(round -> assertThat(round.rowCount()).isLessThan(ROW_COUNT / 2));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void textHasOpenBoundsAndTheRightPrefixIfARoundIsIncomplete(int completeRoundCount) {
+    String sql =
+        "SELECT code, ascii(right(code, 1)) AS last FROM (SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY md5(sale_id::text)) AS code FROM sales) AS codes";
+    String expected = requireNonNull(warehouse.computeTruth(sql).getValue(0, "code"));
+
+    Answer answer = executeWithLatePartitions(sql, AnswerMode.BEST_EFFORT, completeRoundCount, 1);
+
+    assertThat(requireNonNull(answer.label()).formatNotice()).startsWith("approximate answer");
+    ResultTable table = InProcessWarehouse.formatRows(answer);
+    assertThat(table.getValue(0, "code")).startsWith(expected.substring(0, 2));
+    assertThat(table.getValue(0, "last_low")).isNull();
+    assertThat(table.getValue(0, "last_high")).isNull();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, PARTITION_COUNT})
   void boundsByTheHistogramIfALaterRoundIsIncomplete(int lateCount) {
     ResultTable truth = warehouse.computeTruth(MEDIANS);
 
-    Answer answer = executeWithLatePartitions(AnswerMode.BEST_EFFORT, lateCount);
+    Answer answer = executeWithLatePartitions(MEDIANS, AnswerMode.BEST_EFFORT, 1, lateCount);
 
     assertThat(requireNonNull(answer.label()).formatNotice())
         .startsWith("approximate answer: 4 of 4 partitions")
@@ -130,18 +174,22 @@ final class PercentileSelectionTest {
 
   @Test
   void exactModeFailsIfALaterRoundIsIncomplete() {
-    assertThatThrownBy(() -> executeWithLatePartitions(AnswerMode.EXACT, 1))
+    assertThatThrownBy(() -> executeWithLatePartitions(MEDIANS, AnswerMode.EXACT, 1, 1))
         .hasMessageContaining("an exact answer needs all of them");
   }
 
-  private static Answer executeWithLatePartitions(AnswerMode mode, int lateCount) {
+  private static Answer executeWithLatePartitions(
+      String sql, AnswerMode mode, int completeRoundCount, int lateCount) {
     BitSet late = new BitSet();
     late.set(0, lateCount);
     AtomicInteger roundCount = new AtomicInteger();
     return warehouse.executeRounds(
-        MEDIANS,
+        sql,
         mode,
-        () -> roundCount.getAndIncrement() == 0 ? Map.of() : Map.of(MissingReason.LATE, late));
+        () ->
+            roundCount.getAndIncrement() < completeRoundCount
+                ? Map.of()
+                : Map.of(MissingReason.LATE, late));
   }
 
   private static void assertMatchesSort(String sql) {

@@ -55,7 +55,7 @@ final class OversizedQueryTest {
         "SELECT id, step FROM facts, steps",
         "SELECT id * 1000003 + step, count(*) FROM facts, steps GROUP BY 1",
         "SELECT count(DISTINCT id || '-' || step) FROM facts, steps",
-        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id || '-' || step) FROM facts, steps",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY ARRAY[id, step]) FROM facts, steps",
         "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY id ORDER BY step) r FROM facts, steps) t",
         "SELECT repeat(id::text, 100000) FROM facts",
         "SELECT replace(repeat('a', 1000000), 'a', repeat('b', 2000))",

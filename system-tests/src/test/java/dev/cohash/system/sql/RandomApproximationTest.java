@@ -56,8 +56,14 @@ final class RandomApproximationTest {
         new InProcessWarehouse(directory, PARTITION_COUNT, statements)) {
       for (long seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT; seed++) {
         String sql = QueryGenerator.generateQuery(schema, seed).sql();
-        Optional<String> failure =
-            findFailure(warehouse.prepareQuery(sql), new SplittableRandom(seed));
+        InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+        LabeledAnswer truth = query.runQuery(Map.of());
+        SplittableRandom random = new SplittableRandom(seed);
+        Optional<String> failure = findFailure(query, truth, random);
+        if (failure.isEmpty()) {
+          query.sampleGroups(256L << random.nextInt(5));
+          failure = findFailure(query, truth, random).map(text -> "as a fallback " + text);
+        }
         if (failure.isPresent()) {
           failures.add("\n%s seed %d: %s\n%s\n".formatted(schema, seed, sql, failure.get()));
         }
@@ -70,8 +76,7 @@ final class RandomApproximationTest {
   }
 
   private static Optional<String> findFailure(
-      InProcessWarehouse.RepeatedQuery query, SplittableRandom random) {
-    LabeledAnswer truth = query.runQuery(Map.of());
+      InProcessWarehouse.RepeatedQuery query, LabeledAnswer truth, SplittableRandom random) {
     for (int percent : SAMPLE_PERCENTS) {
       Supplier<Comparison> samples = () -> new Comparison(query.runSample(percent, random), truth);
       try {

@@ -1,0 +1,13 @@
+CREATE TABLE materials (material_id integer PRIMARY KEY, family integer, list_price numeric(8,2), cost numeric(8,2)) DISTRIBUTED REPLICATED;
+INSERT INTO materials SELECT i, floor(6 * v * v), 20 + 25 * u, (20 + 25 * u) * (0.6 + 0.2 * w) FROM draws WHERE i <= 250;
+CREATE TABLE buyers (buyer_id bigint PRIMARY KEY, trade text, sales_rep integer, rate numeric(3,2), credit_limit integer, weight double precision) DISTRIBUTED BY (buyer_id);
+INSERT INTO buyers SELECT i, (ARRAY['retail', 'plumber', 'roofer', 'developer'])[CASE WHEN weight > 25 THEN 4 WHEN weight > 4 THEN 2 + i % 2 ELSE 1 END], i % 15, CASE WHEN weight > 25 THEN 0.2 WHEN weight > 4 THEN 0.05 * (1 + i % 3) ELSE 0 END, CASE WHEN weight > 4 THEN 2000 ELSE 500 END, weight
+FROM (SELECT i, exp(0.3 + 1.15 * (power(u, 0.135) - power(1 - u, 0.135)) / 0.1975) AS weight FROM draws WHERE i <= 9000) d;
+CREATE TABLE invoices (invoice_id bigint PRIMARY KEY, buyer_id bigint NOT NULL, issued_on date, paid_on date, freight numeric(8,2)) COLOCATE WITH buyers (buyer_id) ON DELETE CASCADE;
+INSERT INTO invoices SELECT n, buyer_id, date '2025-01-01' + floor(365 * u)::integer, CASE WHEN v < 0.97 AND buyer_id % 97 <> 0 THEN date '2025-01-01' + floor(365 * u + CASE WHEN rate > 0 THEN 20 + buyer_id % 30 + 10 * w ELSE 0 END)::integer END, CASE WHEN w < 0.3 THEN 15 ELSE 0 END
+FROM (SELECT row_number() OVER (ORDER BY buyer_id, k) AS n, buyer_id, rate FROM buyers JOIN generate_series(1, 300) AS g (k) ON k <= weight + 0.5) b JOIN draws ON i = n + 10000;
+CREATE TABLE positions (position_id bigint PRIMARY KEY, invoice_id bigint NOT NULL, material_id integer REFERENCES materials, quantity integer, net numeric(10,2)) COLOCATE WITH invoices (invoice_id) ON DELETE CASCADE;
+INSERT INTO positions SELECT i, invoice_id, material_id, 1 + floor(w * w * (2 + 20 * rate)), (1 + floor(w * w * (2 + 20 * rate))) * list_price * (1 - rate - CASE WHEN i % 41 = 0 THEN 0.15 ELSE 0 END)
+FROM draws JOIN invoices ON invoice_id = i / 3 JOIN buyers USING (buyer_id) JOIN materials ON material_id = 1 + floor(250 * v * v)::integer WHERE i % 3 = 0 OR u < 0.5;
+CREATE VIEW billing AS SELECT * FROM positions JOIN invoices USING (invoice_id) JOIN buyers USING (buyer_id) JOIN materials USING (material_id);
+CREATE VIEW buyer_totals AS SELECT buyer_id, trade, sales_rep, credit_limit, sum(net) AS spend, sum(net - quantity * cost) AS margin, sum(quantity * list_price - net) AS discount, count(DISTINCT invoice_id) AS invoice_count, coalesce(sum(net) FILTER (WHERE paid_on IS NULL), 0) AS unpaid, coalesce(sum(net) FILTER (WHERE issued_on < date '2025-07-01'), 0) AS first_half, coalesce(sum(net) FILTER (WHERE issued_on >= date '2025-07-01'), 0) AS second_half FROM billing GROUP BY 1, 2, 3, 4;

@@ -1,0 +1,10 @@
+CREATE TABLE regions (region_id integer PRIMARY KEY, target integer) DISTRIBUTED REPLICATED;
+INSERT INTO regions SELECT i, 10 * i FROM generate_series(0, 11) AS g (i);
+CREATE TABLE clients (client_id bigint PRIMARY KEY, region_id integer, rate integer) DISTRIBUTED BY (client_id) WITH (split_threshold = 130);
+INSERT INTO clients SELECT i, i % 10, floor(CASE WHEN i <= 250 THEN 450 + 550 * u ELSE 600 * u END) FROM draws WHERE i <= 15000;
+CREATE TABLE bookings (booking_id bigint PRIMARY KEY, client_id bigint, region_id integer, day integer, fare integer) COLOCATE WITH clients (client_id);
+INSERT INTO bookings SELECT i, client_id, region_id, floor(300 * v), rate + floor(20 * w) FROM draws JOIN clients ON client_id = CASE WHEN i % 100 = 0 THEN 1 + i / 100 % 2 WHEN i % 2 = 0 THEN 3 + floor(248 * u)::integer ELSE 251 + floor(14750 * u)::integer END WHERE i <= 30000;
+CREATE TABLE extras (extra_id bigint PRIMARY KEY, client_id bigint, day integer, fee integer) COLOCATE WITH clients (client_id);
+INSERT INTO extras SELECT i, client_id, floor(300 * u), rate + floor(20 * w) FROM draws JOIN clients ON client_id = 1 + floor(CASE WHEN i % 2 = 0 THEN 250 ELSE 15000 END * v)::integer WHERE i <= 12000;
+CREATE TABLE agents (agent_id bigint PRIMARY KEY, commission integer) DISTRIBUTED BY (agent_id);
+INSERT INTO agents SELECT i, floor(1000 * w) FROM draws WHERE i <= 300;
