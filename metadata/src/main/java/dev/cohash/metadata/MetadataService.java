@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -57,7 +58,6 @@ public final class MetadataService implements AutoCloseable {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration HEALTH_READ_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final RandomGenerator random = new SecureRandom();
   private final MetadataStore store = new MetadataStore();
@@ -76,6 +76,10 @@ public final class MetadataService implements AutoCloseable {
     eventLoop = transport.getEventLoop();
     consensus = new RatisConsensus(config, transport, store);
     synchronizer = new NodeSynchronizer(consensus, transport);
+    // A log with a rollback marker is verified too: a reader must learn of the marker.
+    consensus.setVerification(
+        () -> synchronizer.isLogTrusted() || store.getState().rollback() != null);
+    confirmLogWithCoordinators();
     publisher = new VersionPublisher(consensus, synchronizer, eventLoop);
     openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
@@ -224,7 +228,10 @@ public final class MetadataService implements AutoCloseable {
    * #checkHealth} no longer lists it.
    */
   public void decommissionNode(int nodeId) {
-    submitCommand(new Command.DecommissionNode(nodeId));
+    // The log need not be trusted, since the nodes that could confirm it may be the destroyed ones.
+    checkQuorum();
+    Futures.awaitResult(
+        consensus.submitCommand(new Command.DecommissionNode(nodeId), WRITE_TIMEOUT));
   }
 
   /** Returns the last known losses, by partition index. */
@@ -322,42 +329,53 @@ public final class MetadataService implements AutoCloseable {
 
   /** Returns whether the local state now includes everything that was acknowledged. */
   private boolean confirmState(Duration timeout) {
-    long startNanos = eventLoop.getTimeNanos();
-    return Futures.awaitResult(
-            consensus.readLatestState(timeout).handle((_, failure) -> failure == null))
-        && store.getState().rollback() == null
-        && waitUntil(
-            synchronizer::isLogTrusted, timeout.minusNanos(eventLoop.getTimeNanos() - startNanos));
+    return Futures.awaitResult(readVerifiedState(timeout).handle((_, failure) -> failure == null))
+        && synchronizer.isLogTrusted();
   }
 
-  /** Fails with a retryable error, before anything is written, if no write could succeed. */
+  /** Fails before anything is written, with 57P03 or 55000, if no write could succeed. */
   private void checkWritable() {
+    if (!synchronizer.isLogTrusted()) {
+      checkQuorum();
+    }
+    Futures.awaitResult(readVerifiedState(WRITE_TIMEOUT)).checkNoRollback();
+    if (!synchronizer.isLogTrusted()) {
+      store.getState().checkNoRollback();
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW, "a data node has seen metadata that this coordinator lacks");
+    }
+  }
+
+  private void checkQuorum() {
     MetadataState state = Futures.awaitResult(consensus.readLatestState(WRITE_TIMEOUT));
     state.checkPlaced();
-    BooleanSupplier isTrusted =
-        () -> {
-          store.getState().checkNoRollback();
-          return synchronizer.isLogTrusted();
-        };
-    if (!waitUntil(isTrusted, WRITE_TIMEOUT)) {
-      throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW, "no data node has confirmed this coordinator's metadata");
-    }
+    state.checkNoRollback();
+  }
+
+  private CompletableFuture<MetadataState> readVerifiedState(Duration timeout) {
+    return consensus
+        .readVerifiedState(timeout)
+        .thenApply(
+            state -> {
+              synchronizer.confirmLog();
+              return state;
+            });
+  }
+
+  /** Lets this coordinator take over the others' verification, while too few nodes are up. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void confirmLogWithCoordinators() {
+    readVerifiedState(WRITE_TIMEOUT)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && !isClosed) {
+                confirmLogWithCoordinators();
+              }
+            });
   }
 
   private CommandResult submitCommand(Command command) {
     checkWritable();
     return Futures.awaitResult(consensus.submitCommand(command, WRITE_TIMEOUT));
-  }
-
-  private boolean waitUntil(BooleanSupplier condition, Duration timeout) {
-    long startNanos = eventLoop.getTimeNanos();
-    while (!condition.getAsBoolean()) {
-      if (isClosed || eventLoop.getTimeNanos() - startNanos > timeout.toNanos()) {
-        return false;
-      }
-      Futures.awaitResult(Futures.createDelay(eventLoop, POLL_INTERVAL));
-    }
-    return true;
   }
 }

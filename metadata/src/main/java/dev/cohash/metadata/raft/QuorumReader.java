@@ -1,32 +1,51 @@
 package dev.cohash.metadata.raft;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.state.LogHistory;
+import dev.cohash.metadata.state.MetadataStore;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Linearizable reads without a leader or a lease. Every committed command is in the log of a
  * majority, so a coordinator that has applied as far as each member of some majority has appended
- * is current. See journal/metadata.md for why Ratis's ReadIndex is not used. Confined to the event
- * loop.
+ * is current, provided that it has applied the same commands. See journal/metadata.md for why
+ * Ratis's ReadIndex is not used. Confined to the event loop.
  */
 final class QuorumReader {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
+  record ReadPosition() implements Request<Position> {}
+
+  /**
+   * The end of one coordinator's log.
+   *
+   * @param lastCommand null if it has none with an id
+   * @param isVerified whether the process has ruled out that its disk is an outdated backup
+   */
+  record Position(
+      LogStatus status, LogHistory.@Nullable CommandId lastCommand, boolean isVerified) {}
+
   private final Transport transport;
+  private final MetadataStore store;
   private final List<Address> addresses;
   private final Set<Read> pendingReads = new LinkedHashSet<>();
   private long appliedIndex = -1;
 
-  QuorumReader(Transport transport, List<Address> addresses) {
+  QuorumReader(Transport transport, List<Address> addresses, MetadataStore store) {
+    this.store = store;
     this.transport = transport;
     this.addresses = addresses;
   }
@@ -36,9 +55,13 @@ final class QuorumReader {
     List.copyOf(pendingReads).forEach(Read::completeIfCurrent);
   }
 
-  /** Completes once the local state includes every command that committed before this call. */
-  CompletableFuture<Void> awaitCurrentState(Duration timeout) {
-    Read read = new Read(timeout);
+  /**
+   * Completes once the local state includes every command that committed before this call.
+   *
+   * @param requiresVerification whether only verified coordinators count toward the majority
+   */
+  CompletableFuture<Void> awaitCurrentState(Duration timeout, boolean requiresVerification) {
+    Read read = new Read(timeout, requiresVerification);
     pendingReads.add(read);
     for (int index = 0; index < addresses.size(); index++) {
       read.requestStatus(index);
@@ -48,13 +71,14 @@ final class QuorumReader {
 
   private final class Read {
     private final CompletableFuture<Void> future = new CompletableFuture<>();
-    private final long[] readIndexes = new long[addresses.size()];
+    private final SetMultimap<Integer, Position> positionsByCoordinator = HashMultimap.create();
+    private final boolean requiresVerification;
     private final Duration timeout;
     private final EventLoop.Timer timer;
 
-    Read(Duration timeout) {
+    Read(Duration timeout, boolean requiresVerification) {
       this.timeout = timeout;
-      Arrays.fill(readIndexes, Long.MAX_VALUE);
+      this.requiresVerification = requiresVerification;
       timer = transport.getEventLoop().scheduleTask(timeout, this::failRead);
     }
 
@@ -65,11 +89,13 @@ final class QuorumReader {
         return;
       }
       transport
-          .sendRequest(addresses.get(index), new LogStatus.ReadStatus(), timeout)
+          .sendRequest(addresses.get(index), new ReadPosition(), timeout)
           .whenComplete(
-              (status, failure) -> {
-                if (failure == null && status.participating()) {
-                  readIndexes[index] = Math.min(readIndexes[index], status.readIndex());
+              (position, failure) -> {
+                if (failure == null
+                    && position.status().participating()
+                    && (position.isVerified() || !requiresVerification)) {
+                  positionsByCoordinator.put(index, position);
                   completeIfCurrent();
                 }
                 if (!future.isDone()) {
@@ -79,11 +105,17 @@ final class QuorumReader {
     }
 
     void completeIfCurrent() {
-      long coveredCount = Arrays.stream(readIndexes).filter(index -> index <= appliedIndex).count();
+      long coveredCount =
+          Multimaps.filterValues(positionsByCoordinator, this::isApplied).keySet().size();
       if (coveredCount > addresses.size() / 2 && pendingReads.remove(this)) {
         timer.cancelTimer();
         future.complete(null);
       }
+    }
+
+    private boolean isApplied(Position position) {
+      return position.status().readIndex() <= appliedIndex
+          && store.getState().history().log().includesCommand(position.lastCommand());
     }
 
     private void failRead() {
@@ -92,7 +124,10 @@ final class QuorumReader {
           new SqlException(
               SqlState.CANNOT_CONNECT_NOW,
               "no majority of the %d coordinators confirmed the metadata within %d ms"
-                  .formatted(addresses.size(), timeout.toMillis())));
+                  .formatted(addresses.size(), timeout.toMillis()),
+              requiresVerification
+                  ? "Start a majority of the coordinators. After a restart they also need more than half of the data nodes; decommission those that will not return."
+                  : null));
     }
   }
 }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
 /** {@link Consensus} on a Ratis group whose members are the configured coordinators. */
@@ -36,6 +37,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final MetadataStore store;
   private final QuorumReader reader;
   private final RatisLog log;
+  private volatile BooleanSupplier isVerified = () -> false;
   private volatile boolean isClosed;
 
   public RatisConsensus(MetadataConfig config, Transport transport, MetadataStore store) {
@@ -43,14 +45,14 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.transport = transport;
     this.store = store;
     eventLoop = transport.getEventLoop();
-    reader = new QuorumReader(transport, config.coordinatorAddresses());
+    reader = new QuorumReader(transport, config.coordinatorAddresses(), store);
     RaftDirectory directory = new RaftDirectory(RatisLog.getGroupDirectory(config));
     RatisStateMachine stateMachine =
         new RatisStateMachine(
             directory, store, index -> eventLoop.execute(() -> reader.setAppliedIndex(index)));
     try {
       directory.recoverFiles();
-      log = new RatisLog(config, transport, stateMachine);
+      log = new RatisLog(config, transport, stateMachine, new HistoryGuard(store));
     } catch (IOException | RuntimeException exception) {
       throw new SqlException(
           SqlState.IO_ERROR,
@@ -59,6 +61,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
           exception);
     }
     transport.registerBlockingHandler(LogStatus.ReadStatus.class, _ -> log.readStatus());
+    transport.registerBlockingHandler(QuorumReader.ReadPosition.class, _ -> readPosition());
     transport.registerBlockingHandler(
         AppendEntry.class, request -> log.appendEntry(request.entry()));
     eventLoop.execute(() -> probeCoordinators(1));
@@ -93,8 +96,33 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   @Override
   public CompletableFuture<MetadataState> readLatestState(Duration timeout) {
-    return Futures.composeOn(eventLoop, () -> reader.awaitCurrentState(timeout))
+    return readState(timeout, false);
+  }
+
+  /**
+   * Like {@link #readLatestState}, from a majority of verified coordinators. A disk restored from a
+   * backup then cannot form a majority with one that lags.
+   */
+  public CompletableFuture<MetadataState> readVerifiedState(Duration timeout) {
+    return readState(timeout, true);
+  }
+
+  /** {@code isVerified} tells whether this process has ruled out that its disk is outdated. */
+  public void setVerification(BooleanSupplier isVerified) {
+    this.isVerified = isVerified;
+  }
+
+  private CompletableFuture<MetadataState> readState(
+      Duration timeout, boolean requiresVerification) {
+    return Futures.composeOn(
+            eventLoop, () -> reader.awaitCurrentState(timeout, requiresVerification))
         .thenApply(_ -> store.getState());
+  }
+
+  private QuorumReader.Position readPosition() {
+    // This is read first, because the verification may have waited for further entries.
+    boolean wasVerified = isVerified.getAsBoolean();
+    return new QuorumReader.Position(log.readStatus(), log.findLastCommand(), wasVerified);
   }
 
   @Override

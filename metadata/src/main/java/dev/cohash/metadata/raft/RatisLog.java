@@ -4,6 +4,7 @@ import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.CommandResult;
+import dev.cohash.metadata.state.LogHistory;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,11 +31,12 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** This coordinator's Ratis server. Methods other than {@link #findLeaderIndex} may block. */
 final class RatisLog implements AutoCloseable {
-  private static final RaftGroupId GROUP_ID =
+  static final RaftGroupId GROUP_ID =
       RaftGroupId.valueOf(UUID.fromString("636f6861-7368-4d65-7461-646174610000"));
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
 
@@ -42,11 +44,17 @@ final class RatisLog implements AutoCloseable {
   private final AtomicBoolean isTakingSnapshot = new AtomicBoolean();
   private final RatisStateMachine stateMachine;
   private final RecoveryGuard guard;
+  private final HistoryGuard historyGuard;
   private final RaftServer server;
   private final RaftServer.Division division;
 
-  RatisLog(MetadataConfig config, Transport transport, RatisStateMachine stateMachine)
+  RatisLog(
+      MetadataConfig config,
+      Transport transport,
+      RatisStateMachine stateMachine,
+      HistoryGuard historyGuard)
       throws IOException {
+    this.historyGuard = historyGuard;
     this.stateMachine = stateMachine;
     Path groupDirectory = getGroupDirectory(config);
     int coordinatorCount = config.coordinatorAddresses().size();
@@ -69,7 +77,11 @@ final class RatisLog implements AutoCloseable {
                     properties,
                     raftServer ->
                         new TransportRpc(
-                            raftServer, transport, config.coordinatorAddresses(), recoveryGuard)))
+                            raftServer,
+                            transport,
+                            config.coordinatorAddresses(),
+                            recoveryGuard,
+                            historyGuard)))
             .build();
     try {
       server.start();
@@ -124,9 +136,7 @@ final class RatisLog implements AutoCloseable {
       LogPosition lastEntry = LogPosition.fromTermIndex(log.getLastEntryTermIndex());
       LogPosition committedEntry =
           LogPosition.fromTermIndex(log.getTermIndex(log.getLastCommittedIndex()));
-      SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
-      LogPosition snapshotEntry =
-          LogPosition.fromTermIndex(snapshot == null ? null : snapshot.getTermIndex());
+      LogPosition snapshotEntry = findSnapshotEntry(division);
       return guard.updateStatus(
           currentTerm,
           LogPosition.selectLater(lastEntry, snapshotEntry),
@@ -135,6 +145,26 @@ final class RatisLog implements AutoCloseable {
     } catch (IOException | IllegalStateException exception) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
     }
+  }
+
+  /** Returns the log's last command, committed or not. */
+  LogHistory.@Nullable CommandId findLastCommand() {
+    try {
+      return historyGuard.readHistory(division).findLastCommand();
+    } catch (IOException | IllegalStateException exception) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
+    }
+  }
+
+  static LogPosition findLastEntry(RaftServer.Division division) {
+    return LogPosition.selectLater(
+        LogPosition.fromTermIndex(division.getRaftLog().getLastEntryTermIndex()),
+        findSnapshotEntry(division));
+  }
+
+  private static LogPosition findSnapshotEntry(RaftServer.Division division) {
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    return LogPosition.fromTermIndex(snapshot == null ? null : snapshot.getTermIndex());
   }
 
   /**

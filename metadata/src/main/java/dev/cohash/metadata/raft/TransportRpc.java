@@ -29,15 +29,21 @@ import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
- * Carries Raft's messages over the cluster's transport, and through the {@link RecoveryGuard}. A
- * peer's id is its index in {@code addresses}, so the log contains no address.
+ * Carries Raft's messages over the cluster's transport, through the {@link RecoveryGuard} and the
+ * {@link HistoryGuard}. A peer's id is its index in {@code addresses}, so the log contains no
+ * address.
  */
 record TransportRpc(
-    RaftServer server, Transport transport, List<Address> addresses, RecoveryGuard guard)
+    RaftServer server,
+    Transport transport,
+    List<Address> addresses,
+    RecoveryGuard guard,
+    HistoryGuard historyGuard)
     implements RaftServerRpc {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
-  record RaftCall(Op operation, byte[] protobuf) implements Request<RaftReply> {}
+  record RaftCall(Op operation, byte[] protobuf, HistoryGuard.Sender sender)
+      implements Request<RaftReply> {}
 
   record RaftReply(byte[] protobuf) {}
 
@@ -85,7 +91,8 @@ record TransportRpc(
       throws IOException {
     Address destination =
         addresses.get(getCoordinatorIndex(RaftPeerId.valueOf(header.getReplyId())));
-    RaftCall call = new RaftCall(operation, request.toByteArray());
+    RaftCall call =
+        new RaftCall(operation, request.toByteArray(), historyGuard.describeSender(getDivision()));
     try {
       return transport.sendRequest(destination, call, CALL_TIMEOUT).get().protobuf();
     } catch (ExecutionException exception) {
@@ -109,6 +116,7 @@ record TransportRpc(
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.protobuf());
         checkCandidate(request);
+        historyGuard.checkCandidate(getDivision(), request, call.sender());
         // Ratis ignores the vote of an empty log, unless the reply omits the log's position. The
         // guard makes such a vote safe, and one surviving disk must be enough to recover.
         yield server.requestVote(request).toBuilder().clearLastEntry().build();
@@ -116,14 +124,20 @@ record TransportRpc(
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.protobuf());
         guard.checkLeader(request.getLeaderTerm());
+        historyGuard.checkEntries(getDivision(), request, call.sender());
         yield server.appendEntries(request);
       }
       case INSTALL_SNAPSHOT -> {
         var request = InstallSnapshotRequestProto.parseFrom(call.protobuf());
         guard.checkLeader(request.getLeaderTerm());
+        historyGuard.checkLeader(getDivision(), request.getLeaderTerm(), call.sender());
         yield server.installSnapshot(request);
       }
     };
+  }
+
+  private RaftServer.Division getDivision() throws IOException {
+    return server.getDivision(RatisLog.GROUP_ID);
   }
 
   private void checkCandidate(RequestVoteRequestProto request) throws IOException {

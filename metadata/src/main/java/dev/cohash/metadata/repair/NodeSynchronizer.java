@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's side of the node protocol: it registers nodes, serves their assignments and polls
- * their reports. Confined to the event loop, except {@link #isLogTrusted}.
+ * their reports. Confined to the event loop, except {@link #isLogTrusted} and {@link #confirmLog}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks complete the futures that callers hold.
 public final class NodeSynchronizer {
@@ -61,7 +61,7 @@ public final class NodeSynchronizer {
     latestState = new CoalescedTask<>(() -> consensus.readLatestState(CONSENSUS_TIMEOUT));
     inventory =
         new CoalescedTask<>(() -> pollNodes(consensus.getLocalState(), HEALTH_POLL_TIMEOUT));
-    rollbackDetector = new RollbackDetector(consensus, latestState, transport.getEventLoop());
+    rollbackDetector = new RollbackDetector(consensus, latestState);
     transport.registerRequestHandler(AssignmentRequest.class, this::handleAssignmentRequest);
     transport.getEventLoop().execute(this::pollUntilTrusted);
   }
@@ -69,6 +69,11 @@ public final class NodeSynchronizer {
   /** Returns whether the nodes have confirmed that the log lacks nothing on which they acted. */
   public boolean isLogTrusted() {
     return rollbackDetector.isLogTrusted();
+  }
+
+  /** Records that the local state includes the logs of a majority of verified coordinators. */
+  public void confirmLog() {
+    rollbackDetector.confirmLog();
   }
 
   /** Polls every node. Concurrent callers share one poll, which starts after their calls. */
@@ -85,7 +90,9 @@ public final class NodeSynchronizer {
   /**
    * Tells every node of the latest commit. Completes once each changed partition has a replica that
    * applied it, or has none that did so within {@code timeout}. The result tells whether one of the
-   * latter has a replica that serves the visible version and is still applying.
+   * latter has a replica that serves the visible version and is still applying. It also waits,
+   * within {@code timeout}, until half of the nodes have seen the commit, for {@link
+   * RollbackDetector}.
    */
   CompletableFuture<Boolean> announceCommit(
       MetadataState state, Collection<Integer> changedPartitionIndexes, Duration timeout) {
@@ -104,6 +111,9 @@ public final class NodeSynchronizer {
     Set<Integer> servedIndexes = new HashSet<>();
     Set<Integer> currentIndexes = new HashSet<>();
     CompletableFuture<Boolean> announced = new CompletableFuture<>();
+    Set<Integer> servingIds = Set.copyOf(state.getServingNodeIds());
+    Set<Integer> awaitedIds = new HashSet<>(servingIds);
+    Set<Integer> informedIds = new HashSet<>();
     for (var sync : syncNodes(state.membership().nodes().values(), state, timeout).entrySet()) {
       sync.getValue()
           .whenComplete(
@@ -121,7 +131,13 @@ public final class NodeSynchronizer {
                   awaitedReplicaCounts.computeIfPresent(
                       partitionIndex, (_, count) -> isCurrent || count == 1 ? null : count - 1);
                 }
-                if (awaitedReplicaCounts.isEmpty()) {
+                if (awaitedIds.remove(sync.getKey())
+                    && failure == null
+                    && report.version().loadVersion() >= state.getLoadVersion()) {
+                  informedIds.add(sync.getKey());
+                }
+                if (awaitedReplicaCounts.isEmpty()
+                    && (awaitedIds.isEmpty() || 2 * informedIds.size() >= servingIds.size())) {
                   announced.complete(!currentIndexes.containsAll(servedIndexes));
                 }
               });
@@ -168,6 +184,7 @@ public final class NodeSynchronizer {
   /** Polls no node before the partitions are placed, because none could confirm the log. */
   private void pollUntilTrusted() {
     MetadataState state = consensus.getLocalState();
+    rollbackDetector.countConfirmations(state);
     if (isLogTrusted() || state.rollback() != null) {
       return;
     }

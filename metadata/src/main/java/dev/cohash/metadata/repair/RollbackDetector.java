@@ -1,12 +1,12 @@
 package dev.cohash.metadata.repair;
 
+import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.CoalescedTask;
-import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.time.Duration;
 import java.util.HashSet;
@@ -17,33 +17,32 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects that a majority of the coordinators were restored from backups, which Raft cannot: a node
  * has then acted on a version that the log lacks. A coordinator trusts its log only after comparing
- * it with the nodes. Confined to the event loop, except {@link #isLogTrusted}.
+ * it with enough nodes to include one that saw the last acknowledged batch. Confined to the event
+ * loop, except {@link #isLogTrusted} and {@link #confirmLog}.
  */
 final class RollbackDetector {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(2);
 
-  /** If most nodes are down, the log is trusted this long after the first one confirmed it. */
-  private static final Duration MINORITY_WAIT = Duration.ofSeconds(5);
-
   private final Consensus consensus;
   private final CoalescedTask<MetadataState> latestState;
-  private final EventLoop eventLoop;
+
   private final Set<Integer> confirmingNodeIds = new HashSet<>();
   private volatile boolean isConfirmed;
   private volatile MetadataVersion contradictingVersion = MetadataVersion.NONE;
 
-  RollbackDetector(
-      Consensus consensus, CoalescedTask<MetadataState> latestState, EventLoop eventLoop) {
+  RollbackDetector(Consensus consensus, CoalescedTask<MetadataState> latestState) {
     this.latestState = latestState;
     this.consensus = consensus;
-    this.eventLoop = eventLoop;
   }
 
   boolean isLogTrusted() {
     MetadataState state = consensus.getLocalState();
-    return isConfirmed
-        && state.getVersion().includesVersion(contradictingVersion)
-        && state.rollback() == null;
+    return isConfirmed && state.includesVersion(contradictingVersion) && state.rollback() == null;
+  }
+
+  /** Records that the local state includes the logs of a majority of verified coordinators. */
+  void confirmLog() {
+    isConfirmed = true;
   }
 
   boolean hasConfirmed(int nodeId) {
@@ -54,7 +53,7 @@ final class RollbackDetector {
   CompletableFuture<MetadataState> checkVersion(int nodeId, MetadataVersion version) {
     MetadataState localState = consensus.getLocalState();
     CompletableFuture<MetadataState> state =
-        localState.getVersion().includesVersion(version)
+        localState.includesVersion(version)
             ? CompletableFuture.completedFuture(localState)
             : latestState.requestRun();
     return state.thenCompose(latest -> compareVersion(nodeId, version, latest));
@@ -72,9 +71,10 @@ final class RollbackDetector {
               .formatted(nodeId, version.clusterId(), state.getClusterId()),
           "Check the node's coordinator addresses and data directory.");
     }
-    if (state.getVersion().includesVersion(version) || state.rollback() != null) {
+    if (state.includesVersion(version) || state.rollback() != null) {
       if (version.placementVersion() > 0) {
-        recordConfirmation(nodeId, state);
+        confirmingNodeIds.add(nodeId);
+        countConfirmations(state);
       }
       return CompletableFuture.completedFuture(state);
     }
@@ -87,14 +87,19 @@ final class RollbackDetector {
         .thenCompose(_ -> latestState.requestRun());
   }
 
-  private void recordConfirmation(int nodeId, MetadataState state) {
-    if (isConfirmed) {
+  /**
+   * Half of the nodes, if as many are up, learn of a batch before it is acknowledged, and at least
+   * two always do. A node that was added to an untrusted log is in no cell, and so does not count.
+   */
+  void countConfirmations(MetadataState state) {
+    if (isConfirmed || !state.placement().isAssigned()) {
       return;
     }
-    if (confirmingNodeIds.isEmpty()) {
-      eventLoop.scheduleTask(MINORITY_WAIT, () -> isConfirmed = true);
+    Set<Integer> nodeIds = state.getServingNodeIds();
+    int confirmedCount = Sets.intersection(confirmingNodeIds, nodeIds).size();
+    if (confirmedCount > nodeIds.size() / 2
+        || confirmedCount >= Math.min(nodeIds.size(), Math.max(1, nodeIds.size() - 1))) {
+      isConfirmed = true;
     }
-    confirmingNodeIds.add(nodeId);
-    isConfirmed = confirmingNodeIds.size() > state.membership().nodes().size() / 2;
   }
 }

@@ -51,6 +51,14 @@ public sealed interface Command {
   /** Lets queries read {@code loadVersion}, unless they already read a later one. */
   record PublishVersion(long loadVersion) implements Command {}
 
+  /**
+   * Makes further nodes holders of pending deltas, which they then fetch. It increases the
+   * placement's version, so that no node returns to an assignment that would release the copy.
+   */
+  record AddHolders(List<Holder> holders) implements Command {
+    public record Holder(int partitionIndex, long stagingId, int nodeId) {}
+  }
+
   /** Releases the staged copies of each partition's deltas up to a load version. */
   record ReleaseDeltas(Map<Integer, Long> loadVersions) implements Command {}
 

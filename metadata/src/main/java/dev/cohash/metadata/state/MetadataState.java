@@ -1,6 +1,7 @@
 package dev.cohash.metadata.state;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -11,6 +12,7 @@ import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param visibleVersion the load version that queries read while later ones are withheld, or null
  * @param rollback the evidence that this log lacks acknowledged commands, or null
  * @param restoreSource the index file of the backup that is being restored, or null
+ * @param history null in a snapshot of format version 1 or 2
  */
 public record MetadataState(
     long revision,
@@ -38,10 +41,12 @@ public record MetadataState(
     Map<Integer, PartitionLoss> losses,
     @Nullable Long visibleVersion,
     Command.@Nullable RecordRollback rollback,
-    @Nullable String restoreSource) {
+    @Nullable String restoreSource,
+    StateHistory history) {
 
   public MetadataState {
     losses = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(losses, Map.of()));
+    history = Objects.requireNonNullElse(history, StateHistory.EMPTY);
   }
 
   public long getClusterId() {
@@ -59,7 +64,21 @@ public record MetadataState(
 
   public MetadataVersion getVersion() {
     return new MetadataVersion(
-        getClusterId(), placement.version(), catalogVersion, getLoadVersion());
+        getClusterId(),
+        placement.version(),
+        catalogVersion,
+        getLoadVersion(),
+        history.findVersionEpochId());
+  }
+
+  /** Returns whether {@code version} is that of this state, or of one that led to it. */
+  public boolean includesVersion(MetadataVersion version) {
+    return history.includesVersion(getVersion(), version);
+  }
+
+  /** Returns the nodes that are in a cell and are not being decommissioned. */
+  public Set<Integer> getServingNodeIds() {
+    return Sets.difference(Set.copyOf(placement.getNodeIds()), membership.decommissionedNodeIds());
   }
 
   /** Fails with 57P03 until the partitions are placed. */
@@ -119,6 +138,15 @@ public record MetadataState(
   }
 
   MetadataState withManifest(Manifest otherManifest) {
+    return copyState(otherManifest, history);
+  }
+
+  /** Records that {@code command} led from {@code previous} to this state. */
+  MetadataState recordCommand(LogHistory.CommandId command, MetadataState previous) {
+    return copyState(manifest, history.appendCommand(command, previous.getVersion(), getVersion()));
+  }
+
+  private MetadataState copyState(Manifest otherManifest, StateHistory otherHistory) {
     return new MetadataState(
         revision,
         settings,
@@ -133,6 +161,7 @@ public record MetadataState(
         losses,
         visibleVersion,
         rollback,
-        restoreSource);
+        restoreSource,
+        otherHistory);
   }
 }

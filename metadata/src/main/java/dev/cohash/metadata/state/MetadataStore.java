@@ -47,7 +47,8 @@ public final class MetadataStore {
           Map.of(),
           null,
           null,
-          null);
+          null,
+          StateHistory.EMPTY);
 
   private final RecentManifests recentManifests = new RecentManifests();
   private volatile MetadataState state = INITIAL_STATE;
@@ -83,15 +84,24 @@ public final class MetadataStore {
   }
 
   /** Applies {@code command}. An invalid one is rejected, and leaves the state as it was. */
-  public synchronized CommandResult applyCommand(Command command) {
+  public CommandResult applyCommand(Command command) {
+    return applyCommand(command, null);
+  }
+
+  /** Also records {@code commandId}, if any, in the history, even if the command is rejected. */
+  public synchronized CommandResult applyCommand(
+      Command command, LogHistory.@Nullable CommandId commandId) {
+    MetadataState nextState = state;
+    CommandResult result;
     try {
       StateEditor editor = new StateEditor(state);
-      CommandResult result = executeCommand(command, editor);
-      publishState(editor.buildState());
-      return result;
+      result = executeCommand(command, editor);
+      nextState = editor.buildState();
     } catch (RuntimeException exception) {
-      return new CommandResult.Rejected(RemoteError.fromThrowable(exception));
+      result = new CommandResult.Rejected(RemoteError.fromThrowable(exception));
     }
+    publishState(commandId == null ? nextState : nextState.recordCommand(commandId, state));
+    return result;
   }
 
   public synchronized void writeSnapshot(Path file) throws IOException {
@@ -127,6 +137,7 @@ public final class MetadataStore {
       case Command.RemoveNode(int nodeId) -> editor.removeNode(nodeId);
       case Command.ChangePlacement change -> editor.changePlacement(change);
       case Command.ReleaseDeltas release -> editor.releaseDeltas(release.loadVersions());
+      case Command.AddHolders addition -> editor.addHolders(addition.holders());
       case Command.RefreshFamilies refresh -> editor.refreshFamilies(refresh);
       case Command.AcceptLosses accept -> editor.acceptLosses(accept);
       case Command.PublishVersion(long loadVersion) -> editor.publishVersion(loadVersion);

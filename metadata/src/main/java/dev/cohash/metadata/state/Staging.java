@@ -1,11 +1,17 @@
 package dev.cohash.metadata.state;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Table;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The batches whose staged copies the nodes must keep. A staging id is open, then either pending or
@@ -34,6 +40,38 @@ public record Staging(
             .filter(id -> id != stagingId)
             .collect(ImmutableSortedSet.toImmutableSortedSet(Long::compare)),
         pendingDeltas);
+  }
+
+  /** Ignores deltas that were released, and nodes outside {@code activeNodeIds}. */
+  Staging addHolders(List<Command.AddHolders.Holder> holders, Set<Integer> activeNodeIds) {
+    Table<Integer, Long, Set<Integer>> addedIds = HashBasedTable.create();
+    for (Command.AddHolders.Holder holder : holders) {
+      if (activeNodeIds.contains(holder.nodeId())) {
+        addedIds
+            .row(holder.partitionIndex())
+            .computeIfAbsent(holder.stagingId(), _ -> new TreeSet<>())
+            .add(holder.nodeId());
+      }
+    }
+    return new Staging(
+        lastStagingId,
+        openStagingIds,
+        Maps.toMap(
+            pendingDeltas.keySet(),
+            index ->
+                getPendingDeltas(index).stream()
+                    .map(delta -> addHolderIds(delta, addedIds.get(index, delta.stagingId())))
+                    .toList()));
+  }
+
+  private static PendingDelta addHolderIds(PendingDelta delta, @Nullable Set<Integer> nodeIds) {
+    return nodeIds == null
+        ? delta
+        : new PendingDelta(
+            delta.loadVersion(),
+            delta.stagingId(),
+            delta.previousContentId(),
+            Stream.concat(delta.holderNodeIds().stream(), nodeIds.stream()).distinct().toList());
   }
 
   boolean isHolder(int nodeId) {

@@ -103,7 +103,8 @@ final class StateEditor {
         losses,
         visibleVersion,
         rollback,
-        restoreSource);
+        restoreSource,
+        original.history());
   }
 
   void createCluster(Command.CreateCluster command) {
@@ -118,7 +119,7 @@ final class StateEditor {
 
   void recordRollback(Command.RecordRollback command) {
     // The sender may have been one of a minority whose logs were old.
-    if (rollback == null && !original.getVersion().includesVersion(command.version())) {
+    if (rollback == null && !original.includesVersion(command.version())) {
       rollback = command;
     }
   }
@@ -367,6 +368,18 @@ final class StateEditor {
       if (loss.loadVersion() <= command.loadVersion()) {
         losses.put(index, new PartitionLoss(loss.loadVersion(), loss.rowCount(), true));
       }
+    }
+  }
+
+  void addHolders(List<Command.AddHolders.Holder> holders) {
+    staging = staging.addHolders(holders, membership.getActiveNodeIds());
+    if (!staging.equals(original.staging())) {
+      placement =
+          new Placement(
+              placement.version() + 1,
+              placement.replicationFactor(),
+              placement.cells(),
+              placement.partitions());
     }
   }
 
