@@ -37,7 +37,7 @@ record BackupDirectory(Path path) {
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final RecordFile<Metadata> METADATA_FORMAT =
-      new RecordFile<>(0x4348424d, 1, Metadata.class);
+      new RecordFile<>(0x4348424d, 3, Metadata.class);
 
   record Metadata(int partitionCount, byte[] snapshot) {}
 

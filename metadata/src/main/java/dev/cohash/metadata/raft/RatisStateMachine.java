@@ -1,7 +1,5 @@
 package dev.cohash.metadata.raft;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
@@ -30,10 +28,6 @@ import org.apache.ratis.util.MD5FileUtil;
 
 /** Adapts a {@link MetadataStore} to Ratis. A log entry is a {@link LogEntry} in CBOR. */
 final class RatisStateMachine extends BaseStateMachine {
-  private static final int LOG_FORMAT_VERSION = 2;
-
-  private record LogEntry(int formatVersion, Command command) {}
-
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final RaftDirectory directory;
   private final MetadataStore store;
@@ -49,7 +43,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   static byte[] encodeEntry(Command command) {
-    return Cbor.encodeValue(new LogEntry(LOG_FORMAT_VERSION, command));
+    return LogEntry.encodeCommand(command);
   }
 
   long getBytesSinceSnapshot() {
@@ -113,13 +107,7 @@ final class RatisStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto proto = transaction.getLogEntry();
     byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
-    LogEntry entry = Cbor.decodeValue(bytes, LogEntry.class);
-    checkState(
-        entry.formatVersion() <= LOG_FORMAT_VERSION,
-        "log entry %s has format version %s; this release reads versions up to %s",
-        proto.getIndex(),
-        entry.formatVersion(),
-        LOG_FORMAT_VERSION);
+    LogEntry entry = LogEntry.decodeEntry(bytes);
     CommandResult result = store.applyCommand(entry.command());
     bytesSinceSnapshot.addAndGet(bytes.length);
     notifyTermIndexUpdated(proto.getTerm(), proto.getIndex());

@@ -1,5 +1,7 @@
 package dev.cohash.metadata.state;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.cohash.common.codec.RecordFile;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
@@ -16,26 +18,38 @@ import java.util.stream.IntStream;
  * @param entries the manifest's entries: the replicated tables, then the partitions
  */
 record MetadataSnapshot(
-    MetadataState state, List<FlatEntry> entries, CommitHistory.Contents history) {
+    MetadataState state, List<StoredEntry> entries, CommitHistory.Contents history) {
   private static final RecordFile<MetadataSnapshot> FORMAT =
-      new RecordFile<>(0x43484d53, 2, MetadataSnapshot.class);
+      new RecordFile<>(0x43484d53, 3, MetadataSnapshot.class);
 
-  record FlatEntry(long contentId, FlatStatistics statistics) {
-    static FlatEntry flattenEntry(PartitionEntry entry) {
-      return new FlatEntry(
-          entry.contentId(), StatisticsCodec.flattenStatistics(entry.statistics()));
+  record FlatEntry(long contentId, FlatStatistics statistics) {}
+
+  /**
+   * Is flat only while it is encoded or decoded, so that the manifest is never in the heap twice.
+   */
+  record StoredEntry(PartitionEntry entry) {
+    @JsonCreator(mode = JsonCreator.Mode.DISABLED)
+    StoredEntry {}
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static StoredEntry restoreEntry(FlatEntry flat) {
+      return new StoredEntry(
+          new PartitionEntry(
+              flat.contentId(), StatisticsCodec.restoreStatistics(flat.statistics())));
     }
 
-    PartitionEntry restoreEntry() {
-      return new PartitionEntry(contentId, StatisticsCodec.restoreStatistics(statistics));
+    @JsonValue
+    FlatEntry flattenEntry() {
+      return new FlatEntry(
+          entry.contentId(), StatisticsCodec.flattenStatistics(entry.statistics()));
     }
   }
 
   static MetadataSnapshot createSnapshot(MetadataState state, CommitHistory.Contents history) {
-    List<FlatEntry> entries =
+    List<StoredEntry> entries =
         IntStream.range(PartitionEntry.REPLICATED_PARTITION_INDEX, state.catalog().partitionCount())
             .mapToObj(state.manifest()::getEntry)
-            .map(FlatEntry::flattenEntry)
+            .map(StoredEntry::new)
             .toList();
     Manifest emptyManifest =
         new Manifest(
@@ -52,13 +66,12 @@ record MetadataSnapshot(
   }
 
   MetadataState restoreState() {
-    List<PartitionEntry> partitions =
-        entries.stream().skip(1).map(FlatEntry::restoreEntry).toList();
+    List<PartitionEntry> partitions = entries.stream().skip(1).map(StoredEntry::entry).toList();
     return state.withManifest(
         new Manifest(
             state.getLoadVersion(),
             partitions,
-            entries.getFirst().restoreEntry(),
+            entries.getFirst().entry(),
             state.manifest().splitRows()));
   }
 }

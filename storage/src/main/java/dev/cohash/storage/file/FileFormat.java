@@ -24,7 +24,7 @@ public enum FileFormat {
   public static final int HEADER_SIZE = 2 * Integer.BYTES + ByteOutput.FRAME_TRAILER_SIZE;
 
   /** The version that this release writes. It also reads all earlier ones. */
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   private final int magic;
 
