@@ -36,6 +36,20 @@
               <reportNameSuffix>scalar</reportNameSuffix>
             </configuration>
           </execution>
+          <!-- A block of this test's values is larger than the heap. -->
+          <execution>
+            <id>small-heap</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <argLine>-Xmx96m</argLine>
+              <includes>
+                <include>**/LongTextTest.java</include>
+              </includes>
+              <reportNameSuffix>small-heap</reportNameSuffix>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

@@ -14,6 +14,7 @@ import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
+import dev.cohash.storage.ApplyOutcome;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * A node's disk in memory. A delta is a string, and a replica is the list of its deltas. Like the
@@ -43,6 +45,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   private final Map<Long, Map<Integer, List<String>>> stagedBatches = new TreeMap<>();
   private final Map<Long, Map<Integer, List<String>>> unsyncedDeletions = new TreeMap<>();
   private final Map<Integer, Replica> unsyncedReplicas = new TreeMap<>();
+  private final Set<Integer> failingIndexes = new TreeSet<>();
   private volatile CompletableFuture<?> syncDelay = CompletableFuture.completedFuture(null);
   private int remainingWriteCount = Integer.MAX_VALUE;
   private Runnable failureListener = () -> {};
@@ -139,25 +142,40 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   }
 
   @Override
-  public synchronized Set<Integer> applyBatch(
-      long stagingId, long loadVersion, Map<Integer, Long> newContentIds) {
-    checkWritable();
+  public synchronized Map<Integer, ApplyOutcome> applyBatch(
+      long stagingId,
+      long loadVersion,
+      Map<Integer, Long> newContentIds,
+      IntPredicate isTableDropped) {
     applyListener.run();
-    Set<Integer> missingIndexes = new TreeSet<>();
+    checkWritable();
+    Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
     newContentIds.forEach(
-        (partitionIndex, contentId) -> {
-          Replica replica =
-              unsyncedReplicas.getOrDefault(partitionIndex, getReplica(partitionIndex));
-          List<String> staged = getStagedDeltas(stagingId, partitionIndex);
-          if (staged.isEmpty()) {
-            missingIndexes.add(partitionIndex);
-          } else if (PartitionEntry.computeContentId(replica.contentId(), stagingId) == contentId) {
-            List<String> deltas = new ArrayList<>(replica.deltas());
-            deltas.addAll(staged);
-            unsyncedReplicas.put(partitionIndex, new Replica(contentId, List.copyOf(deltas)));
-          }
-        });
-    return missingIndexes;
+        (partitionIndex, contentId) ->
+            outcomes.put(partitionIndex, applyDeltas(stagingId, partitionIndex, contentId)));
+    return outcomes;
+  }
+
+  /** Makes every later apply to a partition fail. */
+  public synchronized void failApplies(int partitionIndex) {
+    failingIndexes.add(partitionIndex);
+  }
+
+  private ApplyOutcome applyDeltas(long stagingId, int partitionIndex, long contentId) {
+    Replica replica = unsyncedReplicas.getOrDefault(partitionIndex, getReplica(partitionIndex));
+    List<String> staged = getStagedDeltas(stagingId, partitionIndex);
+    if (staged.isEmpty()) {
+      return ApplyOutcome.DELTA_MISSING;
+    }
+    if (failingIndexes.contains(partitionIndex)) {
+      return ApplyOutcome.FAILED;
+    }
+    if (PartitionEntry.computeContentId(replica.contentId(), stagingId) == contentId) {
+      List<String> deltas = new ArrayList<>(replica.deltas());
+      deltas.addAll(staged);
+      unsyncedReplicas.put(partitionIndex, new Replica(contentId, List.copyOf(deltas)));
+    }
+    return ApplyOutcome.APPLIED;
   }
 
   @Override

@@ -7,5 +7,7 @@ public enum ApplyOutcome {
   /** The replica lacks an earlier batch, has diverged, or was dropped as corrupt. */
   BASE_MISMATCH,
   /** The store holds no intact delta of the batch for the partition. */
-  DELTA_MISSING
+  DELTA_MISSING,
+  /** The deltas are staged, but applying them failed. The replica is unchanged. */
+  FAILED
 }

@@ -1,6 +1,8 @@
 package dev.cohash.storage;
 
 import com.google.common.base.Throwables;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.storage.delta.DeltaApplier;
 import dev.cohash.storage.delta.DeltaSet;
@@ -24,6 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,16 +34,23 @@ import org.slf4j.LoggerFactory;
 /**
  * Applies one committed batch to many partitions. A small batch becomes one data file; a large one
  * is divided among threads, each of which writes a file.
+ *
+ * @param isTableDropped by table id; the deltas may have the first rows of a table that was dropped
+ *     after the commit
  */
 record BatchApplier(
     ReplicaSet replicas,
     StagingArea stagingArea,
     Supplier<Scratch> scratchFactory,
     long stagingId,
-    long loadVersion) {
+    long loadVersion,
+    IntPredicate isTableDropped) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchApplier.class);
 
   private static final long MIN_DELTA_BYTES_PER_THREAD = 4 << 20;
+
+  /** A thread holds a few copies of the longest value, and a table of keys. */
+  private static final long HEAP_BYTES_PER_THREAD = 128 << 20;
 
   /** What one thread writes. */
   private record Share(
@@ -65,7 +75,11 @@ record BatchApplier(
   }
 
   private int chooseThreadCount(int partitionCount) {
-    int maxThreadCount = Math.min(partitionCount, Runtime.getRuntime().availableProcessors());
+    Runtime runtime = Runtime.getRuntime();
+    long maxThreadCount =
+        Math.min(
+            Math.min(partitionCount, runtime.availableProcessors()),
+            runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
     return (int)
         Math.max(
             1,
@@ -137,15 +151,30 @@ record BatchApplier(
     if (deltas.isEmpty()) {
       return ApplyOutcome.DELTA_MISSING;
     }
+    deltas.get().getTableIds().stream()
+        .filter(isTableDropped::test)
+        .forEach(replicas.getContext().droppedTableIds()::add);
     try (Scratch scratch = scratchFactory.get()) {
       ReplicaState state = new ReplicaState(contentId, loadVersion);
       basesByVersion.put(
           new DeltaApplier(base, deltas.get(), scratch).writeVersion(state, writer), base);
       return ApplyOutcome.APPLIED;
-    } catch (CorruptDataException | DeltaApplier.MissingParentException exception) {
+    } catch (RuntimeException exception) {
+      if (isDiskFailure(exception)) {
+        throw exception;
+      }
       LOGGER.error(
           "Cannot apply batch {} to partition {}", stagingId, base.getPartitionIndex(), exception);
-      return ApplyOutcome.BASE_MISMATCH;
+      return exception instanceof CorruptDataException
+          ? ApplyOutcome.BASE_MISMATCH
+          : ApplyOutcome.FAILED;
     }
+  }
+
+  /** Such a failure leaves the data file unusable, for the other partitions too. */
+  private static boolean isDiskFailure(RuntimeException exception) {
+    return exception instanceof SqlException failure
+        && (failure.getSqlState() == SqlState.DISK_FULL
+            || failure.getSqlState() == SqlState.IO_ERROR);
   }
 }

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -164,18 +165,24 @@ public final class ReplicaStore implements AutoCloseable {
    */
   public Map<Integer, ApplyOutcome> applyBatch(
       long stagingId, long loadVersion, Map<Integer, Long> contentIds) {
-    Map<Integer, ApplyOutcome> outcomes = publishBatch(stagingId, loadVersion, contentIds);
+    Map<Integer, ApplyOutcome> outcomes =
+        publishBatch(stagingId, loadVersion, contentIds, _ -> false);
     syncReplicas();
     return outcomes;
   }
 
   /**
-   * Like {@link #applyBatch}, but the new versions are durable only after {@link #syncReplicas}.
+   * Like {@link #applyBatch}, but the new versions are durable only after {@link #syncReplicas}. Of
+   * the tables in the deltas, it drops those for whose id {@code isTableDropped} holds.
    */
   public Map<Integer, ApplyOutcome> publishBatch(
-      long stagingId, long loadVersion, Map<Integer, Long> contentIds) {
+      long stagingId,
+      long loadVersion,
+      Map<Integer, Long> contentIds,
+      IntPredicate isTableDropped) {
     BatchApplier applier =
-        new BatchApplier(replicas, stagingArea, scratchFactory, stagingId, loadVersion);
+        new BatchApplier(
+            replicas, stagingArea, scratchFactory, stagingId, loadVersion, isTableDropped);
     Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
     replicas.detectDamage();
     replicas.updateReplicas(

@@ -20,6 +20,7 @@ import dev.cohash.storage.staging.StagingWriter;
 import dev.cohash.storage.table.TableSnapshot;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +123,51 @@ class ReplicaStoreTest {
     assertThat(snapshot.getRuns().getFirst().getSegments()).hasSize(2);
     assertThatThrownBy(() -> snapshot.getTable(TestSchema.LINES))
         .hasMessageContaining("was dropped");
+  }
+
+  @Test
+  void skipsTheFirstRowsOfTablesThatWereDroppedAfterTheCommit() {
+    loader.loadBatch(store, Map.of(0, List.of(encodeCustomer())));
+    TestLoader.Commit commit = loader.stageBatch(store, Map.of(0, List.of(encodeOrder())));
+    store.dropTables(store.getTableIds());
+
+    assertThat(store.publishBatch(commit.stagingId(), 2, commit.contentIds(), _ -> true))
+        .containsEntry(0, ApplyOutcome.APPLIED);
+    assertThatThrownBy(() -> loader.getSnapshot(store, 0).getTable(TestSchema.ORDERS))
+        .hasMessageContaining("was dropped");
+  }
+
+  @Test
+  void failureOfOnePartitionLeavesTheOthersApplied() {
+    loader.loadBatch(store, Map.of(0, List.of(encodeCustomer())));
+    store.dropTables(store.getTableIds());
+    Catalog catalog = TestSchema.createSingleTable(DataType.BIGINT);
+    Catalog otherCatalog =
+        new Catalog(1, List.of(catalog.tables().getFirst().withId(9)), List.of());
+    Batch rows = Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(1L)));
+    Delta otherDelta = new DeltaEncoder(otherCatalog).encodeDelta(Map.of(9, rows));
+
+    TestLoader.Commit commit =
+        loader.stageBatch(store, Map.of(0, List.of(encodeOrder()), 1, List.of(otherDelta)));
+
+    assertThat(commit.applyTo(store))
+        .isEqualTo(Map.of(0, ApplyOutcome.FAILED, 1, ApplyOutcome.APPLIED));
+    assertThat(store.getReplicaStates().get(0).loadVersion()).isEqualTo(1);
+    assertThat(loader.getSnapshot(store, 1).getRowCount()).isEqualTo(1);
+  }
+
+  private static Delta encodeCustomer() {
+    return encodeRow(TestSchema.CUSTOMERS, "first", null, null);
+  }
+
+  private static Delta encodeOrder() {
+    return encodeRow(TestSchema.ORDERS, 1L, "first", null, null);
+  }
+
+  private static Delta encodeRow(int tableId, Object... values) {
+    List<DataType> types = TestSchema.CATALOG.getTable(tableId).getColumnTypes();
+    return new DeltaEncoder(TestSchema.CATALOG)
+        .encodeDelta(Map.of(tableId, Batch.fromRows(types, List.of(Arrays.asList(values)))));
   }
 
   @Test

@@ -201,6 +201,21 @@ class RepairScenarioTest {
     assertThat(disks.getLast().getImportCount()).isZero();
   }
 
+  @Test
+  void replicaThatCannotApplyABatchIsCopiedFromItsPeer() {
+    loadBatches(1);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    MemoryReplicaStorage disk =
+        cluster.disks.get(cluster.getState().placement().getReplicaNodeIds(5).getFirst());
+    disk.failApplies(5);
+
+    loadBatches(1);
+
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    assertThat(disk.getImportCount()).isEqualTo(1);
+    cluster.checker.checkDisks();
+  }
+
   private void loadBatches(int batchCount) {
     for (int index = 0; index < batchCount; index++) {
       int acknowledgedCount = loader.getAcknowledgedCount();

@@ -3,6 +3,7 @@ package dev.cohash.node.replication;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
+import dev.cohash.storage.ApplyOutcome;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 
 /** Brings the disk as close to an assignment as local data allows. Blocks. */
@@ -18,9 +20,10 @@ record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
 
   /**
    * Applies the staged deltas in commit order, except to {@code skippedPartitionIndexes}, without
-   * syncing. Returns whether every replica can now serve the assignment's version.
+   * syncing. Returns whether every replica can now serve the assignment's version. A partition to
+   * which a delta cannot be applied is passed to {@code failureListener}, and delays no other.
    */
-  boolean applyStagedDeltas(Set<Integer> skippedPartitionIndexes) {
+  boolean applyStagedDeltas(Set<Integer> skippedPartitionIndexes, IntConsumer failureListener) {
     dropDiscardedReplicas(skippedPartitionIndexes);
     NavigableMap<Long, Batch> batches = new TreeMap<>();
     List<ReplicaProgress> replicas =
@@ -40,10 +43,21 @@ record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
     batches.forEach(
         (loadVersion, batch) -> {
           batch.newContentIds().keySet().removeAll(blockedIndexes);
-          if (!batch.newContentIds().isEmpty()) {
-            blockedIndexes.addAll(
-                storage.applyBatch(batch.stagingId(), loadVersion, batch.newContentIds()));
+          if (batch.newContentIds().isEmpty()) {
+            return;
           }
+          storage
+              .applyBatch(
+                  batch.stagingId(), loadVersion, batch.newContentIds(), assignment::isTableDropped)
+              .forEach(
+                  (partitionIndex, outcome) -> {
+                    if (outcome != ApplyOutcome.APPLIED) {
+                      blockedIndexes.add(partitionIndex);
+                    }
+                    if (outcome == ApplyOutcome.FAILED) {
+                      failureListener.accept(partitionIndex);
+                    }
+                  });
         });
     return blockedIndexes.isEmpty() && replicas.stream().noneMatch(ReplicaProgress::needsCopy);
   }

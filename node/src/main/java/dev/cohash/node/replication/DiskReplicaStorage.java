@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -84,10 +85,12 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   }
 
   @Override
-  public Set<Integer> applyBatch(
-      long stagingId, long loadVersion, Map<Integer, Long> newContentIds) {
-    Map<Integer, ApplyOutcome> outcomes = store.publishBatch(stagingId, loadVersion, newContentIds);
-    return Maps.filterValues(outcomes, ApplyOutcome.DELTA_MISSING::equals).keySet();
+  public Map<Integer, ApplyOutcome> applyBatch(
+      long stagingId,
+      long loadVersion,
+      Map<Integer, Long> newContentIds,
+      IntPredicate isTableDropped) {
+    return store.publishBatch(stagingId, loadVersion, newContentIds, isTableDropped);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.cohash.node.replication;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.replication.MetadataVersion;
@@ -9,6 +10,7 @@ import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.ReplicaAssignment;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +32,9 @@ final class Reconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** After a failed apply, passes leave the partition to a copy from a peer for this long. */
+  private static final Duration FAILED_APPLY_DELAY = Duration.ofSeconds(10);
+
   /** A replica that moved away stays this long, for queries that use the previous placement. */
   private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(30);
 
@@ -40,6 +45,7 @@ final class Reconciler {
   private final LongConsumer versionListener;
   private final CoalescedTask<Void> pass;
   private final Map<Integer, Long> unassignedSinceNanos = new HashMap<>();
+  private final Set<Integer> failedIndexes = new HashSet<>();
   private NodeAssignment assignment;
   private MetadataVersion storedVersion;
 
@@ -133,6 +139,7 @@ final class Reconciler {
     MetadataVersion version = passAssignment.version();
     boolean isVersionStored = version.equals(storedVersion);
     Set<Integer> copyingIndexes = copier.getActiveIndexes();
+    Set<Integer> skippedIndexes = Set.copyOf(Sets.union(copyingIndexes, failedIndexes));
     Set<Integer> retiredIndexes = findRetiredPartitions();
     AssignmentApplier applier = new AssignmentApplier(context.storage(), passAssignment);
     return context
@@ -145,7 +152,8 @@ final class Reconciler {
                   context.storage().writeVersion(version);
                 }
                 applier.dropUnassignedData(retiredIndexes);
-                if (applier.applyStagedDeltas(copyingIndexes)) {
+                if (applier.applyStagedDeltas(
+                    skippedIndexes, index -> eventLoop.execute(() -> recordFailedApply(index)))) {
                   eventLoop.execute(() -> versionListener.accept(version.loadVersion()));
                 }
                 context.storage().syncReplicas();
@@ -166,6 +174,12 @@ final class Reconciler {
               }
               return null;
             });
+  }
+
+  private void recordFailedApply(int partitionIndex) {
+    if (failedIndexes.add(partitionIndex)) {
+      eventLoop.scheduleTask(FAILED_APPLY_DELAY, () -> failedIndexes.remove(partitionIndex));
+    }
   }
 
   private static Void logFailure(Throwable failure) {
@@ -190,6 +204,7 @@ final class Reconciler {
             .filter(
                 replica ->
                     replica.needsCopy()
+                        || failedIndexes.contains(replica.getPartitionIndex())
                         || unobtainableIndexes.contains(replica.getPartitionIndex()))
             .map(ReplicaProgress::replica)
             .toList());

@@ -6,10 +6,12 @@ import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
+import dev.cohash.storage.ApplyOutcome;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * What replication needs of a node's disk, so that a simulation can supply one. Thread-safe. A
@@ -44,10 +46,15 @@ public interface ReplicaStorage {
   Map<Integer, Long> getContentIds();
 
   /**
-   * Applies a batch's staged deltas without syncing, and returns the partitions of which none is
-   * staged. Queries see the result at once.
+   * Applies a batch's staged deltas without syncing, and returns the outcome by partition index.
+   * Queries see the result at once. Skips the rows of tables for whose id {@code isTableDropped}
+   * holds.
    */
-  Set<Integer> applyBatch(long stagingId, long loadVersion, Map<Integer, Long> newContentIds);
+  Map<Integer, ApplyOutcome> applyBatch(
+      long stagingId,
+      long loadVersion,
+      Map<Integer, Long> newContentIds,
+      IntPredicate isTableDropped);
 
   /** Makes the applied batches durable. */
   void syncReplicas();

@@ -1,5 +1,7 @@
 package dev.cohash.storage.delta;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.storage.bucket.BucketAssigner;
 import dev.cohash.storage.bucket.OrdinalMap;
@@ -31,13 +33,6 @@ import java.util.TreeMap;
 
 /** Turns the deltas of one batch into the next version of one partition, which has one more run. */
 public final class DeltaApplier {
-  /** The deltas reference a parent that the replica lacks. */
-  public static final class MissingParentException extends RuntimeException {
-    MissingParentException(String message) {
-      super(message);
-    }
-  }
-
   private final PartitionSnapshot base;
   private final DeltaSet deltas;
   private final Scratch scratch;
@@ -87,6 +82,10 @@ public final class DeltaApplier {
       TableSnapshot newRows = selectNewRows(tableId);
       if (newRows.getOrdinalCount() > 0 && !base.isTableDropped(tableId)) {
         TableSnapshot stored = base.getTable(tableId);
+        checkState(
+            (long) stored.getOrdinalCount() + newRows.getOrdinalCount() <= Integer.MAX_VALUE,
+            "table %s has no ordinals left until compaction removes its deleted rows",
+            tableId);
         layouts.add(
             stored.getOrdinalCount() == 0
                 ? newRows.readLayout()
@@ -146,7 +145,7 @@ public final class DeltaApplier {
     IntArray parents = KeyJoin.findOrdinals(newRows, layout.parentKey(), targets, tableScratch);
     for (int ordinal = 0; ordinal < parents.getLength(); ordinal++) {
       if (parents.getValue(ordinal) == KeySet.ABSENT) {
-        throw new MissingParentException(
+        throw new IllegalStateException(
             "new row %d of table %d has no parent in table %d of partition %d"
                 .formatted(
                     ordinal, layout.tableId(), layout.parentTableId(), base.getPartitionIndex()));

@@ -68,7 +68,7 @@ public final class DeltaSet {
     return rootKeys;
   }
 
-  Set<Integer> getTableIds() {
+  public Set<Integer> getTableIds() {
     return segmentsByTableId.keySet();
   }
 

@@ -7,6 +7,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.RowHash;
 import dev.cohash.storage.table.ColumnReader;
+import dev.cohash.storage.table.RowChunks;
 import dev.cohash.storage.table.TableSnapshot;
 import java.util.List;
 
@@ -51,26 +52,43 @@ public final class KeyHashReader {
   }
 
   public long[] readHashes(int[] ordinals, int count) {
-    return count == 0 ? new long[0] : PartitionHash.hashKeys(readKeys(ordinals, count));
+    long[] hashes = new long[count];
+    RowChunks.gatherChunks(
+        table,
+        readers,
+        ordinals,
+        count,
+        (columns, start, rowCount) ->
+            System.arraycopy(
+                PartitionHash.hashKeys(new Batch(types, columns, rowCount)),
+                0,
+                hashes,
+                start,
+                rowCount));
+    return hashes;
   }
 
   /** Returns hashes that do not change when a column, which is NULL in these rows, is added. */
   public long[] readHashesOfNonNullValues(int[] ordinals, int count) {
     long[] hashes = new long[count];
-    Batch rows = readKeys(ordinals, count);
     for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
-      long[] valueHashes = RowHash.hashRows(rows.selectColumns(List.of(columnIndex)), columnIndex);
-      for (int index = 0; index < count; index++) {
-        hashes[index] += rows.columns().get(columnIndex).isNull(index) ? 0 : valueHashes[index];
-      }
+      addValueHashes(columnIndex, ordinals, hashes);
     }
     return hashes;
   }
 
-  private Batch readKeys(int[] ordinals, int count) {
-    return new Batch(
-        types,
-        readers.stream().map(reader -> reader.gatherRows(table, ordinals, count)).toList(),
-        count);
+  private void addValueHashes(int columnIndex, int[] ordinals, long[] hashes) {
+    RowChunks.gatherChunks(
+        table,
+        List.of(readers.get(columnIndex)),
+        ordinals,
+        hashes.length,
+        (columns, start, rowCount) -> {
+          Batch values = new Batch(List.of(types.get(columnIndex)), columns, rowCount);
+          long[] valueHashes = RowHash.hashRows(values, columnIndex);
+          for (int index = 0; index < rowCount; index++) {
+            hashes[start + index] += columns.getFirst().isNull(index) ? 0 : valueHashes[index];
+          }
+        });
   }
 }

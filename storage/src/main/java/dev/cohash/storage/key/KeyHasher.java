@@ -11,6 +11,7 @@ import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.table.ColumnReader;
+import dev.cohash.storage.table.RowChunks;
 import dev.cohash.storage.table.TableSnapshot;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -37,14 +38,21 @@ final class KeyHasher {
   /** The hash of a key with a NULL is arbitrary. */
   long[] hashRows(TableSnapshot table, int[] ordinals, int count) {
     long[] hashes = new long[count];
-    for (int position = 0; position < readers.size(); position++) {
-      Vector vector = readers.get(position).gatherRows(table, ordinals, count);
-      DataType type = types.get(position);
-      for (int index = 0; index < count; index++) {
-        hashes[index] =
-            extendHash(hashes[index], vector.isNull(index) ? 0 : hashValue(type, vector, index));
-      }
-    }
+    RowChunks.gatherChunks(
+        table,
+        readers,
+        ordinals,
+        count,
+        (columns, start, rowCount) -> {
+          for (int position = 0; position < columns.size(); position++) {
+            Vector vector = columns.get(position);
+            DataType type = types.get(position);
+            for (int index = 0; index < rowCount; index++) {
+              long valueHash = vector.isNull(index) ? 0 : hashValue(type, vector, index);
+              hashes[start + index] = extendHash(hashes[start + index], valueHash);
+            }
+          }
+        });
     return hashes;
   }
 

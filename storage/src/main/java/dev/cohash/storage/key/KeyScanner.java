@@ -3,9 +3,11 @@ package dev.cohash.storage.key;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import dev.cohash.common.vector.LongVector;
-import dev.cohash.storage.segment.RunWriter.ColumnSource;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.table.ColumnReader;
+import dev.cohash.storage.table.ColumnSources;
+import dev.cohash.storage.table.RowChunks;
 import dev.cohash.storage.table.TableSnapshot;
 import dev.cohash.storage.table.ValueBounds;
 import java.util.ArrayList;
@@ -81,7 +83,8 @@ final class KeyScanner {
   /** Compares the whole keys of candidate rows, a block at a time. */
   private final class KeyComparison {
     private final int[] candidates;
-    private final List<ColumnSource> columns = new ArrayList<>();
+    private final TableSnapshot table;
+    private final List<ColumnReader> readers = new ArrayList<>();
     private final KeyBlock block;
     private final MatchConsumer consumer;
     private int candidateCount;
@@ -89,12 +92,12 @@ final class KeyScanner {
 
     KeyComparison(
         TableSnapshot table, TableLayout layout, List<Integer> keyColumns, MatchConsumer consumer) {
+      this.table = table;
       this.consumer = consumer;
       candidates = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
       block = new KeyBlock(layout.getTypes(keyColumns));
       for (int columnIndex : keyColumns) {
-        ColumnReader reader = new ColumnReader(columnIndex, layout.types().get(columnIndex));
-        columns.add((_, count) -> reader.gatherRows(table, candidates, count));
+        readers.add(new ColumnReader(columnIndex, layout.types().get(columnIndex)));
       }
     }
 
@@ -106,17 +109,19 @@ final class KeyScanner {
     }
 
     void compareCandidates() {
-      if (candidateCount > 0) {
-        block.encodeKeys(columns, 0, candidateCount);
-      }
-      for (int index = 0; index < candidateCount; index++) {
+      RowChunks.gatherChunks(table, readers, candidates, candidateCount, this::compareChunk);
+      candidateCount = 0;
+    }
+
+    private void compareChunk(List<Vector> columns, int start, int rowCount) {
+      block.encodeKeys(columns.stream().map(ColumnSources::wrapVector).toList(), 0, rowCount);
+      for (int index = 0; index < rowCount; index++) {
         int keyId = keys.findKey(block, index);
         if (keyId >= 0) {
-          consumer.acceptMatch(keyId, candidates[index]);
+          consumer.acceptMatch(keyId, candidates[start + index]);
           matchCount++;
         }
       }
-      candidateCount = 0;
     }
   }
 

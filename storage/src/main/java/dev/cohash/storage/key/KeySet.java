@@ -55,8 +55,11 @@ public final class KeySet {
    * #NULL_KEY}, from {@code ids[offset]}.
    */
   public void addKeys(List<ColumnSource> columns, int start, int count, int[] ids, int offset) {
-    for (int first = 0; first < count; first += BLOCK_ROW_COUNT) {
-      int length = Math.min(BLOCK_ROW_COUNT, count - first);
+    for (int first = 0, length; first < count; first += length) {
+      length = Math.min(BLOCK_ROW_COUNT, count - first);
+      for (ColumnSource column : columns) {
+        length = column.getChunkRowCount(start + first, length);
+      }
       block.encodeKeys(columns, start + first, length);
       for (int index = 0; index < length; index++) {
         ids[offset + first + index] = block.isNull(index) ? NULL_KEY : addKey(index);

@@ -7,10 +7,8 @@ import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
-import dev.cohash.common.vector.RowHash;
-import dev.cohash.common.vector.Vector;
+import dev.cohash.storage.key.KeyHashReader;
 import dev.cohash.storage.partition.PartitionSnapshot;
-import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.TableSnapshot;
 import java.util.Arrays;
 import java.util.List;
@@ -33,26 +31,15 @@ public final class ReplicaDigest {
   /** Skips NULLs, since only some replicas may have stored a column that was added later. */
   private static long hashTable(TableSnapshot table) {
     List<DataType> types = table.readLayout().types();
-    List<ColumnReader> readers =
-        IntStream.range(0, types.size())
-            .mapToObj(index -> new ColumnReader(index, types.get(index)))
-            .toList();
+    KeyHashReader reader =
+        new KeyHashReader(table, types, IntStream.range(0, types.size()).boxed().toList());
     int[] ordinals = new int[TableSnapshot.BLOCK_ROW_COUNT];
     long tableHash = 0;
     for (int start = 0; start < table.getOrdinalCount(); start += ordinals.length) {
       int count =
           table.selectLiveRows(
               start, Math.min(ordinals.length, table.getOrdinalCount() - start), ordinals);
-      long[] rowSums = new long[count];
-      for (int columnIndex = 0; count > 0 && columnIndex < types.size(); columnIndex++) {
-        Vector values = readers.get(columnIndex).gatherRows(table, ordinals, count);
-        long[] hashes =
-            RowHash.hashRows(
-                new Batch(List.of(types.get(columnIndex)), List.of(values), count), columnIndex);
-        for (int rowIndex = 0; rowIndex < count; rowIndex++) {
-          rowSums[rowIndex] += values.isNull(rowIndex) ? 0 : hashes[rowIndex];
-        }
-      }
+      long[] rowSums = reader.readHashesOfNonNullValues(ordinals, count);
       Batch rows =
           new Batch(List.of(DataType.BIGINT), List.of(new LongVector(rowSums, null)), count);
       tableHash += Arrays.stream(PartitionHash.hashKeys(rows)).sum();

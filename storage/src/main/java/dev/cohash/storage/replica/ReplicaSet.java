@@ -37,7 +37,10 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
 
-  /** The shared dictionaries may use this fraction of the maximum heap. */
+  /**
+   * The shared dictionaries may use this fraction of the maximum heap, and small ones as much
+   * again.
+   */
   private static final int DICTIONARY_HEAP_DIVISOR = 32;
 
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
@@ -56,10 +59,12 @@ public final class ReplicaSet {
   private final Set<DataFile> newFiles = new HashSet<>();
 
   public ReplicaSet(Disk disk, Path path, BucketPolicy bucketPolicy) {
+    Set<Integer> droppedTableIds = ConcurrentHashMap.newKeySet();
     this.context =
         new SnapshotContext(
-            new SharedDictionaries(Runtime.getRuntime().maxMemory() / DICTIONARY_HEAP_DIVISOR),
-            ConcurrentHashMap.newKeySet(),
+            new SharedDictionaries(
+                Runtime.getRuntime().maxMemory() / DICTIONARY_HEAP_DIVISOR, droppedTableIds),
+            droppedTableIds,
             this::handleCorruption,
             bucketPolicy);
     this.disk = disk;
@@ -219,6 +224,7 @@ public final class ReplicaSet {
       if (context.droppedTableIds().addAll(tableIds)) {
         hasUnsavedChanges.set(true);
       }
+      context.dictionaries().removeDroppedTables();
     }
   }
 

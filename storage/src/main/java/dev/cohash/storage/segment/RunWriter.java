@@ -45,6 +45,14 @@ public final class RunWriter {
       return 0;
     }
 
+    /**
+     * Returns how many rows of the block {@code [start, start + count)} may be read at a time, so
+     * that long values fit in the heap.
+     */
+    default int getChunkRowCount(int start, int count) {
+      return count;
+    }
+
     /** Returns whether any numeric may exceed 64 bits. */
     default boolean hasWideValues() {
       return false;
@@ -54,6 +62,13 @@ public final class RunWriter {
   /** Opens a column, {@link TableLayout#PARENT_COLUMN} or {@link TableLayout#KEY_INDEX_COLUMN}. */
   public interface SegmentSource {
     ColumnSource openColumn(int columnIndex);
+  }
+
+  private interface ChunkConsumer {
+    /**
+     * Receives {@code length} rows from {@code offset}, which are at {@code position} of a block.
+     */
+    void acceptChunk(Vector vector, int offset, int length, int position);
   }
 
   private record Stream(
@@ -159,6 +174,12 @@ public final class RunWriter {
     PackedLongsWriter values = new PackedLongsWriter(output, runStart);
     if (encoding == ColumnEncoding.TEXT || encoding == ColumnEncoding.DECIMAL_TEXT) {
       writeText(type, rowCount, source, values, buffer);
+    } else if (type.kind().isText()) {
+      for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
+        int count = Math.min(BLOCK_ROW_COUNT, rowCount - start);
+        values.writeBounds(buffer, readChunks(source, start, count, (_, _, _, _) -> {}), 0, count);
+      }
+      values.writeHeaders();
     } else {
       for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
         int count = Math.min(BLOCK_ROW_COUNT, rowCount - start);
@@ -203,8 +224,6 @@ public final class RunWriter {
       int coding =
           DoubleCoding.encodeBlock(doubles.values(), vector.nulls(), offset, count, buffer);
       values.writeDoubles(buffer, sliceNulls(vector, offset, count), count, coding);
-    } else if (vector instanceof TextVector) {
-      values.writeBounds(buffer, sliceNulls(vector, offset, count), 0, count);
     } else if (encoding == ColumnEncoding.PARENT_KEY) {
       values.writeBounds(((LongVector) vector).values(), vector.nulls(), offset, count);
     } else {
@@ -217,16 +236,41 @@ public final class RunWriter {
     TextWriter text = new TextWriter(output, runStart, rowCount);
     for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
       int count = Math.min(BLOCK_ROW_COUNT, rowCount - start);
-      Vector vector = source.readRows(start, count);
-      int offset = source.getOffset(start);
-      if (vector instanceof TextVector strings) {
-        text.encodeRows(strings, offset, count, buffer);
-      } else {
-        text.encodeRows(formatDecimals(type, vector, offset, count), 0, count, buffer);
-      }
-      codes.writeBlock(buffer, sliceNulls(vector, offset, count), 0, count);
+      boolean[] nulls =
+          readChunks(
+              source,
+              start,
+              count,
+              (vector, offset, length, position) -> {
+                if (vector instanceof TextVector strings) {
+                  text.encodeRows(strings, offset, length, buffer, position);
+                } else {
+                  text.encodeRows(
+                      formatDecimals(type, vector, offset, length), 0, length, buffer, position);
+                }
+              });
+      codes.writeBlock(buffer, nulls, 0, count);
     }
     text.finishText(codes);
+  }
+
+  /** Passes the rows of a block to {@code consumer}, and returns their NULL flags. */
+  private static boolean @Nullable [] readChunks(
+      ColumnSource source, int start, int count, ChunkConsumer consumer) {
+    boolean[] nulls = null;
+    int maxLength = source.getChunkRowCount(start, count);
+    for (int position = 0; position < count; position += maxLength) {
+      int length = Math.min(maxLength, count - position);
+      Vector vector = source.readRows(start + position, length);
+      int offset = source.getOffset(start + position);
+      consumer.acceptChunk(vector, offset, length, position);
+      boolean[] chunkNulls = vector.nulls();
+      if (chunkNulls != null) {
+        nulls = nulls == null ? new boolean[count] : nulls;
+        System.arraycopy(chunkNulls, offset, nulls, position, length);
+      }
+    }
+    return nulls;
   }
 
   private static TextVector formatDecimals(DataType type, Vector decimals, int offset, int count) {

@@ -162,9 +162,13 @@ public final class Segment {
     if (encoding == ColumnEncoding.DECIMAL_TEXT) {
       return new StoredColumn(encoding, codes, entries, null, null);
     }
-    SharedDictionary dictionary = run.getDictionaries().getDictionary(getTableId(), streamIndex);
+    SharedDictionary dictionary = run.getDictionaries().findDictionary(getTableId(), streamIndex);
     return new StoredColumn(
-        encoding, codes, entries, dictionary, dictionary.internEntries(entries));
+        encoding,
+        codes,
+        entries,
+        dictionary,
+        dictionary == null ? null : dictionary.internEntries(entries));
   }
 
   private void verifyStream(int streamIndex) {

@@ -15,17 +15,22 @@ public final class SharedDictionary {
   private static final int MAX_ENTRY_COUNT = 1 << 15;
   private static final int MAX_BYTE_COUNT = 1 << 20;
 
-  /** Heap bytes that a column may use even when the other columns have spent the budget. */
+  /** Heap bytes that a column may take from the reserve when others have spent the budget. */
   private static final int EXEMPT_BYTE_COUNT = 8 << 10;
 
   private static final int ENTRY_OVERHEAD = 16;
 
   private final AtomicLong remainingBudget;
+  private final long reserveByteCount;
   private final TextInterner interner = new TextInterner(ArrayAllocator.UNACCOUNTED);
   private volatile TextDictionary dictionary = interner.getDictionary();
 
-  SharedDictionary(AtomicLong remainingBudget) {
+  private boolean isReleased;
+
+  /** {@code remainingBudget} may fall to minus {@code reserveByteCount}. */
+  SharedDictionary(AtomicLong remainingBudget, long reserveByteCount) {
     this.remainingBudget = remainingBudget;
+    this.reserveByteCount = reserveByteCount;
   }
 
   /** Returns a dictionary that includes every code handed out so far. */
@@ -58,14 +63,21 @@ public final class SharedDictionary {
     return codes;
   }
 
+  /** Returns the budget of the entries. Readers may still use them, but no more are added. */
+  synchronized void releaseBudget() {
+    isReleased = true;
+    remainingBudget.addAndGet(
+        interner.getByteCount() + (long) interner.getEntryCount() * ENTRY_OVERHEAD);
+  }
+
   private boolean reserveEntry(int length) {
     long byteCount = (long) interner.getByteCount() + length;
-    if (interner.getEntryCount() == MAX_ENTRY_COUNT || byteCount > MAX_BYTE_COUNT) {
+    if (isReleased || interner.getEntryCount() == MAX_ENTRY_COUNT || byteCount > MAX_BYTE_COUNT) {
       return false;
     }
     boolean isExempt =
         byteCount + (long) interner.getEntryCount() * ENTRY_OVERHEAD <= EXEMPT_BYTE_COUNT;
-    if (!isExempt && remainingBudget.get() <= 0) {
+    if (remainingBudget.get() <= (isExempt ? -reserveByteCount : 0)) {
       return false;
     }
     remainingBudget.addAndGet(-(length + (long) ENTRY_OVERHEAD));

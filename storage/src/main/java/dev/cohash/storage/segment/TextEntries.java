@@ -1,10 +1,60 @@
 package dev.cohash.storage.segment;
 
+import static dev.cohash.storage.segment.PackedLongs.BLOCK_ROW_COUNT;
+
 import dev.cohash.storage.file.Bytes;
+import dev.cohash.storage.kernel.BitUnpacker;
 import java.lang.foreign.MemorySegment;
 
 /** The verified entries that {@link TextWriter} wrote for one column of one segment. */
-public record TextEntries(MemorySegment run, PackedLongs offsets, int entryCount) {
+public final class TextEntries {
+  private final MemorySegment run;
+  private final PackedLongs offsets;
+  private final int entryCount;
+
+  /** Negative until it is measured. Threads that race to measure it store the same value. */
+  private int maxLength = -1;
+
+  TextEntries(MemorySegment run, PackedLongs offsets, int entryCount) {
+    this.run = run;
+    this.offsets = offsets;
+    this.entryCount = entryCount;
+  }
+
+  public PackedLongs offsets() {
+    return offsets;
+  }
+
+  public int entryCount() {
+    return entryCount;
+  }
+
+  /** Returns the byte count of the longest entry. */
+  public int getMaxLength() {
+    int length = maxLength;
+    if (length < 0) {
+      length = measureMaxLength();
+      maxLength = length;
+    }
+    return length;
+  }
+
+  private int measureMaxLength() {
+    long[] positions = new long[Math.min(entryCount, BLOCK_ROW_COUNT) + BitUnpacker.ARRAY_PADDING];
+    int length = 0;
+    for (int start = 0; start < entryCount; start += BLOCK_ROW_COUNT) {
+      int count = Math.min(BLOCK_ROW_COUNT, entryCount - start);
+      offsets.decodeLongs(start, count, positions, 0, new BoundsBuilder());
+      for (int index = 0; index < count; index++) {
+        // An entry ends before the next one starts, so most need not be read.
+        if (index + 1 == count || positions[index + 1] - positions[index] > length + 1L) {
+          length = Math.max(length, readLength(positions[index]));
+        }
+      }
+    }
+    return length;
+  }
+
   /** Replaces the content of {@code buffer} with an entry. */
   public void readEntry(int code, EntryBuffer buffer) {
     long position = findEntry(code);

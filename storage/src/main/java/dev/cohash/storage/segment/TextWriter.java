@@ -48,9 +48,9 @@ final class TextWriter {
     this.pendingOffsets = new long[Math.min(rowCount, BLOCK_ROW_COUNT)];
   }
 
-  /** Writes the new entries of some rows, and stores their codes at the same offsets less start. */
+  /** Writes the new entries of some rows, and stores their codes from {@code codeOffset}. */
   @SuppressWarnings("ReferenceEquality") // Dictionaries are cached by identity.
-  void encodeRows(TextVector vector, int start, int count, long[] codes) {
+  void encodeRows(TextVector vector, int start, int count, long[] codes, int codeOffset) {
     TextDictionary dictionary = vector.dictionary();
     if (dictionary != cachedDictionary) {
       cachedDictionary = dictionary;
@@ -64,12 +64,12 @@ final class TextWriter {
       }
       int sourceCode = vector.codes()[start + index];
       if (cachedCodes.length == 0) {
-        codes[index] = encodeEntry(dictionary, sourceCode);
+        codes[codeOffset + index] = encodeEntry(dictionary, sourceCode);
       } else {
         if (cachedCodes[sourceCode] == 0) {
           cachedCodes[sourceCode] = encodeEntry(dictionary, sourceCode) + 1;
         }
-        codes[index] = cachedCodes[sourceCode] - 1L;
+        codes[codeOffset + index] = cachedCodes[sourceCode] - 1L;
       }
     }
   }

@@ -61,8 +61,9 @@ public final class StatisticsCollector {
     double min = Double.POSITIVE_INFINITY;
     double max = Double.NEGATIVE_INFINITY;
     double sum = 0;
-    for (int start = 0; start < families.getLength(); start += BLOCK_ROW_COUNT) {
-      int count = Math.min(BLOCK_ROW_COUNT, families.getLength() - start);
+    for (int start = 0, count; start < families.getLength(); start += count) {
+      count =
+          source.getChunkRowCount(start, Math.min(BLOCK_ROW_COUNT, families.getLength() - start));
       Vector vector = source.readRows(start, count);
       int offset = source.getOffset(start);
       boolean isNumber = convertNumbers(type, vector, offset, count);

@@ -1,12 +1,14 @@
 package dev.cohash.storage.table;
 
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.storage.kernel.RowPicker;
 import dev.cohash.storage.segment.BoundsBuilder;
 import dev.cohash.storage.segment.SharedDictionary;
 import dev.cohash.storage.segment.StoredColumn;
@@ -91,6 +93,38 @@ public final class ColumnReader {
         : new ValueBounds(Long.MIN_VALUE, Long.MAX_VALUE, bounds.mayHaveNulls());
   }
 
+  /**
+   * Returns an upper bound of the bytes that reading one of the rows from {@code firstOrdinal} to
+   * {@code lastOrdinal} copies, or 0 if the values have a fixed size.
+   */
+  public int getMaxValueByteCount(TableSnapshot table, int firstOrdinal, int lastOrdinal) {
+    if (lastOrdinal < firstOrdinal || !hasVariableSize()) {
+      return 0;
+    }
+    ParentKeyReader parentKey = findParentKeyReader(table);
+    if (parentKey != null) {
+      TableSnapshot parent = table.getParent();
+      return parentKey.values.getMaxValueByteCount(parent, 0, parent.getOrdinalCount() - 1);
+    }
+    int byteCount = 0;
+    int lastSegmentIndex = table.findSegment(lastOrdinal);
+    for (int index = table.findSegment(firstOrdinal); index <= lastSegmentIndex; index++) {
+      StoredColumn column = table.getSegment(index).findColumn(columnIndex);
+      TextEntries entries = column == null ? null : column.entries();
+      byteCount = Math.max(byteCount, entries == null ? 0 : entries.getMaxLength());
+    }
+    return byteCount;
+  }
+
+  /** Like {@link #getMaxValueByteCount}, for the first {@code count} {@code ordinals}. */
+  public int getMaxValueByteCount(TableSnapshot table, int[] ordinals, int count) {
+    if (count == 0 || !hasVariableSize()) {
+      return 0;
+    }
+    RowPicker.Span span = RowPicker.findSpan(ordinals, count);
+    return getMaxValueByteCount(table, span.min(), span.max());
+  }
+
   /** Returns whether the values in the segment of {@code ordinal} are copied one by one. */
   public boolean copiesValues(TableSnapshot table, int ordinal) {
     StoredColumn column = table.getSegment(table.findSegment(ordinal)).findColumn(columnIndex);
@@ -102,6 +136,10 @@ public final class ColumnReader {
   /** Returns another reader of this column, or null if its values are not long-encoded. */
   public @Nullable OffsetReader createOffsetReader() {
     return type.hasLongEncoding() ? new OffsetReader(columnIndex, decoder) : null;
+  }
+
+  private boolean hasVariableSize() {
+    return type.kind().isText() || type.kind() == TypeKind.NUMERIC;
   }
 
   private boolean hasPackedValues() {

@@ -34,7 +34,18 @@ public final class ColumnSources {
   /** Returns a column of {@code table} in ordinal order. */
   public static ColumnSource scanColumn(TableSnapshot table, int columnIndex, DataType type) {
     ColumnReader reader = new ColumnReader(columnIndex, type);
-    return (start, count) -> reader.readRange(table, start, count);
+    return new ColumnSource() {
+      @Override
+      public Vector readRows(int start, int count) {
+        return reader.readRange(table, start, count);
+      }
+
+      @Override
+      public int getChunkRowCount(int start, int count) {
+        return RowChunks.limitRowCount(
+            count, reader.getMaxValueByteCount(table, start, start + count - 1));
+      }
+    };
   }
 
   /** Returns a column of {@code table} in the order of {@code ordinals}. */
@@ -47,6 +58,12 @@ public final class ColumnSources {
       public Vector readRows(int start, int count) {
         ordinals.copyTo(start, count, buffer);
         return reader.gatherRows(table, buffer, count);
+      }
+
+      @Override
+      public int getChunkRowCount(int start, int count) {
+        ordinals.copyTo(start, count, buffer);
+        return RowChunks.limitRowCount(count, reader.getMaxValueByteCount(table, buffer, count));
       }
 
       @Override
