@@ -63,7 +63,6 @@
     <dependency>
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
-      <scope>runtime</scope>
     </dependency>
     <!-- The JDBC driver's own interfaces carry these annotations. -->
     <dependency>

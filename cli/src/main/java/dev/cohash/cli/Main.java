@@ -1,11 +1,14 @@
 package dev.cohash.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.cohash.cli.client.TerminalText;
 import dev.cohash.cli.load.LoadCommand;
 import dev.cohash.cli.shell.SqlCommand;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.demo.GenerateCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.sql.SQLException;
@@ -41,6 +44,11 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (Stream.of(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+      System.err.println(
+          "cohash: an argument is not valid UTF-8, or the locale C.UTF-8 is not installed");
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     // Reflecting on the other subcommands would cost every node CPU time and memory.
     List<Class<?>> named =
         SUBCOMMANDS.stream()
@@ -49,8 +57,16 @@ public final class Main {
                     arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
-    System.exit(
-        (named.isEmpty() ? createCommandLine() : createCommandLine(named)).execute(arguments));
+    CommandLine commandLine = named.isEmpty() ? createCommandLine() : createCommandLine(named);
+    commandLine.setOut(openStandardOutput());
+    int exitCode = commandLine.execute(arguments);
+    commandLine.getOut().flush();
+    System.exit(exitCode);
+  }
+
+  /** Unlike picocli's writer, this one reports the stream's errors in {@code checkError}. */
+  private static PrintWriter openStandardOutput() {
+    return new PrintWriter(System.out, true, UTF_8);
   }
 
   public static CommandLine createCommandLine() {

@@ -2,6 +2,7 @@ package dev.cohash.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files of one load batch.
  *
- * @param name the batch id, or if {@code identifiedByContent} the part before the fingerprint
+ * @param name the batch id, or for a directory the part before the fingerprint
+ * @param directory the real path of the directory; null for files that the command names
  */
-record BatchFiles(String name, boolean identifiedByContent, List<TableFile> files) {
+record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) {
   /** What a batch directory may hold besides data. Any other file is loaded, or is an error. */
   private static final Pattern AUXILIARY_NAME = Pattern.compile("[._].*|.*\\.(sql|md)");
 
@@ -56,14 +58,18 @@ record BatchFiles(String name, boolean identifiedByContent, List<TableFile> file
     checkArgument(files.isEmpty() || batches.isEmpty(), "name files or directories, not both");
     if (!files.isEmpty()) {
       String name = Objects.requireNonNullElse(batchId, "load-" + UUID.randomUUID());
-      return List.of(new BatchFiles(name, false, files));
+      return List.of(new BatchFiles(name, null, files));
     }
     checkArgument(!batches.isEmpty(), "%s holds no data files", String.join(", ", arguments));
     return List.copyOf(batches);
   }
 
   BatchFiles selectFiles(Predicate<TableFile> filter) {
-    return new BatchFiles(name, identifiedByContent, files.stream().filter(filter).toList());
+    return new BatchFiles(name, directory, files.stream().filter(filter).toList());
+  }
+
+  boolean identifiedByContent() {
+    return directory != null;
   }
 
   long getByteCount() {
@@ -87,7 +93,10 @@ record BatchFiles(String name, boolean identifiedByContent, List<TableFile> file
       }
     }
     if (!files.isEmpty()) {
-      batches.add(new BatchFiles(prefix + directory.toRealPath().getFileName(), true, files));
+      Path realPath = directory.toRealPath();
+      // Unlike a path's string, its URI does not depend on the locale.
+      String name = new File(realPath.toUri().getPath()).getName();
+      batches.add(new BatchFiles(prefix + name, realPath, files));
     }
     for (Path entry : entries) {
       if (Files.isDirectory(entry)) {

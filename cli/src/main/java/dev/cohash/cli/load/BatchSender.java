@@ -2,10 +2,6 @@ package dev.cohash.cli.load;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.hash.Funnels;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import dev.cohash.cli.client.ServerNotices;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
@@ -25,8 +21,6 @@ import org.postgresql.PGConnection;
 
 /** Reads the files of a batch, and sends them as one transaction. Thread-safe. */
 final class BatchSender {
-  private static final int FINGERPRINT_CHARS = 24;
-
   /** An open transaction that holds the rows of a batch. */
   record Upload(String batchId, Map<String, Long> rowCountsByTable) {}
 
@@ -46,32 +40,20 @@ final class BatchSender {
     this.progress = progress;
   }
 
-  /**
-   * Returns the id of {@code batch}. A fingerprint covers the bytes of the files, so that a changed
-   * file is another batch, and the tables' OIDs, so that a recreated table is loaded again.
-   */
-  String computeBatchId(BatchFiles batch) throws IOException {
-    if (!batch.identifiedByContent()) {
-      return batch.name();
+  /** Reports the files of {@code batch} that {@code plan} omits. */
+  void reportSkippedFiles(BatchFiles batch, ResumePlanner.Plan plan) {
+    List<BatchFiles.TableFile> remainingFiles = plan.remainingFiles().files();
+    BatchFiles skipped = batch.selectFiles(file -> !remainingFiles.contains(file));
+    progress.skipBatch(skipped);
+    if (remainingFiles.isEmpty()) {
+      progress.printResult(
+          "%s: skipped; already committed at load version %d"
+              .formatted(plan.batchId(), catalog.committedVersions().get(plan.batchId())));
+    } else {
+      skipped
+          .files()
+          .forEach(file -> progress.printResult(file.path() + ": skipped; already committed"));
     }
-    Hasher hasher = Hashing.sha256().newHasher();
-    for (BatchFiles.TableFile file : batch.files()) {
-      hasher.putInt(catalog.getTable(file).id()).putLong(file.byteCount());
-      MoreFiles.asByteSource(file.path()).copyTo(Funnels.asOutputStream(hasher));
-    }
-    return batch.name() + "@" + hasher.hash().toString().substring(0, FINGERPRINT_CHARS);
-  }
-
-  /** Only a fingerprint proves the content; the server compares the rows of any other id. */
-  boolean skipIfCommitted(BatchFiles batch, String batchId) {
-    Long loadVersion = catalog.committedVersions().get(batchId);
-    if (loadVersion == null || !batch.identifiedByContent()) {
-      return false;
-    }
-    progress.skipBatch(batch);
-    progress.printResult(
-        "%s: skipped; already committed at load version %d".formatted(batchId, loadVersion));
-    return true;
   }
 
   /** Passes the error of each bad row to {@code errorListener}, and returns the good row count. */
@@ -93,7 +75,7 @@ final class BatchSender {
           "BEGIN; SET LOCAL cohash.check_only = off; SET LOCAL cohash.batch_id = '%s'; SET LOCAL TimeZone = '%s'; SET LOCAL DateStyle = 'ISO, %s'"
               .formatted(
                   driver.escapeLiteral(batchId),
-                  driver.escapeLiteral(options.timeZoneName),
+                  driver.escapeLiteral(options.getTimeZoneName()),
                   options.getDateOrder() == DateOrder.UNSPECIFIED
                       ? "YMD"
                       : options.getDateOrder()));

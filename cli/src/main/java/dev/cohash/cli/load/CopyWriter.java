@@ -22,7 +22,9 @@ final class CopyWriter {
   /** Not the empty string, so that a row of NULLs is not a blank line. */
   private static final String NULL_STRING = "\\N";
 
-  private static final CharMatcher SPECIAL_CHARACTER = CharMatcher.anyOf(",\"\\\r\n").precomputed();
+  /** COPY drops an unquoted U+FEFF at the start of its input as a byte order mark. */
+  private static final CharMatcher SPECIAL_CHARACTER =
+      CharMatcher.anyOf(",\"\\\r\n\uFEFF").precomputed();
 
   /** Carries a failure of the connection through a row listener. */
   private static final class SendException extends RuntimeException {

@@ -8,8 +8,10 @@ import dev.cohash.load.copy.CopyParser;
 import dev.cohash.load.copy.FileHeader;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -56,10 +58,39 @@ final class CsvSource implements RowSource {
   @Override
   public void readRows(Table layout, RowListener listener, Consumer<SqlException> errorListener)
       throws IOException {
+    checkTitleLines(layout);
+    splitRecords(reader, match.header(), layout, listener, errorListener);
+  }
+
+  /** Refuses a line above the header that may be a row, as after sorting the file. */
+  private void checkTitleLines(Table layout) throws IOException {
+    FileHeader header = match.header();
+    splitRecords(
+        new BufferedReader(new StringReader(String.join("\n", match.titleLines()))),
+        new FileHeader(0, header.delimiter(), header.isPadded()),
+        layout,
+        (lineNumber, fields) -> {
+          if (FileHeader.mayBeRow(Arrays.asList(fields), layout.getColumnTypes())) {
+            throw BadRows.createFormatError(
+                "line %d may be a row, but it is above the header at line %d"
+                    .formatted(lineNumber, header.lineCount()),
+                "Move the header to the top, or remove the line if it is a title.");
+          }
+        },
+        _ -> {});
+  }
+
+  private void splitRecords(
+      BufferedReader text,
+      FileHeader header,
+      Table layout,
+      RowListener listener,
+      Consumer<SqlException> errorListener)
+      throws IOException {
     @Nullable String[] fields = new String[layout.columns().size()];
     CopyParser.parseCsvFile(
-        reader,
-        match.header(),
+        text,
+        header,
         layout,
         nullString,
         page -> {
@@ -87,7 +118,7 @@ final class CsvSource implements RowSource {
       BufferedReader reader, Table table, FileOptions options) throws IOException {
     List<String> columnNames = table.columns().stream().map(Column::name).toList();
     if (options.noHeader) {
-      return new FileHeader.Match(new FileHeader(0, ','), columnNames);
+      return new FileHeader.Match(new FileHeader(0, ','), columnNames, List.of());
     }
     FileHeader.Match match = FileHeader.findBestMatch(reader, columnNames).orElse(null);
     if (match == null) {

@@ -35,8 +35,9 @@ final class FileOptions {
   @Option(
       names = "--time-zone",
       paramLabel = "ZONE",
-      description = "Of timestamptz values that have no offset.")
-  String timeZoneName = "UTC";
+      description =
+          "Of timestamptz values that have no offset, and of dates that are given as instants. The default is UTC.")
+  @Nullable String timeZoneName;
 
   @Option(
       names = "--null",
@@ -48,7 +49,7 @@ final class FileOptions {
   @Option(
       names = "--round",
       description =
-          "Rounds numbers to their column's scale and timestamps down to a date column's day.")
+          "Rounds numbers and timestamps to their column's precision, and timestamps down to a date column's day.")
   boolean round;
 
   @Option(
@@ -76,7 +77,7 @@ final class FileOptions {
 
   @Option(
       names = "--load-totals",
-      description = "Loads a CSV row even if it looks like the total of the rows above it.")
+      description = "Loads a CSV row even if it looks like the total of other rows.")
   boolean loadsTotals;
 
   void checkValues() {
@@ -85,7 +86,7 @@ final class FileOptions {
         "--decimal-separator is \"%s\", not \".\" or \",\"",
         decimalSeparator);
     checkArgument(
-        !timeZoneName.matches("(?i)(utc|gmt)[-+].*|[-+]?\\d+:.*"),
+        !getTimeZoneName().matches("(?i)(utc|gmt)[-+].*|[-+]?\\d+:.*"),
         "--time-zone %s is ambiguous: ISO 8601 counts east of Greenwich, and PostgreSQL west. Pass a name such as Asia/Kolkata, or hours east such as 5.5",
         timeZoneName);
     var _ = getTimeZone();
@@ -100,7 +101,11 @@ final class FileOptions {
     return Objects.requireNonNullElse(dateOrder, DateOrder.UNSPECIFIED);
   }
 
+  String getTimeZoneName() {
+    return Objects.requireNonNullElse(timeZoneName, "UTC");
+  }
+
   ZoneId getTimeZone() {
-    return TimeZones.parseSessionZone(timeZoneName);
+    return TimeZones.parseSessionZone(getTimeZoneName());
   }
 }

@@ -27,9 +27,6 @@ final class FileRows {
   private final ValueReader valueReader;
   private final FileOptions options;
 
-  /** Spaces around the names show that the file pads its fields. */
-  private final boolean isPadded;
-
   private long rowCount;
 
   FileRows(RowSource source, Table table, FileOptions options) {
@@ -38,10 +35,6 @@ final class FileRows {
     this.options = options;
     valueReader = new ValueReader(options, source.getNumberStyle());
     List<String> names = source.getFieldNames();
-    isPadded =
-        source.getNumberStyle() != RowSource.NumberStyle.TYPED
-            && names.size() > 1
-            && names.stream().skip(1).allMatch(name -> !name.equals(name.strip()));
     List<Column> columns = new ArrayList<>();
     for (String name : names) {
       if (name.isBlank() || options.isIgnored(name)) {
@@ -95,18 +88,28 @@ final class FileRows {
               || !convertFields(lineNumber, fields, values, errorListener)) {
             return;
           }
-          if (isCsv && !options.loadsTotals && totals.addRow(fields, values)) {
-            errorListener.accept(
-                BadRows.createFormatError(
-                    "line %d looks like the total of the rows above it".formatted(lineNumber),
-                    "Remove it, or pass --load-totals if it is data."));
+          if (isCsv && !options.loadsTotals && totals.addRow(lineNumber, fields, values)) {
+            errorListener.accept(createTotalError(lineNumber));
           } else {
             rowCount++;
             listener.acceptRow(lineNumber, values);
           }
         },
         errorListener);
+    totals
+        .findTotalLine()
+        .ifPresent(
+            lineNumber -> {
+              rowCount--;
+              errorListener.accept(createTotalError(lineNumber));
+            });
     return rowCount;
+  }
+
+  private static SqlException createTotalError(long lineNumber) {
+    return BadRows.createFormatError(
+        "line %d looks like the total of other rows".formatted(lineNumber),
+        "Remove it, or pass --load-totals if it is data.");
   }
 
   private boolean convertFields(
@@ -135,9 +138,7 @@ final class FileRows {
       int fieldIndex = loadedFieldIndexes.get(index);
       String field = fields[fieldIndex];
       try {
-        values[index] =
-            valueReader.readValue(
-                layout.columns().get(fieldIndex), isPadded ? removePadding(field) : field);
+        values[index] = valueReader.readValue(layout.columns().get(fieldIndex), field);
       } catch (SqlException e) {
         valid = false;
         String location =
@@ -157,8 +158,11 @@ final class FileRows {
   private boolean omitsEmptyRow(
       long lineNumber, @Nullable String[] fields, Consumer<SqlException> errorListener) {
     String emptyField = options.nullString.isEmpty() ? null : "";
-    for (String field : fields) {
-      if (!Objects.equals(field, emptyField)) {
+    for (int index = 0; index < fields.length; index++) {
+      String field = fields[index];
+      boolean isBlankNull =
+          field != null && !layout.columns().get(index).type().kind().isString() && field.isBlank();
+      if (!isBlankNull && !Objects.equals(field, emptyField)) {
         return false;
       }
     }
@@ -180,10 +184,6 @@ final class FileRows {
             .allMatch(index -> names.get(index).equals(fields[index]))
         && fields[0] != null
         && fields[0].endsWith(names.getFirst()); // It may have a byte order mark.
-  }
-
-  private static @Nullable String removePadding(@Nullable String field) {
-    return field == null || field.isBlank() ? null : field.strip();
   }
 
   private Column findColumn(String name, List<Column> earlierColumns) {

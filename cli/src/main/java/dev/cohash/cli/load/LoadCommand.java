@@ -43,6 +43,13 @@ public final class LoadCommand implements Callable<Integer> {
           "A repeated id commits once. The default is random for files. For a directory the id is derived from its content, and this is a prefix.")
   private @Nullable String batchId;
 
+  @Option(
+      names = "--duplicates",
+      paramLabel = "skip|load",
+      description =
+          "What to do with a directory that has the name and files of one that was loaded from another path.")
+  private ResumePlanner.@Nullable DuplicateAction duplicateAction;
+
   @Option(names = "--check", description = "Lists bad rows, checks keys, and loads nothing.")
   private boolean check;
 
@@ -97,12 +104,18 @@ public final class LoadCommand implements Callable<Integer> {
           new Coordinators(connection, retryCount, timeoutSeconds, progress);
       TargetCatalog catalog = coordinators.runWithRetries("catalog", TargetCatalog::readCatalog);
       BatchSender sender = new BatchSender(catalog, fileOptions, upsert, progress);
+      if (check) {
+        return new BatchChecker(coordinators, sender, maxErrorCount, progress).checkBatches(batches)
+            ? ExitCode.OK
+            : ExitCode.SOFTWARE;
+      }
+      List<List<BatchFiles>> stages = splitStages(batches, catalog);
+      ResumePlanner planner =
+          new ResumePlanner(
+              catalog, stages.stream().flatMap(List::stream).toList(), duplicateAction, upsert);
       boolean succeeded =
-          check
-              ? new BatchChecker(coordinators, sender, maxErrorCount, progress)
-                  .checkBatches(batches)
-              : new LoadScheduler(coordinators, sender, upsert, progress)
-                  .loadStages(splitStages(batches, catalog), jobCount);
+          new LoadScheduler(coordinators, planner, sender, upsert, progress)
+              .loadStages(stages, jobCount);
       return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }

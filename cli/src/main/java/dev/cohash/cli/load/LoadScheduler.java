@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class LoadScheduler {
   private final Coordinators coordinators;
+  private final ResumePlanner planner;
   private final BatchSender sender;
   private final boolean upsert;
   private final Progress progress;
@@ -29,8 +30,14 @@ final class LoadScheduler {
   private volatile boolean commitsInOrder;
   private volatile boolean hasFailed;
 
-  LoadScheduler(Coordinators coordinators, BatchSender sender, boolean upsert, Progress progress) {
+  LoadScheduler(
+      Coordinators coordinators,
+      ResumePlanner planner,
+      BatchSender sender,
+      boolean upsert,
+      Progress progress) {
     this.coordinators = coordinators;
+    this.planner = planner;
     this.sender = sender;
     this.upsert = upsert;
     this.progress = progress;
@@ -91,8 +98,9 @@ final class LoadScheduler {
 
   private boolean loadBatch(BatchFiles batch, CompletableFuture<Boolean> predecessors)
       throws IOException, SQLException {
-    String batchId = sender.computeBatchId(batch);
-    if (sender.skipIfCommitted(batch, batchId)) {
+    ResumePlanner.Plan plan = planner.planBatch(batch);
+    sender.reportSkippedFiles(batch, plan);
+    if (plan.remainingFiles().files().isEmpty()) {
       finishedBatchCount.incrementAndGet();
       return true;
     }
@@ -100,7 +108,8 @@ final class LoadScheduler {
         batch.name(),
         connection -> {
           while (true) {
-            BatchSender.Upload upload = sender.uploadBatch(connection, batch, batchId);
+            BatchSender.Upload upload =
+                sender.uploadBatch(connection, plan.remainingFiles(), plan.batchId());
             if (commitsInOrder && !predecessors.join()) {
               return false;
             }

@@ -2,9 +2,12 @@ package dev.cohash.cli.load;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.ZoneOffset;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class NumberReader {
   private static final String SEPARATOR_HINT =
       "Pass --decimal-separator . or --decimal-separator , to say how the file writes numbers.";
+
+  /** Any number with this many digits survives a conversion to the type. */
+  private static final int REAL_DIGITS = 6;
+
+  private static final int DOUBLE_DIGITS = 15;
   private static final String SPACES = " \u00A0\u202F'\u2019";
   private static final Pattern PLAIN =
       Pattern.compile("[-+]?(?:\\d++\\.?\\d*+|\\.\\d++)(?<exponent>[eE][-+]?\\d{1,3})?");
@@ -68,6 +76,28 @@ final class NumberReader {
           "Pass --round to allow that, or --decimal-separator , if the point separates thousands.");
     }
     return rounded.toPlainString();
+  }
+
+  /** Refuses {@code text} if its floating-point {@code value} has other digits. */
+  void checkFloatingPoint(DataType type, String text, double value) {
+    int safeDigitCount = type.kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS;
+    if (rounds || text.length() <= safeDigitCount || !PLAIN.matcher(text).matches()) {
+      return;
+    }
+    BigDecimal number = new BigDecimal(text);
+    // The zeros at the end of an integer are significant, and those of a fraction are not.
+    int scale = Math.max(number.stripTrailingZeros().scale(), Math.min(number.scale(), 0));
+    BigDecimal error = new BigDecimal(value).subtract(number).abs();
+    if (error.compareTo(BigDecimal.valueOf(5, scale + 1)) <= 0) {
+      return;
+    }
+    String storedText = TextFormat.formatValue(type, value, ZoneOffset.UTC);
+    if (text.matches("[-+]?\\d+") || new BigDecimal(storedText).compareTo(number) != 0) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "type %s would round the value to %s".formatted(type, storedText),
+          "Pass --round to allow that, or use a column of a more precise type.");
+    }
   }
 
   /** Recognizes, without a regular expression, the usual numbers that need no rewriting. */

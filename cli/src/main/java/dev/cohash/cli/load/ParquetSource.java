@@ -7,6 +7,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -48,7 +50,8 @@ final class ParquetSource implements RowSource {
 
   private final long byteCount;
   private final LongConsumer positionListener;
-  private final HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
+  private final HardwoodContext context =
+      HadoopLz4Decompressor.installDecompressor(HardwoodContext.create(DECODER_THREAD_COUNT));
   private final ParquetFileReader file;
   private final List<String> fieldNames;
 
@@ -79,18 +82,19 @@ final class ParquetSource implements RowSource {
   }
 
   @Override
-  public void readRows(Table layout, RowListener listener, Consumer<SqlException> errorListener) {
+  public void readRows(Table layout, RowListener listener, Consumer<SqlException> errorListener)
+      throws IOException {
     List<ColumnSchema> columns = fieldNames.stream().map(this::getFlatColumn).toList();
     @Nullable String[] fields = new String[columns.size()];
     long rowCount = file.getFileMetaData().numRows();
     long rowNumber = 0;
-    // A reader buffers up to half a million rows whatever their size, so each gets one row group.
+    // A reader buffers many rows whatever their size, so each gets one row group.
     for (RowGroup group : file.getFileMetaData().rowGroups()) {
       if (group.numRows() == 0) {
         continue;
       }
       try (RowReader rows = openRows(rowNumber, group.numRows())) {
-        while (readRow(rows, columns, fields)) {
+        while (readRow(rows, columns, layout, fields)) {
           listener.acceptRow(++rowNumber, fields);
         }
       }
@@ -110,7 +114,12 @@ final class ParquetSource implements RowSource {
   }
 
   private ColumnSchema getFlatColumn(String name) {
-    if (file.getFileSchema().getField(name) instanceof SchemaNode.PrimitiveNode node) {
+    SchemaNode field =
+        file.getFileSchema().getRootNode().children().stream()
+            .filter(child -> child.name().equals(name))
+            .findFirst()
+            .orElseThrow();
+    if (field instanceof SchemaNode.PrimitiveNode node) {
       ColumnSchema column = file.getFileSchema().getColumn(node.columnIndex());
       if (column.maxRepetitionLevel() == 0) {
         return column;
@@ -126,31 +135,35 @@ final class ParquetSource implements RowSource {
           .skip(firstRowIndex)
           .head(rowCount)
           .build();
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       throw createReadError(e);
     }
   }
 
   /** Fills {@code fields}; returns false at the end of the file. */
   private static boolean readRow(
-      RowReader rows, List<ColumnSchema> columns, @Nullable String[] fields) {
+      RowReader rows, List<ColumnSchema> columns, Table layout, @Nullable String[] fields) {
     try {
       if (!rows.hasNext()) {
         return false;
       }
       rows.next();
       for (int index = 0; index < fields.length; index++) {
-        fields[index] = rows.isNull(index) ? null : formatValue(rows, index, columns.get(index));
+        fields[index] =
+            rows.isNull(index)
+                ? null
+                : formatValue(rows, index, columns.get(index), layout.columns().get(index).type());
       }
       return true;
     } catch (SqlException e) {
       throw e;
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       throw createReadError(e);
     }
   }
 
-  private static String formatValue(RowReader rows, int index, ColumnSchema column) {
+  private static String formatValue(
+      RowReader rows, int index, ColumnSchema column, DataType targetType) {
     if (column.logicalType() instanceof LogicalType.IntType type && !type.isSigned()) {
       return column.type() == PhysicalType.INT64
           ? Long.toUnsignedString(rows.getLong(index))
@@ -165,6 +178,13 @@ final class ParquetSource implements RowSource {
         column.type() == PhysicalType.INT96 ? rows.getTimestamp(index) : rows.getValue(index);
     return switch (value) {
       case BigDecimal decimal -> decimal.toPlainString();
+      case Float number -> formatFloat(DataType.REAL, number, targetType);
+      case Double number -> formatFloat(DataType.DOUBLE, number, targetType);
+      // The server's format has only microseconds.
+      case LocalDateTime timestamp when timestamp.get(ChronoField.NANO_OF_SECOND) % 1000 != 0 ->
+          timestamp.toString();
+      case Instant instant when instant.get(ChronoField.NANO_OF_SECOND) % 1000 != 0 ->
+          instant.toString();
       case String _, Number _, Boolean _, UUID _ -> value.toString();
       case LocalDate _ -> TextFormat.formatValue(DataType.DATE, value, ZoneOffset.UTC);
       case LocalDateTime _ -> TextFormat.formatValue(DataType.TIMESTAMP, value, ZoneOffset.UTC);
@@ -172,6 +192,26 @@ final class ParquetSource implements RowSource {
       case byte[] _ -> throw createTypeError(column.name(), "binary data");
       default -> throw createTypeError(column.name(), "of type " + column.logicalType());
     };
+  }
+
+  /**
+   * Returns the exact value if {@code targetType} can hold it. The shortest digits that identify a
+   * float may be those of another number: 123456792 is written 1.2345679e+08.
+   */
+  private static String formatFloat(DataType sourceType, double value, DataType targetType) {
+    if (targetType.kind() == TypeKind.DOUBLE) {
+      return Double.toString(value);
+    }
+    if (targetType.kind().isNumber() && Double.isFinite(value) && value != 0) {
+      BigDecimal exactValue = new BigDecimal(value);
+      if (exactValue.scale() <= targetType.scale() && targetType.kind() != TypeKind.REAL) {
+        return exactValue.toPlainString();
+      }
+      if ((float) value == value && targetType.kind() == TypeKind.REAL) {
+        return Float.toString((float) value);
+      }
+    }
+    return TextFormat.formatValue(sourceType, value, ZoneOffset.UTC);
   }
 
   /** Fails on malformed UTF-8, which the library would replace. */

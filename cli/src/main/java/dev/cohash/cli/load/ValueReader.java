@@ -9,9 +9,12 @@ import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,17 +24,22 @@ import org.jspecify.annotations.Nullable;
 final class ValueReader {
   private static final int ISO_DATE_CHARS = "2024-01-31".length();
   private static final int ISO_TIMESTAMP_CHARS = "2024-01-31 23:59:59".length();
+  private static final Pattern SUBMICROSECOND_DIGITS = Pattern.compile("\\d\\d[.,]\\d{6}0*+[1-9]");
 
   private final NumberReader numberReader;
   private final ZoneId timeZone;
   private final DateOrder dateOrder;
   private final boolean rounds;
+  private final boolean hasExplicitTimeZone;
+  private final boolean isTyped;
 
   ValueReader(FileOptions options, RowSource.NumberStyle numberStyle) {
     numberReader = new NumberReader(options, numberStyle);
     timeZone = options.getTimeZone();
     dateOrder = options.getDateOrder();
     rounds = options.round;
+    hasExplicitTimeZone = options.timeZoneName != null;
+    isTyped = numberStyle == RowSource.NumberStyle.TYPED;
   }
 
   @Nullable String readValue(Column column, @Nullable String field) {
@@ -50,10 +58,15 @@ final class ValueReader {
       text = numberReader.readNumber(type, text);
     }
     Object value = parseValue(type, text);
-    if (type.kind() == TypeKind.DATE && text.length() > ISO_DATE_CHARS && !rounds) {
-      checkMidnight(text);
+    if (type.kind().isTemporal() && text.length() > ISO_TIMESTAMP_CHARS && !rounds) {
+      checkMicroseconds(text);
+    }
+    if (type.kind() == TypeKind.DATE && text.length() > ISO_DATE_CHARS) {
+      return readDate(text, (LocalDate) value);
     } else if (type.kind() == TypeKind.TIMESTAMP && hasZoneSyntax(text)) {
       checkOffset(text, (LocalDateTime) value);
+    } else if (value instanceof Double number) {
+      numberReader.checkFloatingPoint(type, text, number);
     }
     return text;
   }
@@ -83,15 +96,45 @@ final class ValueReader {
         : "Write dates as YYYY-MM-DD. For 01/02/2024, pass --date-order dmy or mdy.";
   }
 
-  private void checkMidnight(String text) {
-    if (!((LocalDateTime) parseValue(DataType.TIMESTAMP, text))
-        .toLocalTime()
-        .equals(LocalTime.MIDNIGHT)) {
+  private static void checkMicroseconds(String text) {
+    if (SUBMICROSECOND_DIGITS.matcher(text).find()) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the column would lose the digits below a microsecond",
+          "Pass --round to allow that.");
+    }
+  }
+
+  /** Returns the text to send for a date that may have a time of day and an offset. */
+  private String readDate(String text, LocalDate writtenDate) {
+    LocalDateTime written = (LocalDateTime) parseValue(DataType.TIMESTAMP, text);
+    LocalDateTime zoned =
+        hasExplicitTimeZone
+            ? LocalDateTime.ofInstant((Instant) parseValue(DataType.TIMESTAMPTZ, text), timeZone)
+            : written;
+    boolean isSameDay = zoned.toLocalDate().equals(written.toLocalDate());
+    if (!rounds && !isMidnight(written) && !isMidnight(zoned)) {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,
           "a date column would lose the time of day",
-          "Pass --round to keep only the date.");
+          "Pass --round to keep only the date, and --time-zone if the days are those of another zone.");
     }
+    if (isSameDay) {
+      return text;
+    }
+    // A binary instant has no offset of its own, but midnight in UTC often stands for a date.
+    if (!isMidnight(written) && (isMidnight(zoned) || isTyped)) {
+      return TextFormat.formatValue(DataType.DATE, zoned.toLocalDate(), timeZone);
+    }
+    throw new SqlException(
+        SqlState.INVALID_DATETIME_FORMAT,
+        "the date is ambiguous: it is %s at the value's offset, and %s in %s"
+            .formatted(writtenDate, zoned.toLocalDate(), timeZone),
+        "Omit --time-zone to keep the date as it is written, or use a timestamptz column.");
+  }
+
+  private static boolean isMidnight(LocalDateTime timestamp) {
+    return timestamp.toLocalTime().equals(LocalTime.MIDNIGHT);
   }
 
   /** Returns false for the usual spelling, which needs no second parse. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The line editor: multi-line statements, history, completion and Ctrl-C. */
 final class InteractiveShell {
+  private static final String SECONDARY_PROMPT = "     .. ";
   private static final List<String> KEYWORDS =
       Splitter.on(' ')
           .splitToList(
@@ -32,7 +33,7 @@ final class InteractiveShell {
                   + " CREATE TABLE VIEW DROP INSERT INTO VALUES DELETE BEGIN COMMIT ROLLBACK SHOW RESET");
 
   /** Asks for another line until the statement ends, and splits words as SQL does. */
-  private static final class SqlLineParser extends DefaultParser {
+  private final class SqlLineParser extends DefaultParser {
     SqlLineParser() {
       setEscapeChars(null);
       setQuoteChars(new char[0]);
@@ -40,7 +41,7 @@ final class InteractiveShell {
 
     @Override
     public ParsedLine parse(String line, int cursor, ParseContext context) {
-      if (context == ParseContext.ACCEPT_LINE && !ScriptSplitter.splitScript(line).complete()) {
+      if (context == ParseContext.ACCEPT_LINE && needsNextLine(line)) {
         throw new EOFError(-1, cursor, "the statement has no semicolon");
       }
       return super.parse(line, cursor, context);
@@ -62,6 +63,9 @@ final class InteractiveShell {
   private final ShellSession session;
   private final Path historyFile;
 
+  /** The start of a statement that a backslash command interrupted, with its line break. */
+  private String pendingText = "";
+
   InteractiveShell(ShellSession session, Path historyFile) {
     this.session = session;
     this.historyFile = historyFile;
@@ -79,8 +83,9 @@ final class InteractiveShell {
       reader.printAbove("Connected. Type \\? for help, and \\q to quit.");
       while (!session.hasQuit()) {
         try {
-          session.runScript(reader.readLine("cohash> "));
+          runInput(reader, reader.readLine(pendingText.isEmpty() ? "cohash> " : SECONDARY_PROMPT));
         } catch (UserInterruptException _) {
+          pendingText = "";
           continue;
         } catch (EndOfFileException _) {
           return;
@@ -92,6 +97,25 @@ final class InteractiveShell {
     }
   }
 
+  private boolean needsNextLine(String input) {
+    ScriptSplitter.Statements statements = ScriptSplitter.splitScript(pendingText + input);
+    return !statements.remainder().isEmpty() && !statements.isInterrupted();
+  }
+
+  private void runInput(LineReader reader, String input) throws IOException {
+    ScriptSplitter.Statements statements = ScriptSplitter.splitScript(pendingText + input);
+    pendingText = "";
+    boolean succeeded = session.runStatements(statements.texts());
+    if (statements.remainder().isEmpty()) {
+      return;
+    }
+    if (succeeded && !session.hasQuit()) {
+      pendingText = statements.remainder() + "\n";
+    } else {
+      reader.printAbove("The unfinished statement was discarded.");
+    }
+  }
+
   private LineReader createReader(Terminal terminal) {
     return LineReaderBuilder.builder()
         .terminal(terminal)
@@ -99,7 +123,7 @@ final class InteractiveShell {
         .completer((_, line, candidates) -> listCandidates(line.word()).forEach(candidates::add))
         .variable(LineReader.HISTORY_FILE, historyFile)
         .history(new PasswordFreeHistory())
-        .variable(LineReader.SECONDARY_PROMPT_PATTERN, "     .. ")
+        .variable(LineReader.SECONDARY_PROMPT_PATTERN, SECONDARY_PROMPT)
         .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
         .option(LineReader.Option.COMPLETE_MATCHER_TYPO, false)
         .build();

@@ -55,10 +55,10 @@ final class ResultPrinter {
     errorOutput.flush();
   }
 
-  void printCompletion(long rowCount) {
+  void printCompletion(long rowCount) throws IOException {
     if (!format.isExport()) {
       output.println(rowCount > 0 ? "OK, " + formatRowCount(rowCount) : "OK");
-      output.flush();
+      flushOutput();
     }
   }
 
@@ -72,7 +72,7 @@ final class ResultPrinter {
         printCsv(result, SpreadsheetText::escapeFormula);
       }
     }
-    output.flush();
+    flushOutput();
     PrintWriter footerOutput = format.isExport() ? errorOutput : output;
     Label label = result.label();
     footerOutput.printf(
@@ -89,6 +89,13 @@ final class ResultPrinter {
     }
     footerOutput.println();
     footerOutput.flush();
+    flushOutput();
+  }
+
+  private void flushOutput() throws IOException {
+    if (output.checkError()) {
+      throw new IOException("writing to the standard output failed, so the output is incomplete");
+    }
   }
 
   private void printCompactTable(CompactTable table) {

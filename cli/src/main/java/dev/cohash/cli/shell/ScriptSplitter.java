@@ -10,7 +10,7 @@ final class ScriptSplitter {
   /** A quoted token that is not closed extends to the end of the script. */
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?<space>[\\s\\uFEFF]++|--[^\\n]*+)|(?<command>\\\\[^\\n]*+)"
+          "(?<space>[\\s\\uFEFF]++|--[^\\r\\n]*+)|(?<command>\\\\[^\\r\\n]*+)"
               + "|[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?|'[^']*+'?|\"[^\"]*+\"?"
               + "|(?<tag>\\$(?:[\\p{L}_][\\p{L}\\w]*+)?\\$).*?(?:\\k<tag>|\\z)"
               + "|[\\p{L}\\w][\\p{L}\\w$]*+|/\\*|.",
@@ -19,40 +19,42 @@ final class ScriptSplitter {
   private static final Pattern COMMENT_DELIMITER = Pattern.compile("/\\*|\\*/");
 
   /**
-   * @param complete false if the last statement lacks its semicolon
+   * @param texts the complete statements and the commands. A command inside a statement precedes
+   *     it, as in psql.
+   * @param remainder the last statement if it lacks its semicolon; otherwise empty
+   * @param isInterrupted whether a command was cut out of {@code remainder}
    */
-  record Statements(List<String> texts, boolean complete) {}
+  record Statements(List<String> texts, String remainder, boolean isInterrupted) {}
 
   private ScriptSplitter() {}
 
   static Statements splitScript(String script) {
     List<String> texts = new ArrayList<>();
-    int statementStart = -1;
+    StringBuilder statement = new StringBuilder();
+    boolean isInterrupted = false;
     Matcher token = TOKEN.matcher(script);
     for (int position = 0; token.find(position); ) {
       position = token.end();
+      boolean isBlank = token.group("space") != null;
       if (token.group().equals("/*")) {
         position = findCommentEnd(script, position);
-        if (position < 0) {
-          statementStart = statementStart < 0 ? token.start() : statementStart;
-          break;
+        isBlank = position >= 0;
+        position = isBlank ? position : script.length();
+      }
+      if (token.group("command") != null) {
+        texts.add(token.group().strip());
+        isInterrupted = !statement.isEmpty();
+      } else if (token.group().equals(";")) {
+        if (!statement.isEmpty()) {
+          texts.add(statement.toString());
         }
-      } else if (token.group().equals(";") || token.group("command") != null) {
-        if (statementStart >= 0) {
-          texts.add(script.substring(statementStart, token.start()));
-        }
-        if (token.group("command") != null) {
-          texts.add(token.group().strip());
-        }
-        statementStart = -1;
-      } else if (token.group("space") == null && statementStart < 0) {
-        statementStart = token.start();
+        statement.setLength(0);
+        isInterrupted = false;
+      } else if (!isBlank || !statement.isEmpty()) {
+        statement.append(script, token.start(), position);
       }
     }
-    if (statementStart >= 0) {
-      texts.add(script.substring(statementStart));
-    }
-    return new Statements(texts, statementStart < 0);
+    return new Statements(texts, statement.toString(), isInterrupted);
   }
 
   /** Comments nest. Returns -1 if this one is not closed. */

@@ -52,6 +52,7 @@ final class ShellSession implements AutoCloseable {
       UNION ALL SELECT name, name FROM pg_catalog.pg_settings WHERE name LIKE 'cohash.%'""";
   private static final Pattern COPY =
       Pattern.compile("copy\\b.*", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+  private static final Pattern COMMIT = Pattern.compile("(?i)(commit|end)\\b");
   private static final Set<Integer> NUMERIC_TYPES =
       Set.of(Types.SMALLINT, Types.INTEGER, Types.BIGINT, Types.NUMERIC, Types.REAL, Types.DOUBLE);
 
@@ -67,9 +68,26 @@ final class ShellSession implements AutoCloseable {
     this.printer = printer;
   }
 
-  /** Runs {@code script} up to its first error, and returns whether it had none. */
+  /**
+   * Runs {@code script} up to its first error, and returns whether it had none. Its last statement
+   * needs no semicolon, unless a backslash command interrupts it.
+   */
   boolean runScript(String script) throws IOException {
-    for (String text : ScriptSplitter.splitScript(script).texts()) {
+    ScriptSplitter.Statements statements = ScriptSplitter.splitScript(script);
+    if (!runStatements(statements.texts())) {
+      return false;
+    }
+    if (statements.isInterrupted()) {
+      printer.printMessage(
+          "ERROR 42601: the statement before a backslash command has no semicolon, and was not run");
+      return false;
+    }
+    return statements.remainder().isEmpty() || runStatements(List.of(statements.remainder()));
+  }
+
+  /** Runs statements and commands up to the first error, and returns whether there was none. */
+  boolean runStatements(List<String> texts) throws IOException {
+    for (String text : texts) {
       if (quit) {
         break;
       }
@@ -98,7 +116,7 @@ final class ShellSession implements AutoCloseable {
    * is none.
    */
   boolean checkTransactionEnded() throws SQLException {
-    if (connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE) {
+    if (getTransactionState() == TransactionState.IDLE) {
       return true;
     }
     printer.printMessage(
@@ -144,6 +162,10 @@ final class ShellSession implements AutoCloseable {
     connection.close();
   }
 
+  private TransactionState getTransactionState() throws SQLException {
+    return connection.unwrap(BaseConnection.class).getTransactionState();
+  }
+
   private void runCommand(String[] words) throws IOException, SQLException {
     switch (words[0]) {
       case "\\q" -> quit = true;
@@ -175,8 +197,14 @@ final class ShellSession implements AutoCloseable {
     }
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
+      boolean hadFailed = getTransactionState() == TransactionState.FAILED;
       long startNanos = System.nanoTime();
       boolean hasRows = statement.execute(sql);
+      // The server reports the rollback only in the command tag, which JDBC hides.
+      if (hadFailed && COMMIT.matcher(sql).lookingAt()) {
+        throw new SQLException(
+            "the transaction had failed, so it was rolled back and nothing was stored", "25P02");
+      }
       Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
       List<String> notices = ServerNotices.listMessages(statement.getWarnings());
       Label label = Label.findLabel(notices);

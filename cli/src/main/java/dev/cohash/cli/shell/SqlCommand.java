@@ -69,6 +69,7 @@ public final class SqlCommand implements Callable<Integer> {
 
       if (scripts.isEmpty() && TerminalText.isInteractive()) {
         new InteractiveShell(session, historyFile).runShell();
+        var _ = session.checkTransactionEnded();
         return ExitCode.OK;
       }
       // Ctrl-C ends a script, and the server should not go on with its statement.

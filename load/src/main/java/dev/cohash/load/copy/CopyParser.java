@@ -65,7 +65,7 @@ public final class CopyParser {
           FileHeader.findHeader(
               openReader(new ByteArrayInputStream(prefix), UTF_8),
               options,
-              columnIndexes.stream().map(index -> table.columns().get(index).name()).toList());
+              columnIndexes.stream().map(table.columns()::get).toList());
     } catch (CharacterCodingException e) {
       throw createEncodingError(table, e);
     }

@@ -133,6 +133,9 @@ final class CsvSplitter {
       checkUnquotedText();
       return false;
     }
+    if (header.isPadded()) {
+      fieldLength = 0;
+    }
     isInQuotes = true;
     isFieldQuoted = true;
     return true;
@@ -145,7 +148,9 @@ final class CsvSplitter {
       }
       isAfterQuotes = false;
       isAfterCarriageReturn = false;
-      appendData(buffer, start, end);
+      if (!header.isPadded() || !isFieldQuoted || isInQuotes) {
+        appendData(buffer, start, end);
+      }
     }
   }
 
@@ -172,6 +177,11 @@ final class CsvSplitter {
   }
 
   private void finishField() {
+    if (header.isPadded() && !isFieldQuoted) {
+      String text = new String(field, 0, fieldLength).strip();
+      fieldLength = text.length();
+      text.getChars(0, fieldLength, field, 0);
+    }
     if (recordLineNumber > header.lineCount()) {
       boolean nullable =
           fieldCount < forceNull.length

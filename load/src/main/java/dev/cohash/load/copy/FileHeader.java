@@ -2,35 +2,45 @@ package dev.cohash.load.copy;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import dev.cohash.common.catalog.Column;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.type.DataType;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where the data of a file starts, and how it is delimited. A line near the top that names exactly
- * the expected columns is the header, whatever title precedes it and whichever common delimiter it
- * uses. Without such a line the header is the first line, as in PostgreSQL.
+ * Where the data of a file starts, and how it is delimited.
  *
  * @param lineCount the lines to skip, up to and including the header
+ * @param isPadded whether spaces around a field, outside its quotes, belong to the delimiters
  */
-public record FileHeader(int lineCount, char delimiter) {
+public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
   static final String COMMON_DELIMITERS = ",;\t|";
 
   private static final int MAX_TITLE_LINES = 20;
   private static final int MAX_SEARCH_CHARS = 1 << 16;
+  private static final Pattern DIGITS_WITHOUT_LETTERS =
+      Pattern.compile("[^\\p{L}\\d]*+\\d\\P{L}*+");
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
 
-  /** A header, and its fields as the file spells them. */
-  public record Match(FileHeader header, List<String> fields) {}
+  public FileHeader(int lineCount, char delimiter) {
+    this(lineCount, delimiter, false);
+  }
+
+  /** A header, its fields as the file spells them, and the lines above it. */
+  public record Match(FileHeader header, List<String> fields, List<String> titleLines) {}
 
   /**
    * Finds the line near the top, and the delimiter, that name the most of {@code columnNames} in
@@ -54,39 +64,138 @@ public record FileHeader(int lineCount, char delimiter) {
         bestCount = matchCount;
       }
     }
-    return Optional.ofNullable(best);
+    return Optional.ofNullable(best).map(FileHeader::detectPadding);
   }
 
-  /** Examines the start of {@code reader} and leaves its position unchanged. */
-  static FileHeader findHeader(BufferedReader reader, CopyOptions options, List<String> columnNames)
+  /**
+   * Returns whether {@code fields}, of a line above the header, may be values of {@code types}. A
+   * single text, or words in place of all numbers and dates, are taken for a title.
+   */
+  public static boolean mayBeRow(List<? extends @Nullable String> fields, List<DataType> types) {
+    if (fields.size() != types.size()) {
+      return false;
+    }
+    int textCount = 0;
+    boolean hasInvalidValue = false;
+    for (int index = 0; index < fields.size(); index++) {
+      String field = fields.get(index);
+      if (field == null || field.isBlank()) {
+        continue;
+      }
+      if (types.get(index).kind().isString()) {
+        textCount++;
+      } else if (mayBeValue(types.get(index), field.strip())) {
+        return true;
+      } else {
+        hasInvalidValue = true;
+      }
+    }
+    return textCount > 1 && !hasInvalidValue;
+  }
+
+  /**
+   * Finds the header of COPY, and leaves the position of {@code reader} unchanged. As in PostgreSQL
+   * it is the first line, unless a later one names the columns and no line before it may be a row.
+   */
+  static FileHeader findHeader(BufferedReader reader, CopyOptions options, List<Column> columns)
       throws IOException {
     if (options.header() == CopyOptions.Header.ABSENT) {
       return new FileHeader(0, options.delimiter());
     }
+    List<String> columnNames = columns.stream().map(Column::name).toList();
     List<String> expected = columnNames.stream().map(FileHeader::normalizeName).toList();
-    for (Match candidate : listCandidates(reader, options.delimiter() + COMMON_DELIMITERS)) {
-      int lineNumber = candidate.header().lineCount();
-      List<String> fields = candidate.fields();
-      List<String> names = fields.stream().map(FileHeader::normalizeName).toList();
-      // A single column's name could equally be a value, so only the first line counts for it.
-      if (names.equals(expected) && (lineNumber == 1 || expected.size() > 1)) {
-        return candidate.header();
+    List<Match> candidates = listCandidates(reader, options.delimiter() + COMMON_DELIMITERS);
+    for (Match candidate : candidates) {
+      List<String> names = candidate.fields().stream().map(FileHeader::normalizeName).toList();
+      if (!HashMultiset.create(names).equals(HashMultiset.create(expected))
+          || !hasOnlyTitles(candidate, options, columns)
+          || !acceptsDelimiter(candidate.header(), candidates, options, columns.size())) {
+        continue;
       }
-      if (expected.size() > 1
-          && names.size() == expected.size()
-          && new HashSet<>(names).equals(new HashSet<>(expected))) {
+      if (!names.equals(expected)) {
         throw new SqlException(
             SqlState.BAD_COPY_FILE_FORMAT,
             "line %d names the columns %s, but COPY expects them in the order %s"
-                .formatted(lineNumber, fields, columnNames),
+                .formatted(candidate.header().lineCount(), candidate.fields(), columnNames),
             "List the columns after the table name, in the order of the file.");
       }
+      return candidate.header();
     }
     if (options.header() == CopyOptions.Header.MATCH) {
       throw new SqlException(
           SqlState.BAD_COPY_FILE_FORMAT, "the header does not name the columns " + columnNames);
     }
     return new FileHeader(1, options.delimiter());
+  }
+
+  /** Returns whether COPY can skip the lines above {@code match} without losing a row. */
+  private static boolean hasOnlyTitles(Match match, CopyOptions options, List<Column> columns) {
+    List<String> lines = match.titleLines();
+    if (lines.isEmpty()) {
+      return true;
+    }
+    char delimiter = match.header().delimiter();
+    return options.header() != CopyOptions.Header.MATCH
+        && columns.size() > 1
+        && lines.stream().allMatch(line -> CharMatcher.is(options.quote()).countIn(line) % 2 == 0)
+        && !mayBeRow(
+            splitLine(lines.getFirst(), delimiter), columns.stream().map(Column::type).toList())
+        && lines.stream()
+            .skip(1)
+            .allMatch(
+                line ->
+                    CharMatcher.anyOf("" + delimiter + options.delimiter()).countIn(line)
+                        < columns.size() - 1);
+  }
+
+  /**
+   * The header's delimiter replaces the default one of the format, unless a row fits the latter.
+   */
+  private static boolean acceptsDelimiter(
+      FileHeader header, List<Match> candidates, CopyOptions options, int columnCount) {
+    if (header.delimiter() == options.delimiter()) {
+      return true;
+    }
+    char defaultDelimiter = options.format() == CopyOptions.Format.CSV ? ',' : '\t';
+    if (options.delimiter() != defaultDelimiter || columnCount == 1) {
+      return false;
+    }
+    List<Match> rows =
+        candidates.stream()
+            .filter(row -> row.header().delimiter() == defaultDelimiter)
+            .filter(row -> row.header().lineCount() > header.lineCount())
+            .filter(row -> !row.fields().equals(List.of("")))
+            .toList();
+    if (!rows.isEmpty() && rows.stream().allMatch(row -> row.fields().size() == columnCount)) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "the header is delimited by \"%s\", but the rows fit the delimiter \"%s\""
+              .formatted(header.delimiter(), defaultDelimiter),
+          "Use one delimiter in all lines, and set it as DELIMITER.");
+    }
+    return true;
+  }
+
+  /** Digits without letters count too, since options may give them a meaning. */
+  private static boolean mayBeValue(DataType type, String text) {
+    try {
+      var _ = TextFormat.parseValue(type, text, ZoneOffset.UTC);
+      return true;
+    } catch (SqlException _) {
+      return DIGITS_WITHOUT_LETTERS.matcher(text).matches();
+    }
+  }
+
+  /** Spaces around the names show that the file pads its fields. */
+  private static Match detectPadding(Match match) {
+    List<String> names = match.fields();
+    boolean isPadded =
+        names.size() > 1 && names.stream().skip(1).allMatch(name -> !name.equals(name.strip()));
+    FileHeader header = match.header();
+    return new Match(
+        new FileHeader(header.lineCount(), header.delimiter(), isPadded),
+        isPadded ? names.stream().map(String::strip).toList() : names,
+        match.titleLines());
   }
 
   private static List<Match> listCandidates(BufferedReader reader, String delimiters)
@@ -98,7 +207,8 @@ public record FileHeader(int lineCount, char delimiter) {
         candidates.add(
             new Match(
                 new FileHeader(lineIndex + 1, delimiter),
-                splitLine(lines.get(lineIndex), delimiter)));
+                splitLine(lines.get(lineIndex), delimiter),
+                lines.subList(0, lineIndex)));
       }
     }
     return candidates;

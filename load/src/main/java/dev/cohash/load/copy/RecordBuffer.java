@@ -1,6 +1,5 @@
 package dev.cohash.load.copy;
 
-import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -18,8 +17,7 @@ final class RecordBuffer {
 
   private final Table table;
   private final List<Integer> columnIndexes;
-  private final boolean hasRequiredColumn;
-  private final boolean keepsBlankText;
+  private final boolean keepsBlankRows;
   private final Consumer<FieldPage> pageConsumer;
   private final Consumer<SqlException> errorListener;
 
@@ -31,24 +29,24 @@ final class RecordBuffer {
   private int fieldCount;
   private int nonEmptyFieldCount;
   private boolean hasExtraData;
-  private boolean hasInvalidBlankField;
   private int recordStart;
 
   /**
-   * With {@code keepsBlankText}, a record of only empty strings and spaces is a row if it can be.
+   * A record without any text is skipped if it has the wrong field count. Otherwise it is a row,
+   * unless {@code keepsBlankRows} is false and a column is NOT NULL.
    */
   RecordBuffer(
       Table table,
       List<Integer> columnIndexes,
-      boolean keepsBlankText,
+      boolean keepsBlankRows,
       Consumer<FieldPage> pageConsumer,
       Consumer<SqlException> errorListener) {
     this.errorListener = errorListener;
     this.table = table;
-    this.keepsBlankText = keepsBlankText;
     this.columnIndexes = columnIndexes;
-    this.hasRequiredColumn =
-        columnIndexes.stream().anyMatch(index -> !table.columns().get(index).nullable());
+    this.keepsBlankRows =
+        keepsBlankRows
+            || columnIndexes.stream().allMatch(index -> table.columns().get(index).nullable());
     this.pageConsumer = pageConsumer;
     this.fieldEnds = new int[columnIndexes.size()];
   }
@@ -77,20 +75,15 @@ final class RecordBuffer {
       System.arraycopy(buffer, offset, text, charCount, length);
       charCount += length;
       fieldEnds[rowCount * columnIndexes.size() + fieldCount] = isNull ? ~charCount : charCount;
-      if (blank) {
-        Column column = table.columns().get(columnIndexes.get(fieldCount));
-        hasInvalidBlankField |= isNull ? !column.nullable() : !column.type().kind().isString();
-      }
     }
     nonEmptyFieldCount += blank ? 0 : 1;
     fieldCount++;
   }
 
-  /** Ends the current record. One without any text is skipped, unless it is a valid row. */
+  /** Ends the current record. */
   void finishRecord(long lineNumber) {
-    boolean isValidIfBlank = !hasRequiredColumn || (keepsBlankText && !hasInvalidBlankField);
     boolean skipped =
-        nonEmptyFieldCount == 0 && (!isValidIfBlank || fieldCount != columnIndexes.size());
+        nonEmptyFieldCount == 0 && (!keepsBlankRows || fieldCount != columnIndexes.size());
     if (!skipped && fieldCount != columnIndexes.size()) {
       SqlException error = createFieldCountError(lineNumber);
       flushPage();
@@ -103,7 +96,6 @@ final class RecordBuffer {
     fieldCount = 0;
     nonEmptyFieldCount = 0;
     hasExtraData = false;
-    hasInvalidBlankField = false;
     if (rowCount * columnIndexes.size() >= MAX_PAGE_FIELDS || charCount >= MAX_PAGE_CHARS) {
       flushPage();
     } else if (rowCount == lineNumbers.length) {

@@ -55,7 +55,7 @@ class CopyParserTest {
         "\uFEFFproduct_id,name\r\n1,tea\r\n2,jam",
         "Product ID;NAME\n1;tea\n2;jam\n",
         "\"product_id\"\t\"name\"\n1\ttea\n2\t\"jam\"\n",
-        "Price list, January\n\nproduct_id,name\n\n1,tea\n,\n2,jam\n\n",
+        "Price list, January\n\nproduct_id,name\n\n1,tea\n\n2,jam\n\n",
         "any,header\n1,tea\n2,jam\n\\.\n3,ignored\n"
       })
   void readsFilesAsUsersSaveThem(String text) throws IOException {
@@ -187,6 +187,53 @@ class CopyParserTest {
             .collect(Collectors.joining());
 
     assertThat(parseRows(table, text.getBytes(UTF_8), options)).isEqualTo(rows);
+  }
+
+  /** The expected values are those of PostgreSQL 15. */
+  @Test
+  void skipsNoLineThatMayBeARow() throws IOException {
+    Table table = createLabelTable();
+
+    assertThat(parseRows(table, "a,b\nTerm,Text\nc,d\n".getBytes(UTF_8), CSV)).hasSize(2);
+    assertThat(parseRows(table, "a\nc,\nterm,text\n".getBytes(UTF_8), CSV)).hasSize(2);
+    assertThat(parseRows(table, "a,b\ntext,term\n".getBytes(UTF_8), CSV)).hasSize(1);
+    assertThat(parseRows(table, "a\nc,\"\nterm,text\n\"\n".getBytes(UTF_8), CSV)).hasSize(1);
+    assertRejected(
+        "1,tea\n2,jam\nproduct_id,name\n", SqlState.INVALID_TEXT_REPRESENTATION, "line 3");
+    assertThatThrownBy(
+            () ->
+                parseRows(
+                    "Title\nproduct_id,name\n".getBytes(UTF_8),
+                    createOptions(Format.CSV, Header.MATCH)))
+        .hasMessageContaining("does not name the columns");
+  }
+
+  @Test
+  void keepsADelimiterThatTheRowsFit() throws IOException {
+    CopyOptions options =
+        new CopyOptions(Format.CSV, Header.PRESENT, '|', "", '"', '"', Set.of(), Set.of());
+
+    assertThat(parseRows(createLabelTable(), "term,text\na,b|c\n".getBytes(UTF_8), options))
+        .containsExactly(List.of("a,b", "c"));
+    assertThatThrownBy(
+            () -> parseRows(createLabelTable(), "term;text\na;b,c\n".getBytes(UTF_8), CSV))
+        .hasMessageContaining("the rows fit the delimiter");
+  }
+
+  @Test
+  void keepsARowOfNullsForTheConstraintCheck() throws IOException {
+    assertThat(parseRows("product_id,name\n,\n".getBytes(UTF_8), CSV))
+        .containsExactly(Arrays.asList(null, null));
+  }
+
+  private static Table createLabelTable() {
+    return new Table(
+        2,
+        "labels",
+        List.of(new Column("term", DataType.TEXT, false), new Column("text", DataType.TEXT, true)),
+        List.of(0),
+        List.of(),
+        new Distribution.Replicated());
   }
 
   @Test

@@ -2,9 +2,11 @@ package dev.cohash.system.command;
 
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.hash.Hashing;
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.system.ProcessCluster;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How {@code cohash load} retries, resumes and overlaps batches, against real processes. */
 class BatchLoaderTest {
   private static final int ORDERS_PER_BATCH = 2000;
+  private static final String ORDER_TEXT = "customer_id,note\n,x\n";
 
   private static ProcessCluster cluster;
   private static Connection connection;
@@ -127,6 +130,68 @@ class BatchLoaderTest {
 
     assertThat(runLoad(directory).exitCode()).isZero();
     assertThat(countOrders()).isEqualTo(ORDERS_PER_BATCH);
+  }
+
+  @Test
+  void loadsEachDirectoryOfTheSameNameAndFilesOnce() throws Exception {
+    writeFile("a/1/day/orders.csv", ORDER_TEXT);
+    writeFile("a/2/day/orders.csv", ORDER_TEXT);
+    assertThat(runLoad(directory.resolve("a"), "--jobs=2").exitCode()).isZero();
+    writeFile("a/0/day/orders.csv", ORDER_TEXT);
+
+    assertThat(runLoad(directory.resolve("a")).exitCode()).isZero();
+    assertThat(runLoad(directory.resolve("a/2")).exitCode()).isZero();
+    assertThat(countOrders()).isEqualTo(3);
+  }
+
+  @Test
+  void needsAnOptionForADuplicateFromAnotherPath() throws Exception {
+    writeFile("a/day/orders.csv", ORDER_TEXT);
+    writeFile("b/1/day/orders.csv", ORDER_TEXT);
+    writeFile("b/2/day/orders.csv", ORDER_TEXT);
+    runLoad(directory.resolve("a"));
+
+    assertThat(runLoad(directory.resolve("b")).errorOutput()).contains("--duplicates");
+    assertThat(countOrders()).isEqualTo(1);
+    runLoad(directory.resolve("b"), "--duplicates=skip");
+    runLoad(directory.resolve("b"), "--duplicates=skip");
+    assertThat(countOrders()).isEqualTo(2);
+    runLoad(directory.resolve("b"), "--duplicates=load");
+    assertThat(countOrders()).isEqualTo(3);
+  }
+
+  @Test
+  void loadsOnlyTheRecreatedTableAgain() throws Exception {
+    writeBatches(2);
+    runLoad(directory);
+    execute(connection, "DROP TABLE orders; CREATE TABLE orders (customer_id bigint, note text)");
+
+    assertThat(runLoad(directory).exitCode()).isZero();
+    assertThat(runLoad(directory).output()).contains("loaded 0 rows");
+    assertThat(countOrders()).isEqualTo(2 * ORDERS_PER_BATCH);
+  }
+
+  /** Version 0.2.0 hashed the OID, size and bytes of each file, and omitted duplicates. */
+  @Test
+  void resumesUnderTheIdsOfTheEarlierRelease() throws Exception {
+    String oid =
+        queryColumn(connection, "SELECT oid FROM pg_class WHERE relname = 'orders'").getFirst();
+    String hash =
+        Hashing.sha256()
+            .newHasher()
+            .putInt(Integer.parseInt(oid))
+            .putLong(ORDER_TEXT.length())
+            .putString(ORDER_TEXT, UTF_8)
+            .hash()
+            .toString();
+    runLoad("--batch-id=day@" + hash.substring(0, 24), writeFile("1/day/orders.csv", ORDER_TEXT));
+
+    assertThat(runLoad(directory).output()).contains("skipped");
+    assertThat(countOrders()).isEqualTo(1);
+    writeFile("2/day/orders.csv", ORDER_TEXT);
+    assertThat(runLoad(directory).exitCode()).isZero();
+    assertThat(runLoad(directory).exitCode()).isZero();
+    assertThat(countOrders()).isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -121,6 +122,13 @@ class FileLoaderTest {
         arguments(
             "id,name,price\n1,a,0.1\n2,b,0.2\n9,Grand Total,0.3\n", "line 4 looks like the total"),
         arguments("id;name;price\n1;a;1,5\n2;b;2\n9;Summe;3,5\n", "--load-totals"),
+        arguments("-1,a\nid,name\n1,b\n", "line 1 may be a row"),
+        arguments("Title\n-1;\nid;name\n1;b\n", "line 2 may be a row"),
+        arguments("x;1,5;a\nname;price;id\nb;2;1\n", "line 1 may be a row"),
+        arguments("id,name,price\n9,Total,3\n1,a,1\n2,b,2\n", "line 2 looks like the total"),
+        arguments("id,name,price\n1,a,1\n9,Total,3\n2,z,2\n", "line 3 looks like the total"),
+        arguments("id,weight\n1,9007199254740993\n", "would round the value"),
+        arguments("id,changed_at\n1,2024-02-01 18:00:00.1234567\n", "below a microsecond"),
         arguments(ROW, "no line near the top names the columns"),
         arguments("PK\u0003\u0004", "workbook"),
         arguments("PAR1 and no footer", "Parquet data is unreadable"));
@@ -166,6 +174,108 @@ class FileLoaderTest {
     assertThat(listRows()).containsExactly("[1, a]", "[null, ]");
     assertLoaded(loadText("id,name\n,\n", "--empty-rows=load"));
     assertThat(listRows()).contains("[null, null]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "North,100\nSouth,200\nWest,300\nAll regions,600",
+        "All regions,600\nNorth,100\nSouth,200\nWest,300",
+        "North,1\nSouth,2\n,3",
+        "a,0.333\nb,0.333\nc,0.333\nTotal,0.999",
+        "Total A,30\na,10\nb,20\nTotal B,7\nc,7"
+      })
+  void refusesARowOfTotals(String rows) throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (id text, price numeric(8,2))");
+
+    assertThat(loadText("id,price\n" + rows, "--round").errorOutput())
+        .contains("looks like the total");
+    assertThat(listRows()).isEmpty();
+    assertLoaded(loadText("id,price\n" + rows, "--round --load-totals"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,100\nb,200\nc,300", "a,1\nb,1\nc,1\nd,3", "Total,5\na,1\nb,2"})
+  void loadsASumThatIsLikelyByChance(String rows) throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (id text, price numeric(8,2))");
+
+    assertLoaded(loadText("id,price\n" + rows, ""));
+  }
+
+  @Test
+  void removesPaddingOnlyOutsideQuotes() throws Exception {
+    assertLoaded(loadText("id, name\n1, \"\"\n2, \" a \" \n3, N/A\n4,  b c \n", "--null=N/A"));
+
+    assertThat(queryColumn(connection, "SELECT name FROM prices ORDER BY id"))
+        .containsExactly("", " a ", null, "b c");
+  }
+
+  @Test
+  void keepsAByteOrderMarkThatStartsTheFirstValue() throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (id text)");
+
+    assertLoaded(loadText("id\n\uFEFFa\n", ""));
+    assertThat(listRows()).containsExactly("[\uFEFFa]");
+  }
+
+  @Test
+  void takesTheDateInTheNamedTimeZone() throws Exception {
+    String options = "--round --time-zone=Europe/Paris";
+
+    assertThat(loadText("id,day\n1,2024-01-04 23:30Z\n", options).errorOutput())
+        .contains("2024-01-04 at the value's offset, and 2024-01-05 in Europe/Paris");
+    assertLoaded(loadText("id,day\n1,2024-01-04 23:00Z\n", "--time-zone=Europe/Paris"));
+    assertLoaded(loadText("id,day\n2,2024-01-05 00:00+01\n", ""));
+    assertLoaded(
+        loadParquet("3 AS id, timestamptz '2024-01-04 23:30Z' AS day", options.split(" ", -1)));
+    assertThat(queryColumn(connection, "SELECT DISTINCT day FROM prices"))
+        .containsExactly("2024-01-05");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "123456792::float, bigint, 123456792",
+    "123456792::float, double precision, 123456792",
+    "123456792::double, real, 1.2345679e+08",
+    "1234567.25::float, 'numeric(10,2)', 1234567.25",
+    "12.34::float, 'numeric(10,2)', 12.34",
+    "1152921504606846976::double, bigint, 1152921504606846976",
+    "4006381333931::double, text, 4006381333931",
+    "0.1::double, real, 0.1"
+  })
+  void keepsTheValueOfAParquetFloat(String value, String type, String expected) throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (id %s)".formatted(type));
+
+    assertLoaded(loadParquet(value + " AS id"));
+    assertThat(queryColumn(connection, "SELECT id::text FROM prices")).containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "1234567.89::double, real",
+        "123456790::bigint, real",
+        "9007199254740993::bigint, double precision",
+        "'2024-01-01 00:00:00.000000999'::timestamp_ns, date",
+        "'2024-01-01 10:00:00.123456100'::timestamp_ns, timestamptz"
+      })
+  void narrowsAParquetValueOnlyWithRound(String value, String type) throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (id %s)".formatted(type));
+
+    assertThat(loadParquet(value + " AS id").errorOutput()).contains("--round");
+    assertThat(listRows()).isEmpty();
+    assertLoaded(loadParquet(value + " AS id", "--round"));
+  }
+
+  @Test
+  void doesNotMistakeANestedFieldForAColumn() throws Exception {
+    assertLoaded(
+        loadParquet(
+            "{'id': 7, 'name': 'x'} AS customer, 1 AS id, 'a' AS name, 2 AS \"pri.ce\"",
+            "--ignore-column=customer"));
+
+    assertThat(listRows()).containsExactly("[1, a, 2.00, null, null, null]");
   }
 
   @Test
@@ -266,6 +376,14 @@ class FileLoaderTest {
         Stream.concat(
                 Stream.of(file), Stream.of(options.split(" ", -1)).filter(word -> !word.isEmpty()))
             .toArray());
+  }
+
+  private CommandResult loadParquet(String selectList, String... options) throws SQLException {
+    Path file = directory.resolve("prices.parquet");
+    try (Connection writer = DriverManager.getConnection("jdbc:duckdb:")) {
+      execute(writer, "COPY (SELECT %s) TO '%s'".formatted(selectList, file));
+    }
+    return runLoad(Stream.concat(Stream.of(file), Stream.of(options)).toArray());
   }
 
   private static CommandResult runLoad(Object... arguments) {

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlShellTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -100,6 +102,16 @@ class SqlShellTest {
     assertThat(result.errorOutput()).contains("ended without COMMIT");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\\d sales", "\\q"})
+  void doesNotRunAStatementThatACommandInterrupts(String command) {
+    CommandResult result = runSql("-c", "SELECT 6 * 7000\n" + command);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).doesNotContain("42000");
+    assertThat(result.errorOutput()).contains("was not run");
+  }
+
   @Test
   void escapesControlCharactersInValues() {
     assertThat(runSql("-c", "SELECT chr(27) || '[2J' || chr(10)").output())
@@ -130,6 +142,9 @@ class SqlShellTest {
       await().atMost(TIMEOUT).until(() -> SalesFixture.hasRunningQuery(connection));
       typeKeys(shell, "\u0003", "ERROR 57014");
       typeKeys(shell, "SELECT 'my password', 6 * 7000;\r", "42000");
+      typeKeys(shell, "SELECT 6\r\\d sales\r* 8000;\r", "48000");
+      typeKeys(shell, "BEGIN; SELCT;\r", "ERROR 42601");
+      typeKeys(shell, "END;\r", "rolled back");
       typeKeys(shell, "\\q\r", "");
 
       assertThat(shell.waitFor(TIMEOUT)).isTrue();

@@ -1,0 +1,81 @@
+package dev.cohash.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The batch id of a directory, {@code NAME@FINGERPRINT_LOCATION_TABLES}. It records enough to
+ * resume a load without state on the client.
+ *
+ * @param fingerprint a hash of the directory's name, and of the table name and bytes of each file
+ * @param location a hash of the directory's real path
+ * @param tables the ascending OIDs of the files' tables, as differences in base 36; or, if these
+ *     are too long, an underscore and their hash
+ */
+record DirectoryBatchId(String fingerprint, String location, String tables) {
+  static final int FINGERPRINT_CHARS = 24;
+
+  private static final int HASH_CHARS = 12;
+  private static final int MAX_ID_CHARS = 256;
+  private static final int MAX_TABLES_CHARS = 180;
+  private static final Pattern FORMAT =
+      Pattern.compile(
+          "@(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
+              .formatted(FINGERPRINT_CHARS, HASH_CHARS));
+
+  static DirectoryBatchId createId(String fingerprint, String path, Collection<Integer> tableOids) {
+    StringJoiner differences = new StringJoiner("_");
+    int previousOid = 0;
+    for (int oid : new TreeSet<>(tableOids)) {
+      differences.add(Integer.toString(oid - previousOid, Character.MAX_RADIX));
+      previousOid = oid;
+    }
+    String tables = differences.toString();
+    return new DirectoryBatchId(
+        fingerprint,
+        hashText(path),
+        tables.length() <= MAX_TABLES_CHARS ? tables : "_" + hashText(tables));
+  }
+
+  static Optional<DirectoryBatchId> parseId(String text) {
+    Matcher parts = FORMAT.matcher(text);
+    return parts.find()
+        ? Optional.of(new DirectoryBatchId(parts.group(1), parts.group(2), parts.group(3)))
+        : Optional.empty();
+  }
+
+  /** {@code name} is only for people, and is shortened to fit. */
+  String formatId(String name) {
+    String suffix = "@" + fingerprint + "_" + location + "_" + tables;
+    return Ascii.truncate(name, MAX_ID_CHARS - suffix.length(), "") + suffix;
+  }
+
+  /** Returns nothing if the id has only their hash. */
+  Optional<Set<Integer>> decodeTableOids() {
+    if (tables.startsWith("_")) {
+      return Optional.empty();
+    }
+    Set<Integer> oids = new HashSet<>();
+    int oid = 0;
+    for (String difference : Splitter.on('_').split(tables)) {
+      oid += Integer.parseInt(difference, Character.MAX_RADIX);
+      oids.add(oid);
+    }
+    return Optional.of(oids);
+  }
+
+  private static String hashText(String text) {
+    return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, HASH_CHARS);
+  }
+}

@@ -1,0 +1,248 @@
+package dev.cohash.cli.load;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.hash.Funnels;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, from the committed batch ids, which files of a directory remain to be loaded.
+ * Directories with the same name and files are called duplicates. Thread-safe.
+ */
+final class ResumePlanner {
+  /** What a directory is whose duplicate was loaded from a path outside this command. */
+  enum DuplicateAction {
+    SKIP,
+    LOAD
+  }
+
+  /**
+   * @param batchId the id to commit under or, if no file remains, the one that has committed
+   */
+  record Plan(String batchId, BatchFiles remainingFiles) {}
+
+  private record CommittedId(String text, DirectoryBatchId id) {}
+
+  /** Reads the files when a hash is first needed. */
+  private record Directory(
+      BatchFiles batch, Supplier<DirectoryBatchId> id, Supplier<String> legacyHash) {}
+
+  private final TargetCatalog catalog;
+  private final @Nullable DuplicateAction duplicateAction;
+  private final boolean upsert;
+  private final Map<BatchFiles, Directory> directories = new HashMap<>();
+  private final SetMultimap<String, CommittedId> idsByFingerprint = LinkedHashMultimap.create();
+
+  /** The names of the ids {@code NAME@HASH}, which releases up to 0.2.0 gave to directories. */
+  private final Set<String> legacyNames = new HashSet<>();
+
+  /** For each name, the directories of each fingerprint in load order. */
+  private final Map<String, Supplier<Map<String, List<Directory>>>> duplicates = new HashMap<>();
+
+  ResumePlanner(
+      TargetCatalog catalog,
+      List<BatchFiles> batches,
+      @Nullable DuplicateAction duplicateAction,
+      boolean upsert) {
+    this.catalog = catalog;
+    this.duplicateAction = duplicateAction;
+    this.upsert = upsert;
+    catalog.committedVersions().entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .forEach(this::addCommittedId);
+    batches.stream()
+        .filter(BatchFiles::identifiedByContent)
+        .map(this::addDirectory)
+        .collect(groupingBy(directory -> directory.batch().name()))
+        .forEach(
+            (name, group) ->
+                duplicates.put(
+                    name,
+                    Suppliers.memoize(
+                        () ->
+                            group.stream()
+                                .collect(groupingBy(other -> other.id().get().fingerprint())))));
+  }
+
+  /** Only a fingerprint proves the content, so the server compares the rows of any other id. */
+  Plan planBatch(BatchFiles batch) {
+    Directory directory = directories.get(batch);
+    if (directory == null) {
+      return new Plan(batch.name(), batch);
+    }
+    DirectoryBatchId id = directory.id().get();
+    String location = id.location();
+    Set<CommittedId> committedIds = idsByFingerprint.get(id.fingerprint());
+    Optional<String> legacyId = findLegacyId(directory);
+    List<CommittedId> relevantIds =
+        committedIds.stream().filter(committed -> sharesTable(committed.id(), id)).toList();
+    if (relevantIds.stream().noneMatch(committed -> committed.id().location().equals(id.location()))
+        && (legacyId.isPresent() || !relevantIds.isEmpty())) {
+      // Each earlier load that no duplicate of this command accounts for stands for one of them.
+      List<String> ownLocations = listDuplicateLocations(directory);
+      List<String> loadedLocations =
+          relevantIds.stream().map(committed -> committed.id().location()).distinct().toList();
+      List<String> foreignLocations = subtractLocations(loadedLocations, ownLocations);
+      int index = subtractLocations(ownLocations, loadedLocations).indexOf(location);
+      if (legacyId.isPresent() && index-- == 0) {
+        return new Plan(legacyId.get(), batch.selectFiles(_ -> false));
+      }
+      // The earlier release omitted this upsert, and may have applied later ones.
+      boolean isLateUpsert = upsert && legacyId.isPresent();
+      if (duplicateAction == null && (isLateUpsert || !foreignLocations.isEmpty())) {
+        throw createDuplicateError(batch);
+      }
+      if (duplicateAction == DuplicateAction.SKIP && index < foreignLocations.size()) {
+        location = foreignLocations.get(index);
+      } else if (duplicateAction == DuplicateAction.SKIP && isLateUpsert) {
+        return new Plan(legacyId.orElseThrow(), batch.selectFiles(_ -> false));
+      }
+    }
+    return planTables(
+        batch, new DirectoryBatchId(id.fingerprint(), location, id.tables()), relevantIds);
+  }
+
+  /** Keeps the files whose tables were created after the directory was loaded. */
+  private Plan planTables(BatchFiles batch, DirectoryBatchId id, List<CommittedId> committedIds) {
+    Plan plan = new Plan(id.formatId(batch.name()), batch);
+    for (CommittedId committed : committedIds) {
+      if (committed.id().equals(id)) {
+        return new Plan(committed.text(), batch.selectFiles(_ -> false));
+      }
+    }
+    for (CommittedId committed : committedIds) {
+      if (committed.id().location().equals(id.location())) {
+        Set<Integer> loadedOids =
+            committed.id().decodeTableOids().orElseThrow(() -> createRecreationError(committed));
+        BatchFiles remainingFiles =
+            plan.remainingFiles()
+                .selectFiles(file -> !loadedOids.contains(catalog.getTable(file).id()));
+        if (remainingFiles.files().isEmpty()) {
+          return new Plan(committed.text(), remainingFiles);
+        }
+        plan = new Plan(plan.batchId(), remainingFiles);
+      }
+    }
+    return plan;
+  }
+
+  /** A batch whose tables were all dropped has left no rows. */
+  private static boolean sharesTable(DirectoryBatchId first, DirectoryBatchId second) {
+    Optional<Set<Integer>> firstOids = first.decodeTableOids();
+    Optional<Set<Integer>> secondOids = second.decodeTableOids();
+    return firstOids.isEmpty()
+        || secondOids.isEmpty()
+        || !Collections.disjoint(firstOids.get(), secondOids.get());
+  }
+
+  private List<String> listDuplicateLocations(Directory directory) {
+    Map<String, List<Directory>> groups =
+        requireNonNull(duplicates.get(directory.batch().name())).get();
+    return requireNonNull(groups.get(directory.id().get().fingerprint())).stream()
+        .map(other -> other.id().get().location())
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> subtractLocations(List<String> locations, List<String> excluded) {
+    Set<String> excludedSet = new HashSet<>(excluded);
+    return locations.stream().filter(location -> !excludedSet.contains(location)).toList();
+  }
+
+  /** Without a UTF-8 locale, the earlier releases decoded the name as ASCII. */
+  private Optional<String> findLegacyId(Directory directory) {
+    String name = directory.batch().name();
+    return Stream.of(name, new String(name.getBytes(UTF_8), US_ASCII))
+        .filter(legacyNames::contains)
+        .map(legacyName -> legacyName + "@" + directory.legacyHash().get())
+        .filter(catalog.committedVersions()::containsKey)
+        .findFirst();
+  }
+
+  private void addCommittedId(String text) {
+    Optional<DirectoryBatchId> id = DirectoryBatchId.parseId(text);
+    if (id.isPresent()) {
+      idsByFingerprint.put(id.get().fingerprint(), new CommittedId(text, id.get()));
+    } else if (text.contains("@")) {
+      legacyNames.add(text.substring(0, text.lastIndexOf('@')));
+    }
+  }
+
+  private Directory addDirectory(BatchFiles batch) {
+    Directory directory =
+        new Directory(
+            batch,
+            Suppliers.memoize(() -> computeId(batch)),
+            Suppliers.memoize(
+                () ->
+                    hashFiles(
+                        batch, (file, hasher) -> hasher.putInt(catalog.getTable(file).id()))));
+    directories.put(batch, directory);
+    return directory;
+  }
+
+  private DirectoryBatchId computeId(BatchFiles batch) {
+    return DirectoryBatchId.createId(
+        hashFiles(
+            batch,
+            (file, hasher) ->
+                hasher.putString(
+                    batch.name() + '\0' + catalog.getTable(file).name() + '\0', UTF_8)),
+        requireNonNull(batch.directory()).toUri().getRawPath(),
+        batch.files().stream().map(file -> catalog.getTable(file).id()).toList());
+  }
+
+  private static String hashFiles(
+      BatchFiles batch, BiConsumer<BatchFiles.TableFile, Hasher> prefixWriter) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (BatchFiles.TableFile file : batch.files()) {
+      prefixWriter.accept(file, hasher);
+      hasher.putLong(file.byteCount());
+      try {
+        MoreFiles.asByteSource(file.path()).copyTo(Funnels.asOutputStream(hasher));
+      } catch (IOException e) {
+        throw BadRows.addFile(file, new SqlException(SqlState.IO_ERROR, "reading failed: " + e));
+      }
+    }
+    return hasher.hash().toString().substring(0, DirectoryBatchId.FINGERPRINT_CHARS);
+  }
+
+  private static SqlException createDuplicateError(BatchFiles batch) {
+    return new SqlException(
+        SqlState.UNIQUE_VIOLATION,
+        "%s has the name and files of a directory that was loaded from another path"
+            .formatted(batch.directory()),
+        "Pass --duplicates skip if it was moved or copied, or --duplicates load if it is further data.");
+  }
+
+  private static SqlException createRecreationError(CommittedId committed) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "a table was recreated after batch %s, which has too many tables to tell which"
+            .formatted(committed.text()),
+        "Empty all its tables, and load the directories under a new --batch-id.");
+  }
+}
