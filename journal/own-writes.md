@@ -63,8 +63,8 @@ changes, and sends them as one log entry at `COMMIT`. A new table needs its id b
 under a provisional name, and the deferred change is its rename. A crash leaves only that table behind. `CREATE TABLE AS` uses the
 same path, so no one sees it empty. Pure additions stay immediate: they lose nothing, and save a log entry for each table.
 
-The batch and the schema change are two log entries, the rows first. A crash between them leaves the rows of existing tables
-committed and the schema unchanged; the opposite order could drop a table whose replacement never arrives.
+The batch and the schema change were two log entries, the rows first. That lost rows, and
+[one entry](bugs/failed-commit-deletes-rows.md) has replaced both it and the provisional names.
 
 `DROP TABLE customers CASCADE` also dropped the orders and lines, where PostgreSQL drops only their foreign keys. A colocated table
 cannot be stored without its parent, from which it reads its key, so the statement is now refused if such a table has rows.

@@ -7,6 +7,8 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.digest.BatchDigest;
+import dev.cohash.load.digest.ContentDigest;
 import dev.cohash.load.request.RemovalMeasurement;
 import dev.cohash.load.request.ReplicaRefusalException;
 import dev.cohash.load.routing.BatchRouter;
@@ -20,10 +22,10 @@ import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.PartitionDelta;
+import dev.cohash.metadata.state.CatalogOverlay;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -42,6 +44,9 @@ final class BatchCommitter {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
   private static final int MAX_ATTEMPT_COUNT = 50;
 
+  /** A batch claims priority after this many attempts. */
+  private static final int UNCLAIMED_ATTEMPT_COUNT = 3;
+
   private record StagedBatch(
       long stagingId,
       ClusterState state,
@@ -51,7 +56,10 @@ final class BatchCommitter {
 
   private final LoadContext context;
   private final BatchContents contents;
-  private final @Nullable BatchIdentity identity;
+  private final CatalogOverlay overlay;
+  private final CommitRequest request;
+  private final ContentDigest digest;
+  private final CommitPriority priority;
   private @Nullable Long openStagingId;
 
   /** Stays open until the batch ends, for deltas that lose a copy before the commit. */
@@ -59,10 +67,18 @@ final class BatchCommitter {
 
   private boolean countsStoredRows = true;
 
-  BatchCommitter(LoadContext context, BatchContents contents, @Nullable BatchIdentity identity) {
+  BatchCommitter(
+      LoadContext context,
+      BatchContents contents,
+      CatalogOverlay overlay,
+      CommitRequest request,
+      ContentDigest digest) {
     this.context = context;
     this.contents = contents;
-    this.identity = identity;
+    this.overlay = overlay;
+    this.request = request;
+    this.digest = digest;
+    priority = new CommitPriority(context);
   }
 
   /** Starts over while replicas refuse, since they may have a later version or take new deltas. */
@@ -85,16 +101,14 @@ final class BatchCommitter {
     try {
       StagedBatch staged = null;
       for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
+        Stopwatch attemptStopwatch = Stopwatch.createStarted();
         // The state is read first: a batch with this id that it contains is then found below.
-        ClusterState state = readState();
-        Optional<CommittedBatch> committed =
-            identity == null ? Optional.empty() : context.metadata().findBatch(identity.batchId());
-        if (identity != null && committed.isPresent()) {
-          context.metadata().publishVersion(committed.get().loadVersion());
-          return reportRepeat(
-              committed.get().loadVersion(),
-              committed.get().contentDigest().equals(identity.contentDigest()));
+        ClusterState committedState = readState();
+        Optional<LoadResult> repeat = findRepeat();
+        if (repeat.isPresent()) {
+          return repeat.get();
         }
+        ClusterState state = applyOverlay(committedState);
         if (staged != null && lostSplitRace(staged, state)) {
           countsStoredRows = false;
           staged = null;
@@ -109,6 +123,8 @@ final class BatchCommitter {
         List<PartitionDelta> deltas =
             new RemovalMeasurement(context, state, staged.stagingId())
                 .subtractRemovedRows(staged.stager().stageDeltas(), staged.removingPartitions());
+        attemptStopwatch.stop();
+        priority.awaitEarlierClaims(routing.tableWrites(), state.catalog());
         context.checkCancellation();
         long commitStartNanos = System.nanoTime();
         switch (context
@@ -116,12 +132,13 @@ final class BatchCommitter {
             .commitBatch(
                 new BatchCommit(
                     staged.stagingId(),
-                    identity,
+                    createIdentity(),
                     state.getLoadVersion(),
                     routing.tableWrites(),
                     deltas,
                     staged.stager().getStagedRevision(),
-                    routing.splitRows()))) {
+                    routing.splitRows(),
+                    request.changes()))) {
           case CommitResult.Committed(long loadVersion) -> {
             openStagingId = null;
             LOG.info(
@@ -130,13 +147,16 @@ final class BatchCommitter {
                 (System.nanoTime() - commitStartNanos) / 1_000_000);
             return new LoadResult(loadVersion, false);
           }
-          case CommitResult.Duplicate(long loadVersion) -> {
-            return reportRepeat(loadVersion, true);
+          case CommitResult.Duplicate _, CommitResult.DigestMismatch _ -> {
+            return findRepeat().orElseThrow();
           }
-          case CommitResult.DigestMismatch(long loadVersion) -> {
-            return reportRepeat(loadVersion, false);
+          case CommitResult.Conflict(long loadVersion) -> {
+            checkRetryable(loadVersion, state);
+            if (attemptIndex + 1 >= UNCLAIMED_ATTEMPT_COUNT) {
+              priority.claimPriority(routing.tableWrites(), attemptStopwatch.elapsed());
+              priority.awaitEarlierClaims(routing.tableWrites(), state.catalog());
+            }
           }
-          case CommitResult.Conflict(long loadVersion) -> checkRetryable(loadVersion, state);
           case CommitResult.CopiesLost() ->
               LOG.info("Staging again for nodes that have restarted or were given up");
         }
@@ -146,11 +166,12 @@ final class BatchCommitter {
               .formatted(MAX_ATTEMPT_COUNT));
     } finally {
       abortStaging();
+      priority.releaseClaim();
     }
   }
 
   void checkKeys() {
-    var _ = routeRows(readState(), (_, _, _, _) -> {});
+    var _ = routeRows(applyOverlay(readState()), (_, _, _, _) -> {});
   }
 
   /**
@@ -177,16 +198,19 @@ final class BatchCommitter {
 
   private ClusterState readState() {
     StateRead read = context.metadata().readState(READ_TIMEOUT);
-    if (!read.linearizable()) {
-      throw LoadContext.createRetryableError(
-          "no quorum of coordinators responded within %d s".formatted(READ_TIMEOUT.toSeconds()));
-    }
+    context.metadata().checkLinearizable(read);
+    request.changes().checkAccess(read.state().catalog());
+    return read.state();
+  }
+
+  private ClusterState applyOverlay(ClusterState committedState) {
+    ClusterState state = overlay.applyChanges(committedState);
     Stream.concat(
             contents.deletions().stream().map(DeletedKeys.Page::table),
             contents.pages().stream().map(SpooledPage::getTable))
         .distinct()
-        .forEach(table -> LoadContext.checkTableUnchanged(table, read.state().catalog()));
-    return read.state();
+        .forEach(table -> LoadContext.checkTableUnchanged(table, state.catalog()));
+    return state;
   }
 
   private StagedBatch stageRows(ClusterState state) {
@@ -230,15 +254,43 @@ final class BatchCommitter {
     }
   }
 
-  private LoadResult reportRepeat(long loadVersion, boolean hasSameRows) {
-    if (!hasSameRows) {
+  private @Nullable BatchIdentity createIdentity() {
+    // Without rows, only the statements tell two batches apart.
+    String rowDigest = digest.isEmpty() ? "" : digest.formatDigest();
+    return request.batchId() == null
+        ? null
+        : new BatchIdentity(
+            request.batchId(),
+            new BatchDigest(rowDigest, request.requestDigest(), request.startTime())
+                .formatDigest());
+  }
+
+  /** Returns the result of the batch that has this id, or fails if that had other contents. */
+  private Optional<LoadResult> findRepeat() {
+    String batchId = request.batchId();
+    CommittedBatch committed =
+        batchId == null ? null : context.metadata().findBatch(batchId).orElse(null);
+    if (committed == null) {
+      if (request.isResend()) {
+        throw LoadContext.createRetryableError(
+            "batch id \"%s\" expired during its resend".formatted(batchId));
+      }
+      return Optional.empty();
+    }
+    context.metadata().publishVersion(committed.loadVersion());
+    boolean hasSameRequest =
+        BatchDigest.parseDigest(committed)
+            .map(BatchDigest::requestDigest)
+            .filter(other -> !other.isEmpty() && other.equals(request.requestDigest()))
+            .isPresent();
+    if (!hasSameRequest && !digest.matchesBatch(committed)) {
       throw new SqlException(
           SqlState.UNIQUE_VIOLATION,
           "batch id \"%s\" was committed at load version %d with different rows"
-              .formatted(Objects.requireNonNull(identity).batchId(), loadVersion),
-          "Give each batch its own cohash.batch_id.");
+              .formatted(batchId, committed.loadVersion()),
+          "Nothing changed. If this is another batch, give it its own cohash.batch_id.");
     }
-    return new LoadResult(loadVersion, true);
+    return Optional.of(new LoadResult(committed.loadVersion(), true));
   }
 
   private void abortStaging() {

@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.ForeignKey;
@@ -19,13 +20,18 @@ import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.context.TaskWindow;
 import dev.cohash.load.copy.CopyBlock;
 import dev.cohash.load.copy.CopyParser;
+import dev.cohash.load.digest.ContentDigest;
+import dev.cohash.load.digest.FirstAttempt;
 import dev.cohash.load.routing.StatementKeyCheck;
 import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.spool.SpooledPage;
-import dev.cohash.metadata.commit.BatchIdentity;
+import dev.cohash.metadata.commit.TransactionChanges;
+import dev.cohash.metadata.state.CatalogOverlay;
+import dev.cohash.rpc.cluster.ClusterState;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,14 +52,40 @@ public final class LoadBatch implements AutoCloseable {
   private final SpoolFile spool;
   private final BatchRows rows;
   private final StatementKeyCheck keyCheck;
-  private final ContentDigest digest = new ContentDigest();
+  private final ContentDigest digest = new ContentDigest(this::listTableKeys);
   private final Map<Integer, Long> readVersions = new HashMap<>();
+  private CatalogOverlay overlay = CatalogOverlay.EMPTY;
+  private volatile @Nullable FirstAttempt firstAttempt;
+  private long digestedStatementCount;
 
   LoadBatch(LoadContext context) {
     this.context = context;
     spool = new SpoolFile(context.spoolDirectory());
     rows = new BatchRows(spool);
-    keyCheck = new StatementKeyCheck(context, rows);
+    keyCheck = new StatementKeyCheck(context, rows, this::getLastKnownState);
+  }
+
+  /** Declares the batch a resend. Precedes its statements. */
+  public void setFirstAttempt(FirstAttempt attempt) {
+    firstAttempt = attempt;
+    keyCheck.markResend();
+  }
+
+  /** Sets the uncommitted catalog changes of the batch's transaction. */
+  public void setCatalogOverlay(CatalogOverlay catalogOverlay) {
+    overlay = catalogOverlay;
+  }
+
+  /** Discards the writes to a table that the transaction drops. */
+  public void dropTable(Table table) {
+    rows.dropTable(table);
+    readVersions.remove(table.id());
+    keyCheck.resetIndexes();
+  }
+
+  /** Extends the earlier rows of {@code table} with NULLs, after the transaction added a column. */
+  public void extendRows(Table table) {
+    rows.extendRows(table);
   }
 
   /** Adds the data of a COPY statement, and returns the count of the rows that it does not skip. */
@@ -88,6 +120,7 @@ public final class LoadBatch implements AutoCloseable {
           });
       tasks.finishTasks();
     }
+    digestedStatementCount++;
     if (skipsConflicts(table, onConflict)) {
       return keyCheck.appendNewRows(table, pages);
     }
@@ -105,46 +138,89 @@ public final class LoadBatch implements AutoCloseable {
   public long insertRows(
       Table table, Batch newRows, ColumnDefaults defaults, ConflictAction onConflict) {
     RowPage page = RowPage.numberRows(table, onConflict, newRows);
-    digest.addRows(page);
+    digestRows(page, defaults);
     return appendRows(page.fillDefaults(defaults));
   }
 
   /**
-   * Like {@link #insertRows}, for the rows that {@code query} computed from stored rows. If they
-   * are upserts, the commit fails with SQLSTATE 40001 if a later batch may have written the same
-   * keys. The batch's digest covers the query, since a resent batch computes other rows.
+   * Adds to the digest a statement that reads stored rows, since a resend finds other rows.
+   * Precedes {@link #insertQueryResult} or {@link #deleteRows}.
+   *
+   * @param table null if the statement's table does not exist
+   * @param text the statement as the client sent it, followed by its parameter values
+   * @param query null if the statement cannot be bound
+   */
+  public void digestStatement(@Nullable Table table, String text, @Nullable QueryPlan query) {
+    if (table == null) {
+      digest.addUnboundStatement(text);
+    } else {
+      digest.addTerm(
+          table, ContentDigest.describeStatement(text, query == null ? null : query.root()));
+    }
+    digestedStatementCount++;
+  }
+
+  /**
+   * Like {@link #digestStatement}, for an upsert that replaced whole rows while {@code table} had
+   * {@code earlierColumnCount} columns, and was then digested by its {@code proposedRows}.
+   */
+  public void digestUpsert(
+      Table table,
+      String text,
+      QueryPlan query,
+      int earlierColumnCount,
+      Batch proposedRows,
+      ColumnDefaults defaults) {
+    digest.addAlternatives(
+        table,
+        "upsert of %d columns".formatted(earlierColumnCount),
+        List.of(
+            ContentDigest.describeStatement(text, query.root()),
+            ContentDigest.describeRows(
+                RowPage.numberRows(table, ConflictAction.REPLACE, proposedRows), defaults)));
+    digestedStatementCount++;
+  }
+
+  /** Returns how many statements the digest covers in full. */
+  public long getDigestedStatementCount() {
+    return digestedStatementCount;
+  }
+
+  /**
+   * Like {@link #insertRows}, for rows that a query computed from the stored rows of {@code
+   * readVersion}. If they are upserts, the commit fails with SQLSTATE 40001 if a later batch may
+   * have written the same keys.
    */
   public long insertQueryResult(
       Table table,
       Batch newRows,
       ColumnDefaults defaults,
       ConflictAction onConflict,
-      SourceQuery query) {
+      long readVersion) {
     RowPage page = RowPage.numberRows(table, onConflict, newRows).fillDefaults(defaults);
     if (onConflict == ConflictAction.REPLACE) {
-      readVersions.merge(table.id(), query.readVersion(), Math::min);
+      readVersions.merge(table.id(), readVersion, Math::min);
     }
-    digest.addStatement(table, query);
     return appendRows(page);
   }
 
   /**
    * Deletes the rows with the primary keys {@code keys}, and the descendants to which that
-   * cascades; {@code query} is as in {@link #insertQueryResult}.
+   * cascades; {@code readVersion} is as in {@link #insertQueryResult}.
    */
-  public void deleteRows(Table table, Batch keys, SourceQuery query) {
+  public void deleteRows(Table table, Batch keys, long readVersion) {
     if (keys.rowCount() > 0) {
       checkReferencingTablesUnwritten(table);
     }
-    readVersions.merge(table.id(), query.readVersion(), Math::min);
-    digest.addStatement(table, query);
-    keyCheck.supersedeRows(table, keys, false);
+    readVersions.merge(table.id(), readVersion, Math::min);
+    supersedeRows(table, keys, false);
     rows.addDeletedKeys(table, keys);
   }
 
   /** Deletes all rows of {@code table}. The caller truncates the tables that reference it too. */
   public void truncateTable(Table table) {
-    digest.addTruncation(table);
+    digest.addTerm(table, ContentDigest.describeTruncation());
+    digestedStatementCount++;
     rows.truncateTable(table);
     keyCheck.resetIndexes();
   }
@@ -158,15 +234,24 @@ public final class LoadBatch implements AutoCloseable {
         query.variables());
   }
 
-  /** Returns once the batch is committed and on two nodes. {@code batchId} may be null. */
-  public LoadResult commitBatch(@Nullable String batchId) {
-    BatchIdentity identity = batchId == null ? null : createIdentity(batchId);
-    return new BatchCommitter(context, getContents(), identity).commitBatch();
+  /** Returns once the batch is committed and on two nodes. */
+  public LoadResult commitTransaction(CommitRequest request) {
+    return new BatchCommitter(context, getContents(), overlay, request, digest).commitBatch();
   }
 
-  /** Fails as {@link #commitBatch} would on a key violation, and stores nothing. */
-  public void checkKeys() {
-    new BatchCommitter(context, getContents(), null).checkKeys();
+  /** Commits the rows alone, for the bootstrap role. {@code batchId} may be null. */
+  public LoadResult commitBatch(@Nullable String batchId) {
+    return commitTransaction(
+        new CommitRequest(batchId, "", Instant.EPOCH, false, TransactionChanges.NONE));
+  }
+
+  /** Fails as {@link #commitTransaction} would on a key violation, and stores nothing. */
+  public void checkKeys(CommitRequest request) {
+    new BatchCommitter(context, getContents(), overlay, request, digest).checkKeys();
+  }
+
+  public boolean hasRows(int tableId) {
+    return rows.countRows(tableId) > 0;
   }
 
   /** Returns the number of rows added so far. */
@@ -174,9 +259,11 @@ public final class LoadBatch implements AutoCloseable {
     return rows.countRows();
   }
 
+  /** Returns whether a commit would neither store nor check anything. */
   public boolean isEmpty() {
     return rows.getTruncatedTableIds().isEmpty()
         && rows.getDeletions().isEmpty()
+        && rows.getSkippedKeys().isEmpty()
         && rows.countRows() == 0;
   }
 
@@ -186,17 +273,33 @@ public final class LoadBatch implements AutoCloseable {
     spool.close();
   }
 
-  /** Uses the digest of release 0.1.0 if that release committed these rows under the id. */
-  private BatchIdentity createIdentity(String batchId) {
-    String untrimmedDigest = digest.formatUntrimmedDigest();
-    boolean isStoredUntrimmed =
-        !untrimmedDigest.equals(digest.formatDigest())
-            && context
-                .metadata()
-                .findBatch(batchId)
-                .filter(batch -> batch.contentDigest().equals(untrimmedDigest))
-                .isPresent();
-    return new BatchIdentity(batchId, isStoredUntrimmed ? untrimmedDigest : digest.formatDigest());
+  private ClusterState getLastKnownState() {
+    return overlay.applyChanges(context.metadata().getLastKnownState());
+  }
+
+  private List<String> listTableKeys(Table table) {
+    Catalog committed = context.metadata().getLastKnownState().catalog();
+    FirstAttempt attempt = firstAttempt;
+    return attempt == null
+        ? List.of(FirstAttempt.getTableKey(table, committed))
+        : attempt.listTableKeys(table, committed);
+  }
+
+  private void digestRows(RowPage page, ColumnDefaults defaults) {
+    Table table = page.table();
+    List<ContentDigest.Term> terms = Lists.newArrayList(ContentDigest.describeRows(page, defaults));
+    Optional.ofNullable(firstAttempt)
+        .flatMap(
+            attempt ->
+                attempt.restoreStartTime(
+                    page.rows(),
+                    (rowIndex, columnIndex) ->
+                        keyCheck.findStoredValue(
+                            page.selectRows(new int[] {rowIndex}), columnIndex)))
+        .map(earlierRows -> RowPage.numberRows(table, page.onConflict(), earlierRows))
+        .ifPresent(earlierPage -> terms.add(ContentDigest.describeRows(earlierPage, defaults)));
+    digest.addAlternatives(table, terms.size() == 1 ? "" : "start time", terms);
+    digestedStatementCount++;
   }
 
   BatchContents getContents() {
@@ -222,11 +325,18 @@ public final class LoadBatch implements AutoCloseable {
     // Past the limits no statement can read the table, and the commit rejects a repeated key.
     if (page.onConflict() == ConflictAction.REPLACE
         && WriteOverlay.isWithinLimits(rows, page.table())) {
-      keyCheck.supersedeRows(page.table(), page.getKeys(), true);
+      supersedeRows(page.table(), page.getKeys(), true);
     }
     rows.appendRows(page);
     keyCheck.recordRows(page.table(), page::getKeys);
     return rowCount;
+  }
+
+  /** The commit no longer checks that the keys of superseded insertions are new. */
+  private void supersedeRows(Table table, Batch keys, boolean areKeysRewritten) {
+    keyCheck
+        .supersedeRows(table, keys, areKeysRewritten)
+        .ifPresent(checkedVersion -> readVersions.merge(table.id(), checkedVersion, Math::min));
   }
 
   private static boolean skipsConflicts(Table table, ConflictAction onConflict) {
@@ -236,7 +346,7 @@ public final class LoadBatch implements AutoCloseable {
   /** The commit applies all deletions first, so they would miss the references in earlier rows. */
   private void checkReferencingTablesUnwritten(Table table) {
     Set<Integer> affectedTableIds = Sets.newHashSet(table.id());
-    for (Table other : context.metadata().getLastKnownState().catalog().tables()) {
+    for (Table other : getLastKnownState().catalog().tables()) {
       for (ForeignKey key : other.foreignKeys()) {
         if (!affectedTableIds.contains(key.referencedTableId())) {
           continue;
@@ -256,7 +366,7 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   private Optional<SpooledPage> spoolPage(RowPage parsed, ColumnDefaults defaults) {
-    digest.addRows(parsed);
+    digest.addTerm(parsed.table(), ContentDigest.describeRows(parsed, defaults));
     RowPage page = parsed.fillDefaults(defaults);
     page.checkNotNullConstraints();
     return page.rows().rowCount() == 0

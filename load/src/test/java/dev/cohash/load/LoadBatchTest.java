@@ -3,6 +3,7 @@ package dev.cohash.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.DeleteAction;
@@ -16,14 +17,16 @@ import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
-import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.QueryPlan;
-import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.commit.KeyRanges;
+import dev.cohash.metadata.commit.PriorityClaim;
+import dev.cohash.metadata.commit.TableWrite;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -232,6 +235,20 @@ class LoadBatchTest {
   }
 
   @Test
+  void waitsForAConflictingClaimAndEndsItAfterItsTimeout() {
+    MetadataService metadata = cluster.getMetadata();
+    List<TableWrite> writes =
+        List.of(new TableWrite(customers.id(), KeyRanges.coverValues(new long[] {7}), false));
+    PriorityClaim claim = new PriorityClaim(metadata.beginBatch(), writes, 50);
+    metadata.claimPriority(claim);
+
+    commitBatch(batch -> insertRows(batch, customers, createRows(0, 5, id -> id)));
+    assertThat(metadata.listPriorityClaims()).hasSize(1);
+    commitBatch(batch -> insertRows(batch, customers, createRows(5, 10, id -> id)));
+    await().atMost(Duration.ofMinutes(2)).until(() -> metadata.listPriorityClaims().isEmpty());
+  }
+
+  @Test
   void batchIdCommitsOnceWhateverTheRowOrder() {
     List<List<Object>> rows = createRows(0, 10, id -> id);
     List<LoadResult> results = new ArrayList<>();
@@ -343,18 +360,7 @@ class LoadBatchTest {
 
   private static void deleteRow(LoadBatch batch, Table table, long id) {
     Batch keys = Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(id)));
-    VariableAllocator variables = new VariableAllocator();
-    QueryPlan plan =
-        new QueryPlan(
-            new PlanNode.Values(List.of(variables.createVariable("id", DataType.BIGINT)), keys),
-            List.of(new QueryPlan.OutputColumn("id", false)),
-            true,
-            variables);
-    batch.deleteRows(
-        table,
-        keys,
-        new SourceQuery(
-            "DELETE", plan, cluster.getMetadata().getLastKnownState().getLoadVersion()));
+    batch.deleteRows(table, keys, cluster.getMetadata().getLastKnownState().getLoadVersion());
   }
 
   private static void commitBatch(Consumer<LoadBatch> statements) {

@@ -1,5 +1,6 @@
 package dev.cohash.metadata;
 
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -15,6 +16,8 @@ import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PartitionDelta;
+import dev.cohash.metadata.commit.PriorityClaim;
+import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.metadata.raft.RatisConsensus;
 import dev.cohash.metadata.repair.CommitSubmitter;
@@ -127,6 +130,7 @@ public final class MetadataService implements AutoCloseable {
         state.visibleVersion() == null
             ? state.manifest()
             : store.findManifest(state.getVisibleVersion()).orElse(null);
+    Catalog catalog = manifest == null ? state.catalog() : state.getCatalog(manifest.loadVersion());
     if (manifest == null) {
       // No coordinator may serve an earlier version after this one has served the latest.
       manifest = state.manifest();
@@ -139,7 +143,7 @@ public final class MetadataService implements AutoCloseable {
                       .handle((_, failure) -> failure == null));
     }
     return new StateRead(
-        new ClusterState(state.catalog(), manifest, state.placement(), state.membership().nodes()),
+        new ClusterState(catalog, manifest, state.placement(), state.membership().nodes()),
         isLinearizable,
         state.countIncompletePartitions());
   }
@@ -159,15 +163,52 @@ public final class MetadataService implements AutoCloseable {
    * placement. Call {@link #readState} first. Fails with 22023 if the version is not retained.
    */
   public ClusterState getStateAtVersion(long loadVersion) {
-    ClusterState state = getLastKnownState();
+    MetadataState state = store.getState();
     return new ClusterState(
-        state.catalog(), store.getManifest(loadVersion), state.placement(), state.nodes());
+        state.getCatalog(loadVersion),
+        store.getManifest(loadVersion),
+        state.placement(),
+        state.membership().nodes());
   }
 
   /** Applies {@code change} once, and returns its notices, such as for a skipped IF EXISTS. */
   public List<String> changeCatalog(CatalogChange change) {
     CommandResult result = submitCommand(new Command.ChangeCatalog(random.nextLong(), change));
     return ((CommandResult.Applied) result).notices();
+  }
+
+  /** Returns the id for a table that a transaction creates. */
+  public int reserveTableId() {
+    return ((CommandResult.TableIdReserved) submitCommand(new Command.ReserveTableId())).tableId();
+  }
+
+  /**
+   * Ends reservations without blocking. The log orders this against a commit whose outcome is
+   * unknown, which then either has its tables or fails.
+   */
+  public void releaseTableIds(List<Integer> tableIds) {
+    var _ = consensus.submitCommand(new Command.ReleaseTableIds(tableIds), WRITE_TIMEOUT);
+  }
+
+  /** Commits a transaction that has neither rows nor a batch id. */
+  public void commitSchemaChanges(TransactionChanges changes) {
+    submitCommand(new Command.CommitSchemaChanges(random.nextLong(), changes));
+  }
+
+  /** Fails with 55000 or 57P03 unless {@code read} may be the basis of a write. */
+  public void checkLinearizable(StateRead read) {
+    if (!read.linearizable()) {
+      store.getState().checkNoRollback();
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "no quorum of coordinators has confirmed this coordinator's metadata",
+          "Nothing was stored. Retry, or connect to another coordinator.");
+    }
+  }
+
+  /** Like {@link #findBatch}, without blocking, as of at least every state read so far. */
+  public Optional<CommittedBatch> findKnownBatch(String batchId) {
+    return store.findBatch(batchId);
   }
 
   /** Returns the batch that committed under {@code batchId}, as of a linearizable read. */
@@ -216,6 +257,21 @@ public final class MetadataService implements AutoCloseable {
     CommitSubmitter submitter =
         new CommitSubmitter(publisher, openBatches, CommitSubmitter.MIN_WITHHELD_ROW_COUNT);
     return Futures.awaitResult(submitter.commitBatch(commit, WRITE_TIMEOUT));
+  }
+
+  /** Records {@code claim}, which lasts until {@link #abortBatch} of its staging id. */
+  public void claimPriority(PriorityClaim claim) {
+    submitCommand(new Command.ClaimPriority(claim));
+  }
+
+  /** Returns the last known claims, oldest first. */
+  public List<PriorityClaim> listPriorityClaims() {
+    return store.getState().transactions().priorityClaims();
+  }
+
+  /** Ends the claim of any coordinator, without blocking. */
+  public void endPriorityClaim(PriorityClaim claim) {
+    var _ = consensus.submitCommand(new Command.AbortBatch(claim.stagingId()), WRITE_TIMEOUT);
   }
 
   /** Ends a batch unless it has committed, without blocking. Nodes then delete its deltas. */

@@ -10,6 +10,15 @@ public sealed interface CatalogChange {
   /** The id of {@code table} is ignored; the state machine assigns one. */
   record CreateTable(Table table, boolean ifNotExists) implements CatalogChange {}
 
+  /** The id of {@code table} was reserved, so that its rows can be staged before it exists. */
+  record CreateReservedTable(Table table, boolean ifNotExists) implements CatalogChange {}
+
+  /**
+   * Changes nothing, and fails with 40001 if a relation has the id or name of one of these, but
+   * another definition. It precedes a change that was bound against them.
+   */
+  record CheckRelations(List<Table> tables, List<View> views) implements CatalogChange {}
+
   record DropTables(List<String> names, boolean ifExists, boolean cascade)
       implements CatalogChange {}
 

@@ -5,6 +5,7 @@ import dev.cohash.common.vector.Batch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,11 @@ public record Manifest(
   /** Returns the split keys of {@code table}, if it is a root table that has any. */
   public Optional<SplitKeys> findSplitKeys(Table table) {
     return Optional.ofNullable(splitRows.get(table.id())).map(rows -> new SplitKeys(table, rows));
+  }
+
+  public boolean hasRows(int tableId) {
+    return Stream.concat(Stream.of(replicated), partitions.stream())
+        .anyMatch(entry -> entry.statistics().getTable(tableId).rowCount() > 0);
   }
 
   public PartitionEntry getEntry(int partitionIndex) {

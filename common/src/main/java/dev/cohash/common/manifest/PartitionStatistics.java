@@ -1,7 +1,9 @@
 package dev.cohash.common.manifest;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Describes one partition at one load version. {@code tables} is keyed by table id. */
@@ -20,6 +22,11 @@ public record PartitionStatistics(Map<Integer, TableStatistics> tables) {
     Map<Integer, TableStatistics> merged = new TreeMap<>(tables);
     change.tables.forEach((tableId, table) -> merged.merge(tableId, table, TableStatistics::merge));
     return new PartitionStatistics(ImmutableMap.copyOf(merged));
+  }
+
+  public PartitionStatistics retainTables(Set<Integer> tableIds) {
+    return new PartitionStatistics(
+        ImmutableMap.copyOf(Maps.filterKeys(tables, tableIds::contains)));
   }
 
   /** Returns the row count of all tables together. */

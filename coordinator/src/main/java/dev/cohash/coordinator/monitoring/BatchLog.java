@@ -6,6 +6,7 @@ import com.google.common.collect.EvictingQueue;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
+import dev.cohash.load.CommitRequest;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadResult;
 import dev.cohash.metadata.MetadataService;
@@ -51,13 +52,13 @@ public final class BatchLog {
   }
 
   /** Commits {@code batch}, and records the outcome. */
-  public LoadResult commitBatch(String user, LoadBatch batch, @Nullable String batchId) {
+  public LoadResult commitBatch(String user, LoadBatch batch, CommitRequest request) {
     long startNanos = System.nanoTime();
     Long loadVersion = null;
     String state = "failed";
     String detail = null;
     try {
-      LoadResult result = batch.commitBatch(batchId);
+      LoadResult result = batch.commitTransaction(request);
       loadVersion = result.loadVersion();
       state = result.repeated() ? "repeated" : COMMITTED;
       return result;
@@ -69,7 +70,7 @@ public final class BatchLog {
       metrics.recordBatch(state, state.equals(COMMITTED) ? batch.getRowCount() : 0);
       addRecord(
           new BatchRecord(
-              batchId,
+              request.batchId(),
               loadVersion,
               state,
               user,

@@ -30,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Plans and runs the queries of one session, under its settings. */
@@ -45,6 +46,9 @@ final class QueryRunner {
   /** Makes a query see the uncommitted writes of the session. */
   private final BiFunction<QueryPlan, Catalog, QueryPlan> writeOverlay;
 
+  /** Adds the uncommitted schema changes of the session. */
+  private final UnaryOperator<ClusterState> schemaOverlay;
+
   private String statementSql = "";
   private long statementReceiptNanos;
   private volatile boolean cancelled;
@@ -54,7 +58,9 @@ final class QueryRunner {
       SessionServices services,
       SessionSettings settings,
       String user,
-      BiFunction<QueryPlan, Catalog, QueryPlan> writeOverlay) {
+      BiFunction<QueryPlan, Catalog, QueryPlan> writeOverlay,
+      UnaryOperator<ClusterState> schemaOverlay) {
+    this.schemaOverlay = schemaOverlay;
     this.writeOverlay = writeOverlay;
     this.services = services;
     this.settings = settings;
@@ -176,7 +182,7 @@ final class QueryRunner {
     return version.isEmpty()
         ? read
         : new StateRead(
-            services.metadata().getStateAtVersion(version.getAsLong()),
+            schemaOverlay.apply(services.metadata().getStateAtVersion(version.getAsLong())),
             read.linearizable(),
             read.incompletePartitionCount());
   }

@@ -68,8 +68,7 @@ record RoleManager(Role role, Catalog catalog) {
     };
   }
 
-  /** Checks {@code statement}, and replaces its password by a verifier. */
-  RoleChange createChange(RoleStatement statement) {
+  AccessLevel getRequiredLevel(RoleStatement statement) {
     boolean changesOwnRole =
         switch (statement) {
           case RoleStatement.Alter alter ->
@@ -78,9 +77,11 @@ record RoleManager(Role role, Catalog catalog) {
               setDefault.name().equals(role.name()) && !changesLimit(setDefault);
           case RoleStatement.Create _, RoleStatement.Drop _ -> false;
         };
-    if (!changesOwnRole) {
-      checkAccess(AccessLevel.ADMIN, getCommandName(statement));
-    }
+    return changesOwnRole ? AccessLevel.READ_ONLY : AccessLevel.ADMIN;
+  }
+
+  /** Checks {@code statement}, and replaces its password by a verifier. */
+  RoleChange createChange(RoleStatement statement) {
     return switch (statement) {
       case RoleStatement.Create create -> {
         checkLength("role name", create.name(), MAX_NAME_LENGTH);

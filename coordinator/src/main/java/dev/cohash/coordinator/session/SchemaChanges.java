@@ -1,177 +1,177 @@
 package dev.cohash.coordinator.session;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
+import dev.cohash.load.LoadBatch;
 import dev.cohash.metadata.MetadataService;
-import dev.cohash.metadata.cluster.StateRead;
+import dev.cohash.metadata.commit.TableWrite;
+import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.state.CatalogEditor;
+import dev.cohash.metadata.state.CatalogOverlay;
 import dev.cohash.rpc.cluster.ClusterState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The schema changes of one transaction. One that only adds a table, column or view takes effect at
- * once. Any other, and all after it, are visible only to the session until the commit applies them
- * together, so a rollback loses nothing. A table that must receive rows before then is created
- * under a provisional name, and renamed by the commit. See journal/own-writes.md.
+ * The schema and role changes of one transaction. Only its session sees them, until one log entry
+ * commits them with its rows. Before that, the log only reserves the ids of new tables. See
+ * journal/bugs/failed-commit-deletes-rows.md.
  */
 final class SchemaChanges {
-  private static final Logger LOG = LoggerFactory.getLogger(SchemaChanges.class);
-
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
-
   private final MetadataService metadata;
-  private final List<CatalogChange> deferredChanges = new ArrayList<>();
-  private final List<String> provisionalNames = new ArrayList<>();
-  private boolean hasAppliedChange;
+  private final List<Integer> reservedTableIds = new ArrayList<>();
+  private CatalogOverlay overlay = CatalogOverlay.EMPTY;
+
+  /** As in {@link TransactionChanges}. Immutable, like {@code overlay}, so savepoints share it. */
+  private Map<Integer, Long> removalVersions = Map.of();
 
   SchemaChanges(MetadataService metadata) {
     this.metadata = metadata;
   }
 
-  /** Returns {@code committed} as the session sees it. */
-  Catalog getCatalog(Catalog committed) {
-    return hasDeferredChanges()
-        ? CatalogEditor.previewChange(committed, new CatalogChange.Sequence(deferredChanges))
-            .catalog()
-        : committed;
+  CatalogOverlay getOverlay() {
+    return overlay;
   }
 
-  boolean hasDeferredChanges() {
-    return !deferredChanges.isEmpty();
-  }
-
-  /** Returns whether a change took effect that a rollback does not undo. */
-  boolean hasAppliedChange() {
-    return hasAppliedChange;
-  }
-
-  /** Applies or defers {@code change}, and returns its notices. */
-  @CanIgnoreReturnValue
-  List<String> addChange(CatalogChange change) {
-    if (change instanceof CatalogChange.ChangeRoles
-        || (!hasDeferredChanges() && isAddition(change))) {
-      return applyChange(change);
-    }
-    return deferChange(change);
-  }
-
-  /** Like {@link #addChange}, but other sessions never see the change before the commit. */
-  List<String> deferChange(CatalogChange change) {
-    ClusterState state = readLatestState();
-    Catalog before = getCatalog(state.catalog());
+  /**
+   * Adds {@code change}, adapts the rows of {@code batch} to it, and returns its notices.
+   *
+   * @param state what the statement was bound against, which includes the earlier changes
+   */
+  List<String> addChange(CatalogChange change, ClusterState state, @Nullable LoadBatch batch) {
+    Catalog before = state.catalog();
     CatalogEditor.Preview preview = CatalogEditor.previewChange(before, change);
     if (preview.catalog().equals(before)) {
       return preview.notices();
     }
-    switch (change) {
-      case CatalogChange.CreateTable create -> createProvisionalTable(create.table());
-      case CatalogChange.AddColumn add -> addColumn(add, state.catalog());
-      case CatalogChange.DropTables drop -> {
-        before.tables().stream()
-            .filter(
-                table ->
-                    !drop.names().contains(table.name())
-                        && preview.catalog().findTable(table.name()).isEmpty())
-            .forEach(table -> checkEmpty(table, state));
-        deferredChanges.add(change);
+    if (change instanceof CatalogChange.DropTables drop) {
+      dropTables(drop.names(), state, preview.catalog(), batch);
+    }
+    overlay = overlay.appendChanges(resolveChange(change, before));
+    if (batch != null) {
+      batch.setCatalogOverlay(overlay);
+      if (change instanceof CatalogChange.AddColumn add) {
+        batch.extendRows(preview.catalog().getTable(add.tableId()));
       }
-      default -> deferredChanges.add(change);
     }
     return preview.notices();
   }
 
-  /** Fails if a concurrent change has invalidated the deferred ones. */
-  void checkChanges() {
-    Catalog _ = getCatalog(metadata.getLastKnownState().catalog());
+  /** Records that a statement removes the rows that {@code tables} have at {@code loadVersion}. */
+  void recordRemovals(List<Table> tables, long loadVersion) {
+    Map<Integer, Long> versions = new TreeMap<>(removalVersions);
+    tables.forEach(table -> versions.putIfAbsent(table.id(), loadVersion));
+    removalVersions = ImmutableMap.copyOf(versions);
   }
 
-  void commitChanges() {
-    if (hasDeferredChanges()) {
-      metadata.changeCatalog(new CatalogChange.Sequence(List.copyOf(deferredChanges)));
-      provisionalNames.clear();
+  /**
+   * Returns what the commit applies and checks.
+   *
+   * @param hasObservedState whether the client or a statement may have acted on a version before
+   *     the commit; if not, a removal takes effect at the commit, and includes the latest rows
+   */
+  TransactionChanges createCommit(
+      long roleId, AccessLevel requiredLevel, boolean hasObservedState, boolean hasBatch) {
+    List<CatalogChange> changes = new ArrayList<>(overlay.getChanges());
+    if (!hasBatch && !changes.isEmpty() && changes.getLast() instanceof CatalogChange.AddColumn) {
+      changes.remove(changes.size() - 2); // Nothing depends on the index of the new column.
     }
+    return new TransactionChanges(
+        roleId,
+        requiredLevel,
+        List.copyOf(changes),
+        hasObservedState
+            ? removalVersions
+            : Maps.toMap(removalVersions.keySet(), _ -> TableWrite.NO_READ_VERSION));
   }
 
-  /** Forgets the transaction, and drops the provisional tables that it did not commit. */
-  void endTransaction() {
-    List<String> names = List.copyOf(provisionalNames);
-    deferredChanges.clear();
-    provisionalNames.clear();
-    hasAppliedChange = false;
-    if (!names.isEmpty()) {
-      try {
-        metadata.changeCatalog(new CatalogChange.DropTables(names, true, true));
-      } catch (SqlException e) {
-        LOG.warn(
-            "The provisional tables {} of a rolled back transaction were not dropped", names, e);
-      }
-    }
-  }
-
-  private static boolean isAddition(CatalogChange change) {
-    return switch (change) {
-      case CatalogChange.CreateTable _, CatalogChange.AddColumn _ -> true;
-      case CatalogChange.CreateView create -> !create.orReplace();
-      default -> false;
+  /** Returns an action that undoes all later changes. */
+  Runnable saveChanges() {
+    CatalogOverlay savedOverlay = overlay;
+    Map<Integer, Long> savedVersions = removalVersions;
+    return () -> {
+      overlay = savedOverlay;
+      removalVersions = savedVersions;
     };
   }
 
-  @CanIgnoreReturnValue
-  private List<String> applyChange(CatalogChange change) {
-    List<String> notices = metadata.changeCatalog(change);
-    hasAppliedChange = true;
-    return notices;
+  /** Records that {@code changes} committed, which ended their reservations. */
+  void recordCommit(TransactionChanges changes) {
+    reservedTableIds.removeAll(changes.listCreatedTableIds());
   }
 
-  private ClusterState readLatestState() {
-    StateRead read = metadata.readState(READ_TIMEOUT);
-    if (!read.linearizable()) {
-      throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "no quorum of coordinators responded within %d s".formatted(READ_TIMEOUT.toSeconds()));
+  void endTransaction() {
+    overlay = CatalogOverlay.EMPTY;
+    removalVersions = Map.of();
+    if (!reservedTableIds.isEmpty()) {
+      metadata.releaseTableIds(List.copyOf(reservedTableIds));
+      reservedTableIds.clear();
     }
-    return read.state();
   }
 
-  private void createProvisionalTable(Table table) {
-    String name =
-        "%s$uncommitted_%016x".formatted(table.name(), ThreadLocalRandom.current().nextLong());
-    provisionalNames.add(name);
-    metadata.changeCatalog(new CatalogChange.CreateTable(table.withName(name), false));
-    int tableId = readLatestState().catalog().findTable(name).orElseThrow().id();
-    deferredChanges.add(new CatalogChange.RenameTable(tableId, table.name()));
-  }
-
-  /** Rows are stored with all columns of the committed catalog, so this cannot be deferred. */
-  private void addColumn(CatalogChange.AddColumn add, Catalog committed) {
-    if (committed.getTable(add.tableId()).findColumnIndex(add.column().name()).isPresent()) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "column \"%s\" cannot be added in the transaction that dropped or renamed it"
-              .formatted(add.column().name()),
-          "Commit that change first.");
+  private void dropTables(
+      List<String> names, ClusterState state, Catalog after, @Nullable LoadBatch batch) {
+    List<Table> namedTables = findRelations(names, state.catalog()).tables();
+    CatalogOverlay.checkCascadedTablesEmpty(
+        state.catalog(),
+        after,
+        tableId ->
+            namedTables.stream().noneMatch(table -> table.id() == tableId)
+                && ((batch != null && batch.hasRows(tableId))
+                    || (!removalVersions.containsKey(tableId)
+                        && state.manifest().hasRows(tableId))));
+    recordRemovals(namedTables, state.getLoadVersion());
+    if (batch != null) {
+      CatalogOverlay.listDroppedTables(state.catalog(), after).forEach(batch::dropTable);
     }
-    applyChange(add);
   }
 
-  /** PostgreSQL's CASCADE keeps such a table, which cannot be stored without its parent. */
-  private static void checkEmpty(Table table, ClusterState state) {
-    if (state.manifest().partitions().stream()
-        .anyMatch(entry -> entry.statistics().getTable(table.id()).rowCount() > 0)) {
-      throw new SqlException(
-          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "cannot drop the parent of table \"%s\", which is colocated with it and has rows"
-              .formatted(table.name()),
-          "Name that table in the statement too, if its rows are to be deleted.");
-    }
+  /** Returns changes that mean the same as {@code change} in a later catalog, or fail there. */
+  private List<CatalogChange> resolveChange(CatalogChange change, Catalog catalog) {
+    return switch (change) {
+      case CatalogChange.CreateTable(Table table, boolean ifNotExists) -> {
+        reservedTableIds.add(metadata.reserveTableId());
+        yield List.of(
+            new CatalogChange.CreateReservedTable(
+                table.withId(reservedTableIds.getLast()), ifNotExists));
+      }
+      case CatalogChange.DropTables(List<String> names, boolean ifExists, boolean cascade) ->
+          List.of(
+              findRelations(names, catalog),
+              new CatalogChange.DropTables(
+                  names.stream().filter(name -> catalog.findTable(name).isPresent()).toList(),
+                  ifExists,
+                  cascade));
+      case CatalogChange.DropViews(List<String> names, boolean ifExists, boolean cascade) ->
+          List.of(
+              findRelations(names, catalog),
+              new CatalogChange.DropViews(
+                  names.stream().filter(name -> catalog.findView(name).isPresent()).toList(),
+                  ifExists,
+                  cascade));
+      case CatalogChange.CreateView create -> {
+        List<String> names = new ArrayList<>(create.view().dependencies());
+        names.add(create.view().name());
+        yield List.of(findRelations(names, catalog), change);
+      }
+      case CatalogChange.AddColumn add ->
+          List.of(
+              new CatalogChange.CheckRelations(List.of(catalog.getTable(add.tableId())), List.of()),
+              change);
+      default -> List.of(change);
+    };
+  }
+
+  private static CatalogChange.CheckRelations findRelations(List<String> names, Catalog catalog) {
+    return new CatalogChange.CheckRelations(
+        names.stream().flatMap(name -> catalog.findTable(name).stream()).toList(),
+        names.stream().flatMap(name -> catalog.findView(name).stream()).toList());
   }
 }

@@ -11,14 +11,13 @@ import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.coordinator.monitoring.Viewer;
-import dev.cohash.load.LoadBatch;
-import dev.cohash.load.LoadResult;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.pgwire.Client;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.ClientStatement;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
+import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.Binder;
 import dev.cohash.sql.SqlParser;
 import dev.cohash.sql.context.BindContext;
@@ -31,6 +30,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -84,14 +84,15 @@ public final class Session implements ClientSession {
             client.noticeListener().accept(notice);
           }
         };
-    queryRunner = new QueryRunner(services, settings, user, this::applyWrites);
+    queryRunner =
+        new QueryRunner(services, settings, user, this::applyWrites, this::applySchemaChanges);
     transaction =
         new Transaction(
+            services,
+            loginRole,
             settings,
             temporaryTables,
-            new SchemaChanges(services.metadata()),
-            () -> services.loader().openBatch(queryRunner::isCancelled),
-            this::commitBatch,
+            queryRunner::isCancelled,
             filteredListener);
     executor =
         new StatementExecutor(
@@ -165,17 +166,12 @@ public final class Session implements ClientSession {
     temporaryTables.close();
   }
 
-  /** The role may have lost its access since the transaction's last write. */
-  private LoadResult commitBatch(LoadBatch batch, @Nullable String batchId) {
-    if (!loginRole.equals(Role.BOOTSTRAP)) {
-      resolveRole(queryRunner.readStateForWrite())
-          .checkAccess(AccessLevel.LOADER, "COMMIT of a load");
-    }
-    return services.monitoring().getBatchLog().commitBatch(user, batch, batchId);
-  }
-
   private QueryPlan applyWrites(QueryPlan query, Catalog catalog) {
     return transaction.applyWrites(query, catalog);
+  }
+
+  private ClusterState applySchemaChanges(ClusterState committed) {
+    return transaction.applySchemaChanges(committed);
   }
 
   private RoleManager resolveRole(StateRead read) {
@@ -211,12 +207,14 @@ public final class Session implements ClientSession {
       systemTables.addAll(services.monitoring().listViews(role.createViewer()));
       systemTables.add(services.sessions().createView(role.createViewer()));
       systemTables.addAll(temporaryTables.listTables());
-      catalog = transaction.getSchemaChanges().getCatalog(catalog);
+      catalog = transaction.applySchemaChanges(readState(parsed, receiptNanos).state()).catalog();
     }
     return new BindContext(
         catalog,
         settings.getTimeZone(),
-        transaction.getStartTime(),
+        ResendGuard.isTransactionalWrite(parsed)
+            ? transaction.getWriteTime()
+            : transaction.getStartTime(),
         user,
         SessionRegistry.getProcessId(cancelKey),
         settings.getAllValues(),
@@ -266,11 +264,29 @@ public final class Session implements ClientSession {
         parameterTypes =
             parsed.parameterCount() == 0 && declaredTypes.isEmpty()
                 ? List.of()
-                : Binder.describeStatement(
-                        parsed, createBindContext(parsed, receiptNanos), declaredTypes)
-                    .parameterTypes();
+                : inferParameterTypes(receiptNanos);
       }
       return parameterTypes;
+    }
+
+    private List<DataType> inferParameterTypes(long receiptNanos) {
+      try {
+        return Binder.describeStatement(
+                parsed, createBindContext(parsed, receiptNanos), declaredTypes)
+            .parameterTypes();
+      } catch (SqlException e) {
+        if (!ResendGuard.isTransactionalWrite(parsed)
+            || !ResendGuard.skipsFailure(transaction, e)) {
+          throw e;
+        }
+        return IntStream.range(0, Math.max(parsed.parameterCount(), declaredTypes.size()))
+            .mapToObj(
+                index ->
+                    Objects.requireNonNullElse(
+                        index < declaredTypes.size() ? declaredTypes.get(index) : null,
+                        DataType.TEXT))
+            .toList();
+      }
     }
 
     @Override
@@ -306,7 +322,33 @@ public final class Session implements ClientSession {
       queryRunner.beginStatement(parsed.sql(), receiptNanos);
       activity.recordStatement(
           parsed.mayContainPassword() ? "(a statement about roles)" : parsed.sql());
-      StateRead read = readState(parsed, receiptNanos);
+      StateRead committedRead = readState(parsed, receiptNanos);
+      if (!ResendGuard.isTransactionalWrite(parsed)) {
+        return executeStatement(parameters, receiptNanos, committedRead);
+      }
+      return new ResendGuard(
+              transaction,
+              parsed,
+              parameters,
+              () -> transaction.applySchemaChanges(committedRead.state()).catalog())
+          .executeWrite(() -> executeStatement(parameters, receiptNanos, committedRead));
+    }
+
+    private StatementResult executeStatement(
+        List<@Nullable Object> parameters, long receiptNanos, StateRead committedRead) {
+      boolean usesTables =
+          parsed.category() == ParsedStatement.Category.QUERY
+              || parsed.category() == ParsedStatement.Category.WRITE;
+      if (usesTables) {
+        transaction.fixAccessMode();
+      }
+      StateRead read =
+          usesTables
+              ? new StateRead(
+                  transaction.applySchemaChanges(committedRead.state()),
+                  committedRead.linearizable(),
+                  committedRead.incompletePartitionCount())
+              : committedRead;
       Binding binding = portalBinding;
       portalBinding = null;
       Statement statement =
@@ -334,7 +376,11 @@ public final class Session implements ClientSession {
       return executor.executeStatement(
           statement,
           new StatementExecutor.Execution(
-              () -> parsed.sql() + parameters, read, loginRole, receiptNanos, inStatementList));
+              () -> ResendGuard.formatStatement(parsed, parameters),
+              read,
+              () -> resolveRole(committedRead).role(),
+              receiptNanos,
+              inStatementList));
     }
 
     private Statement bindStatement(

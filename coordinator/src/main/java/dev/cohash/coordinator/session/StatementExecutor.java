@@ -17,7 +17,6 @@ import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadService;
-import dev.cohash.load.SourceQuery;
 import dev.cohash.load.copy.CopyFormatter;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.backup.BackupRunner;
@@ -29,6 +28,7 @@ import dev.cohash.pgwire.ClientSession.TransactionStatus;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
 import dev.cohash.pgwire.StatementResult.Command;
+import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.statement.RoleStatement;
 import dev.cohash.sql.statement.Statement;
 import java.util.ArrayList;
@@ -48,17 +48,19 @@ final class StatementExecutor {
    * The circumstances of one execution.
    *
    * @param text the statement and its parameter values
-   * @param read the state that the statement was bound against
+   * @param read the state that the statement was bound against, with the transaction's schema
+   *     changes
+   * @param committedRole the session's role, which its own uncommitted changes do not affect
    * @param inStatementList whether further statements of the same message share its transaction
    */
   record Execution(
       Supplier<String> text,
       StateRead read,
-      Role loginRole,
+      Supplier<Role> committedRole,
       long receiptNanos,
       boolean inStatementList) {
     RoleManager resolveRole() {
-      return RoleManager.resolveRole(loginRole, read.state().catalog());
+      return new RoleManager(committedRole.get(), read.state().catalog());
     }
   }
 
@@ -102,6 +104,17 @@ final class StatementExecutor {
   }
 
   StatementResult executeStatement(Statement statement, Execution execution) {
+    boolean wasReadOnly = settings.isReadOnly();
+    StatementResult result = dispatchStatement(statement, execution);
+    if (wasReadOnly
+        && !settings.isReadOnly()
+        && !(result instanceof StatementResult.TransactionControl)) {
+      transaction.checkAccessModeNotFixed();
+    }
+    return result;
+  }
+
+  private StatementResult dispatchStatement(Statement statement, Execution execution) {
     return switch (statement) {
       case Statement.Query query -> selectRows(query.plan(), execution);
       case Statement.DeclareCursor cursor -> {
@@ -147,8 +160,8 @@ final class StatementExecutor {
       case Statement.Update update -> updateRows(update, execution);
       case Statement.CreateTableAs create -> createTableAs(create, execution);
       case Statement.Truncate truncate -> {
-        checkWritable(AccessLevel.LOADER, "TRUNCATE", execution);
-        truncate.tables().forEach(transaction.getBatch()::truncateTable);
+        beginWrite(AccessLevel.LOADER, "TRUNCATE", execution);
+        transaction.truncateTables(truncate.tables(), execution.read().state().getLoadVersion());
         sendNotices(truncate.notices(), List.of());
         yield new Command("TRUNCATE TABLE");
       }
@@ -262,7 +275,7 @@ final class StatementExecutor {
   }
 
   private StatementResult copyFromClient(Statement.CopyFrom copy, Execution execution) {
-    checkWritable(AccessLevel.LOADER, "COPY FROM", execution);
+    beginWrite(AccessLevel.LOADER, "COPY FROM", execution);
     LoadBatch batch = transaction.getBatch();
     return new StatementResult.CopyIn(
         copy.columnIndexes().size(),
@@ -280,12 +293,12 @@ final class StatementExecutor {
   }
 
   private StatementResult insertRows(Statement.Insert insert, Execution execution) {
-    checkWritable(AccessLevel.LOADER, "INSERT", execution);
+    beginWrite(AccessLevel.LOADER, "INSERT", execution);
     return new Command("INSERT 0 " + writeRows(insert, execution));
   }
 
   private StatementResult updateRows(Statement.Update update, Execution execution) {
-    checkWritable(AccessLevel.LOADER, "UPDATE", execution);
+    beginWrite(AccessLevel.LOADER, "UPDATE", execution);
     Statement.Insert upsert =
         new Statement.Insert(
             update.table(), update.source(), ColumnDefaults.NONE, ConflictAction.REPLACE);
@@ -293,18 +306,25 @@ final class StatementExecutor {
   }
 
   private StatementResult createTableAs(Statement.CreateTableAs create, Execution execution) {
-    checkWritable(AccessLevel.ADMIN, "CREATE TABLE AS", execution);
-    SchemaChanges changes = transaction.getSchemaChanges();
-    List<String> skipNotices = changes.deferChange(create.table());
-    sendNotices(create.notices(), skipNotices);
-    if (!skipNotices.isEmpty()) {
-      return new Command("CREATE TABLE AS");
-    }
+    beginWrite(AccessLevel.ADMIN, "CREATE TABLE AS", execution);
+    String name = create.table().table().name();
+    ClusterState state = execution.read().state();
+    // A resend finds the table that its first attempt created.
     Table table =
-        changes
-            .getCatalog(metadata.getLastKnownState().catalog())
-            .findTable(create.table().table().name())
-            .orElseThrow();
+        transaction
+            .getAttempt()
+            .findFirstAttempt()
+            .flatMap(_ -> state.catalog().findTable(name))
+            .filter(found -> found.getColumnTypes().equals(create.table().table().getColumnTypes()))
+            .orElse(null);
+    if (table == null) {
+      List<String> skipNotices = transaction.changeCatalog(create.table(), state);
+      sendNotices(create.notices(), skipNotices);
+      if (!skipNotices.isEmpty()) {
+        return new Command("CREATE TABLE AS");
+      }
+      table = transaction.getCreatedTable();
+    }
     return new Command(
         "SELECT "
             + writeRows(
@@ -314,32 +334,54 @@ final class StatementExecutor {
   }
 
   private long writeRows(Statement.Insert insert, Execution execution) {
-    Answer source = queryRunner.runExactQuery(insert.source(), execution.read());
     LoadBatch batch = transaction.getBatch();
-    return source.label() == null
-        ? batch.insertRows(insert.table(), source.rows(), insert.defaults(), insert.onConflict())
-        : batch.insertQueryResult(
+    if (insert.source().readsUserTable()) {
+      digestQuery(insert, execution);
+    }
+    Answer source = queryRunner.runExactQuery(insert.source(), execution.read());
+    return insert.source().readsUserTable()
+        ? batch.insertQueryResult(
             insert.table(),
             source.rows(),
             insert.defaults(),
             insert.onConflict(),
-            new SourceQuery(execution.text().get(), insert.source(), source.label().loadVersion()));
+            getReadVersion(source, execution))
+        : batch.insertRows(insert.table(), source.rows(), insert.defaults(), insert.onConflict());
+  }
+
+  private void digestQuery(Statement.Insert insert, Execution execution) {
+    Statement.WholeRowUpsert earlier = insert.earlierBinding();
+    String text = execution.text().get();
+    if (earlier == null
+        || earlier.source().readsUserTable()
+        || transaction.getAttempt().findFirstAttempt().isEmpty()) {
+      transaction.getBatch().digestStatement(insert.table(), text, insert.source());
+    } else {
+      transaction
+          .getBatch()
+          .digestUpsert(
+              insert.table(),
+              text,
+              insert.source(),
+              earlier.columnCount(),
+              queryRunner.runExactQuery(earlier.source(), execution.read()).rows(),
+              earlier.defaults());
+    }
   }
 
   private StatementResult deleteRows(Statement.Delete delete, Execution execution) {
-    checkWritable(AccessLevel.LOADER, "DELETE", execution);
+    beginWrite(AccessLevel.LOADER, "DELETE", execution);
+    LoadBatch batch = transaction.getBatch();
+    batch.digestStatement(delete.table(), execution.text().get(), delete.keys());
     Answer keys = queryRunner.runExactQuery(delete.keys(), execution.read());
-    long readVersion =
-        keys.label() == null
-            ? execution.read().state().getLoadVersion()
-            : keys.label().loadVersion();
-    transaction
-        .getBatch()
-        .deleteRows(
-            delete.table(),
-            keys.rows(),
-            new SourceQuery(execution.text().get(), delete.keys(), readVersion));
+    batch.deleteRows(delete.table(), keys.rows(), getReadVersion(keys, execution));
     return new Command("DELETE " + keys.rows().rowCount());
+  }
+
+  private static long getReadVersion(Answer answer, Execution execution) {
+    return answer.label() == null
+        ? execution.read().state().getLoadVersion()
+        : answer.label().loadVersion();
   }
 
   private StatementResult runMaintenance(
@@ -356,33 +398,46 @@ final class StatementExecutor {
     transaction.checkWritable(commandName);
   }
 
+  /** Precedes a write that the transaction commits, which a stale state could make wrong. */
+  private void beginWrite(AccessLevel requiredLevel, String commandName, Execution execution) {
+    checkWritable(requiredLevel, commandName, execution);
+    metadata.checkLinearizable(execution.read());
+    transaction.requireAccess(requiredLevel);
+  }
+
   private StatementResult changeRoles(RoleStatement statement, Execution execution) {
     String tag = RoleManager.getCommandName(statement);
-    transaction.checkWritable(tag);
-    transaction
-        .getSchemaChanges()
-        .addChange(new CatalogChange.ChangeRoles(execution.resolveRole().createChange(statement)));
+    RoleManager roles = execution.resolveRole();
+    beginWrite(roles.getRequiredLevel(statement), tag, execution);
+    sendNotices(
+        List.of(),
+        transaction.changeCatalog(
+            new CatalogChange.ChangeRoles(roles.createChange(statement)),
+            execution.read().state()));
     return new Command(tag);
   }
 
   private StatementResult changeCatalog(Statement.ChangeCatalog statement, Execution execution) {
     String tag =
         switch (statement.change()) {
-          case CatalogChange.CreateTable _ -> "CREATE TABLE";
+          case CatalogChange.CreateTable _, CatalogChange.CreateReservedTable _ -> "CREATE TABLE";
           case CatalogChange.DropTables _ -> "DROP TABLE";
           case CatalogChange.AddColumn _,
               CatalogChange.DropColumn _,
               CatalogChange.RenameColumn _,
               CatalogChange.RenameTable _,
               CatalogChange.SetDefault _,
+              CatalogChange.CheckRelations _,
               CatalogChange.Sequence _ ->
               "ALTER TABLE";
           case CatalogChange.CreateView _ -> "CREATE VIEW";
           case CatalogChange.DropViews _ -> "DROP VIEW";
           case CatalogChange.ChangeRoles _ -> "ALTER ROLE";
         };
-    checkWritable(AccessLevel.ADMIN, tag, execution);
-    sendNotices(statement.notices(), transaction.getSchemaChanges().addChange(statement.change()));
+    beginWrite(AccessLevel.ADMIN, tag, execution);
+    sendNotices(
+        statement.notices(),
+        transaction.changeCatalog(statement.change(), execution.read().state()));
     return new Command(tag);
   }
 

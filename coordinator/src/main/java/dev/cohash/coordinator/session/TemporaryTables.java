@@ -2,6 +2,7 @@ package dev.cohash.coordinator.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Booleans;
 import dev.cohash.common.catalog.Column;
@@ -10,6 +11,7 @@ import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.load.digest.HashSum;
 import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.StatementResult;
 import dev.cohash.sql.context.SystemTable;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +69,36 @@ final class TemporaryTables {
 
   boolean containsTable(String name) {
     return tables.containsKey(name);
+  }
+
+  /** Returns at least those tables from before the transaction that {@code sql} may read. */
+  List<String> findCommittedNames(String sql) {
+    if (committedTables.isEmpty()) {
+      return List.of();
+    }
+    String text = normalizeName(sql);
+    List<String> names =
+        committedTables.keySet().stream()
+            .filter(name -> text.contains(normalizeName(name)))
+            .toList();
+    return names.stream().anyMatch(name -> requireNonNull(committedTables.get(name)).view() != null)
+        ? List.copyOf(committedTables.keySet())
+        : names;
+  }
+
+  /** Returns a digest of what the tables {@code names} had before the transaction. */
+  String digestCommittedTables(Set<String> names) {
+    return committedTables.values().stream()
+        .filter(contents -> names.contains(contents.table().name()))
+        .map(
+            contents ->
+                contents.table().name()
+                    + contents.table().columns().stream().map(Column::name).toList()
+                    + (contents.view() == null
+                        ? HashSum.hashRows(contents.rows(), 0).formatSum()
+                        : contents.view().querySql()))
+        .sorted()
+        .collect(Collectors.joining(" "));
   }
 
   /** Returns whether the current transaction has changed a table. */
@@ -151,6 +184,10 @@ final class TemporaryTables {
   void close() {
     dropAllTables();
     endTransaction(true);
+  }
+
+  private static String normalizeName(String text) {
+    return Ascii.toLowerCase(text).replace("\"", "");
   }
 
   private int reserveBytes(long byteCount) {

@@ -1,26 +1,34 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.load.CommitRequest;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadResult;
+import dev.cohash.load.digest.BatchDigest;
+import dev.cohash.load.digest.FirstAttempt;
+import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.pgwire.ClientSession.TransactionStatus;
 import dev.cohash.pgwire.Notice;
+import dev.cohash.rpc.cluster.ClusterState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transaction state of a session. A transaction is at most one load batch; it holds nothing
- * until it writes. While the status is IDLE, work belongs to an implicit transaction.
+ * The transaction state of a session. Its rows and schema changes commit in one log entry; it holds
+ * nothing until it writes. While the status is IDLE, work belongs to an implicit transaction.
  */
 final class Transaction {
   private static final int MAX_SAVEPOINT_COUNT = 1_000;
@@ -29,8 +37,10 @@ final class Transaction {
   private final SessionSettings settings;
   private final TemporaryTables temporaryTables;
   private final SchemaChanges schemaChanges;
-  private final Supplier<LoadBatch> batchFactory;
-  private final BiFunction<LoadBatch, @Nullable String, LoadResult> committer;
+  private final BatchAttempt attempt;
+  private final SessionServices services;
+  private final Role loginRole;
+  private final BooleanSupplier isCancelled;
   private final Consumer<Notice> noticeListener;
   private TransactionStatus status = TransactionStatus.IDLE;
   private @Nullable Instant startTime;
@@ -39,23 +49,39 @@ final class Transaction {
   /** Changes whenever the uncommitted writes may. */
   private long writeRevision;
 
-  /** {@code writeRevision} is null if the savepoint precedes every write. */
-  private record Savepoint(
-      String name, Instant startTime, Runnable restoreSettings, @Nullable Long writeRevision) {}
+  /** The highest level that a write of anything but temporary tables needed, if there was one. */
+  private @Nullable AccessLevel requiredLevel;
+
+  /** See {@link SchemaChanges#createCommit}. */
+  private boolean hasObservedState;
+
+  /** Whether a read-only transaction must stay so, as it has run a query or set a savepoint. */
+  private boolean isAccessModeFixed;
+
+  /**
+   * Why the writes are lost, although the client may believe that a savepoint has kept them. Its
+   * COMMIT is then an error, since drivers do not check the command tag.
+   */
+  private @Nullable SqlException savepointFailure;
+
+  /** {@code writeRevision} is null if the savepoint precedes every write of rows. */
+  private record Savepoint(String name, Runnable restoreState, @Nullable Long writeRevision) {}
 
   Transaction(
+      SessionServices services,
+      Role loginRole,
       SessionSettings settings,
       TemporaryTables temporaryTables,
-      SchemaChanges schemaChanges,
-      Supplier<LoadBatch> batchFactory,
-      BiFunction<LoadBatch, @Nullable String, LoadResult> committer,
+      BooleanSupplier isCancelled,
       Consumer<Notice> noticeListener) {
+    this.services = services;
+    this.loginRole = loginRole;
     this.settings = settings;
     this.temporaryTables = temporaryTables;
-    this.schemaChanges = schemaChanges;
-    this.batchFactory = batchFactory;
-    this.committer = committer;
+    this.isCancelled = isCancelled;
     this.noticeListener = noticeListener;
+    schemaChanges = new SchemaChanges(services.metadata());
+    attempt = new BatchAttempt(services.metadata(), settings, temporaryTables);
   }
 
   TransactionStatus getStatus() {
@@ -71,6 +97,44 @@ final class Transaction {
       startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
     }
     return startTime;
+  }
+
+  /** Returns the {@code now()} of a write, which in a resend is that of the first attempt. */
+  Instant getWriteTime() {
+    return attempt
+        .findFirstAttempt()
+        .flatMap(BatchDigest::parseDigest)
+        .map(BatchDigest::startTime)
+        .orElse(getStartTime());
+  }
+
+  BatchAttempt getAttempt() {
+    return attempt;
+  }
+
+  /** Called before each statement that reads or writes. */
+  void fixAccessMode() {
+    isAccessModeFixed = true;
+    if (settings.isReadOnly()) {
+      // It no longer follows default_transaction_read_only.
+      settings.setValue(Setting.TRANSACTION_READ_ONLY, "on", true);
+    }
+  }
+
+  /** Called after a statement that has made a read-only transaction writable. */
+  void checkAccessModeNotFixed() {
+    if (isAccessModeFixed) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "transaction read-write mode must be set before any query or savepoint");
+    }
+  }
+
+  /** Records that the session's role must still have {@code level} at the commit. */
+  void requireAccess(AccessLevel level) {
+    if (requiredLevel == null || level.includesLevel(requiredLevel)) {
+      requiredLevel = level;
+    }
   }
 
   void checkNotFailed() {
@@ -104,18 +168,46 @@ final class Transaction {
 
   LoadBatch getBatch() {
     if (batch == null) {
-      batch = batchFactory.get();
+      LoadBatch openedBatch = services.loader().openBatch(isCancelled);
+      batch = openedBatch;
+      openedBatch.setCatalogOverlay(schemaChanges.getOverlay());
+      attempt
+          .findFirstAttempt()
+          .map(first -> new FirstAttempt(first, getStartTime(), settings.getTimeZone()))
+          .ifPresent(openedBatch::setFirstAttempt);
     }
     return batch;
   }
 
+  long getDigestedStatementCount() {
+    return batch == null ? 0 : batch.getDigestedStatementCount();
+  }
+
   /** Returns {@code query} as it reads the tables after the transaction's writes. */
   QueryPlan applyWrites(QueryPlan query, Catalog catalog) {
+    hasObservedState |= query.readsUserTable();
     return batch == null ? query : batch.applyWrites(query, catalog);
   }
 
-  SchemaChanges getSchemaChanges() {
-    return schemaChanges;
+  /** Returns {@code committed} with the transaction's schema changes. */
+  ClusterState applySchemaChanges(ClusterState committed) {
+    return schemaChanges.getOverlay().applyChanges(committed);
+  }
+
+  /** Returns the notices of {@code change}, which was bound against {@code state}. */
+  List<String> changeCatalog(CatalogChange change, ClusterState state) {
+    return schemaChanges.addChange(change, state, batch);
+  }
+
+  /** Returns the table that the last {@link #changeCatalog} created, with its reserved id. */
+  Table getCreatedTable() {
+    return ((CatalogChange.CreateReservedTable) schemaChanges.getOverlay().getChanges().getLast())
+        .table();
+  }
+
+  void truncateTables(List<Table> tables, long readVersion) {
+    schemaChanges.recordRemovals(tables, readVersion);
+    tables.forEach(getBatch()::truncateTable);
   }
 
   void beginExplicitly() {
@@ -123,6 +215,7 @@ final class Transaction {
       sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
     }
     status = TransactionStatus.IN_TRANSACTION;
+    hasObservedState = true;
   }
 
   /** Called before a statement that may write. */
@@ -136,20 +229,29 @@ final class Transaction {
 
   void createSavepoint(String name) {
     checkInBlock("SAVEPOINT");
-
     if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a transaction can have at most %d savepoints".formatted(MAX_SAVEPOINT_COUNT));
+      savepointFailure =
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "a transaction can have at most %d savepoints".formatted(MAX_SAVEPOINT_COUNT));
+      // A driver would roll back to the previous one, and so undo a statement that succeeded.
+      savepoints.clear();
+      throw savepointFailure;
     }
-    boolean hasWrites =
-        batch != null || temporaryTables.isChanged() || schemaChanges.hasDeferredChanges();
+    fixAccessMode();
+    Instant savedStartTime = getStartTime();
+    AccessLevel savedLevel = requiredLevel;
+    List<Runnable> restorations =
+        List.of(settings.saveTransactionValues(), schemaChanges.saveChanges(), attempt.saveState());
     savepoints.add(
         new Savepoint(
             name,
-            getStartTime(),
-            settings.saveTransactionValues(),
-            hasWrites ? writeRevision : null));
+            () -> {
+              startTime = savedStartTime;
+              requiredLevel = savedLevel;
+              restorations.forEach(Runnable::run);
+            },
+            batch != null || temporaryTables.isChanged() ? writeRevision : null));
   }
 
   /** Removes the latest savepoint called {@code name} and those after it, and returns it. */
@@ -170,22 +272,24 @@ final class Transaction {
     Savepoint _ = removeSavepoints(name);
   }
 
-  /** Discards all writes or none, since a batch cannot be undone in part. */
+  /** Discards all written rows or none, since a batch cannot be undone in part. */
   void rollBackToSavepoint(String name) {
     checkInBlock("ROLLBACK TO SAVEPOINT");
     Savepoint savepoint = removeSavepoints(name);
     savepoints.add(savepoint);
     if (savepoint.writeRevision() == null) {
-      abortWork();
+      discardRows();
     } else if (!hasCurrentWrites(savepoint)) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "ROLLBACK TO a savepoint between two writes is not supported",
-          "A transaction is one load batch, which commits or fails as a whole. Use ROLLBACK.");
+      savepointFailure =
+          new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "ROLLBACK TO a savepoint between two writes is not supported",
+              "A transaction is one load batch, which commits or fails as a whole. Use ROLLBACK.");
+      throw savepointFailure;
     }
     status = TransactionStatus.IN_TRANSACTION;
-    startTime = savepoint.startTime();
-    savepoint.restoreSettings().run();
+    savepointFailure = null;
+    savepoint.restoreState().run();
   }
 
   /** Executes COMMIT or ROLLBACK, and returns its command tag. */
@@ -194,12 +298,20 @@ final class Transaction {
       sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
     }
     boolean commits = commit && status != TransactionStatus.FAILED;
+    SqlException failure = savepointFailure;
     status = TransactionStatus.IDLE;
     savepoints.clear();
+    savepointFailure = null;
     if (commits) {
       commitImplicitly();
     } else {
       abortWork();
+    }
+    if (commit && failure != null) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "the transaction was rolled back, and nothing was stored: " + failure.getMessage(),
+          "Repeat the transaction without the statement that failed.");
     }
     return commits ? "COMMIT" : "ROLLBACK";
   }
@@ -208,29 +320,47 @@ final class Transaction {
     if (status != TransactionStatus.IDLE) {
       return;
     }
-    if (batch != null && settings.isCheckOnly()) {
-      batch.checkKeys();
-      sendWarning(
-          SqlState.WARNING,
-          "the batch is valid, and was discarded because cohash.check_only is on");
-    } else {
-      schemaChanges.checkChanges();
-      commitBatch();
-      schemaChanges.commitChanges();
+    if (requiredLevel != null) {
+      commitWrites(requiredLevel);
     }
     releaseResources(true);
   }
 
-  private void commitBatch() {
+  private void commitWrites(AccessLevel level) {
     String batchId = settings.getBatchId();
-    if (batch != null && (batchId != null || !batch.isEmpty())) {
-      LoadResult result = committer.apply(batch, batchId);
-      if (result.repeated()) {
-        noticeListener.accept(
-            Notice.createNotice(
-                "batch \"%s\" was already committed at load version %d; nothing changed"
-                    .formatted(batchId, result.loadVersion())));
-      }
+    boolean hasBatch = batchId != null || (batch != null && !batch.isEmpty());
+    TransactionChanges changes =
+        schemaChanges.createCommit(loginRole.id(), level, hasObservedState, hasBatch);
+    CommitRequest request =
+        new CommitRequest(
+            batchId,
+            batchId == null ? "" : attempt.formatRequestDigest(),
+            getStartTime(),
+            attempt.checkResend(),
+            changes);
+    if (settings.isCheckOnly() && !request.isResend()) {
+      getBatch().checkKeys(request);
+      sendWarning(
+          SqlState.WARNING,
+          "the batch is valid, and was discarded because cohash.check_only is on");
+    } else if (hasBatch) {
+      commitBatch(request);
+    } else if (!changes.catalogChanges().isEmpty()) {
+      services.metadata().commitSchemaChanges(changes);
+      schemaChanges.recordCommit(changes);
+    }
+  }
+
+  private void commitBatch(CommitRequest request) {
+    LoadResult result =
+        services.monitoring().getBatchLog().commitBatch(loginRole.name(), getBatch(), request);
+    if (result.repeated()) {
+      noticeListener.accept(
+          Notice.createNotice(
+              "batch \"%s\" was already committed at load version %d; nothing changed"
+                  .formatted(request.batchId(), result.loadVersion())));
+    } else {
+      schemaChanges.recordCommit(request.changes());
     }
   }
 
@@ -239,26 +369,30 @@ final class Transaction {
    * its end.
    */
   void abortWork() {
-    if (savepoints.stream().anyMatch(this::hasCurrentWrites)) {
-      status = TransactionStatus.FAILED;
-      return;
-    }
-    if (schemaChanges.hasAppliedChange()) {
-      sendWarning(
-          SqlState.WARNING,
-          "role changes, and new tables, columns and views, took effect at once and were not rolled back");
-    }
     if (status == TransactionStatus.IN_TRANSACTION) {
       status = TransactionStatus.FAILED;
     }
-    releaseResources(false);
+    if (savepoints.isEmpty()) {
+      releaseResources(false);
+    } else if (savepoints.stream().noneMatch(this::hasCurrentWrites)) {
+      discardRows();
+    }
   }
 
   void releaseResources(boolean committed) {
     settings.endTransaction(committed);
     temporaryTables.endTransaction(committed);
-    startTime = null;
     schemaChanges.endTransaction();
+    attempt.endTransaction();
+    startTime = null;
+    requiredLevel = null;
+    hasObservedState = false;
+    isAccessModeFixed = false;
+    discardRows();
+  }
+
+  private void discardRows() {
+    temporaryTables.endTransaction(false);
     if (batch != null) {
       LoadBatch closedBatch = batch;
       batch = null;

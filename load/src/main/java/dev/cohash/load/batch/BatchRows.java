@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -103,10 +104,31 @@ public final class BatchRows {
   }
 
   public void truncateTable(Table table) {
+    dropTable(table);
+    truncatedTableIds.add(table.id());
+  }
+
+  /** Adds NULLs to the rows of {@code table} that lack its last columns. */
+  public void extendRows(Table table) {
+    flushBuffer(table.id());
+    pagesByTableId
+        .get(table.id())
+        .replaceAll(page -> new SpooledPage(page.readPage().extendRows(table), spool));
+    UnaryOperator<DeletedKeys.Page> replaceTable =
+        page ->
+            page.table().id() == table.id()
+                ? new DeletedKeys.Page(table, page.keyCount(), page.spool(), page.keys())
+                : page;
+    deletions.replaceAll(replaceTable);
+    skippedKeys.replaceAll(replaceTable);
+  }
+
+  /** Removes all writes to {@code table}. */
+  public void dropTable(Table table) {
     clearRows(table);
     deletions.removeIf(page -> page.table().id() == table.id());
     skippedKeys.removeIf(page -> page.table().id() == table.id());
-    truncatedTableIds.add(table.id());
+    truncatedTableIds.remove(table.id());
   }
 
   public Set<Integer> getTruncatedTableIds() {

@@ -146,9 +146,10 @@ public final class BatchRouter implements AutoCloseable {
 
   private void routeTruncation(Table table) {
     if (!state.getDeletedKeys().isTruncated(table)) {
-      if (table.referencesAny(contents.truncatedTableIds())) {
+      if (table.referencesAny(contents.truncatedTableIds())
+          && clusterState.manifest().hasRows(table.id())) {
         throw LoadContext.createRetryableError(
-            "table \"%s\", which references a truncated table, was created during the load"
+            "table \"%s\", which references a truncated table, was created and written during the load"
                 .formatted(table.name()));
       }
       return;

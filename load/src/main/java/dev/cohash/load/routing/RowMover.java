@@ -61,7 +61,8 @@ final class RowMover implements AutoCloseable {
 
   /**
    * Returns the stored rows of {@code table} whose parents leave their partitions, except those
-   * that the batch deletes or that its {@code pages} replace.
+   * that the batch deletes or that its {@code pages} replace. A row without a key is never
+   * replaced.
    */
   List<SpooledPage> readCarriedRows(Table table, List<SpooledPage> pages) {
     ForeignKey parentKey = table.findParentKey().orElse(null);
@@ -75,6 +76,7 @@ final class RowMover implements AutoCloseable {
         .filter(
             page ->
                 page.getTable().id() == table.id()
+                    && !table.primaryKey().isEmpty()
                     && page.getOnConflict() == ConflictAction.REPLACE)
         .forEach(page -> replacedKeys.addKeys(page.readColumns(table.primaryKey())));
     ReferenceSearch search =

@@ -20,6 +20,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -48,6 +51,7 @@ public final class StatementKeyCheck implements AutoCloseable {
 
   private final LoadContext context;
   private final BatchRows batchRows;
+  private final Supplier<ClusterState> stateSupplier;
   private final ScratchMemory memory;
 
   /** The keys of {@code batchRows}, for each table in which a statement has looked for them. */
@@ -56,11 +60,20 @@ public final class StatementKeyCheck implements AutoCloseable {
   private @Nullable DeletedKeys deletedKeys;
   private @Nullable Catalog deletionCatalog;
   private int indexedDeletionCount;
+  private boolean isResend;
 
-  public StatementKeyCheck(LoadContext context, BatchRows batchRows) {
+  /** {@code stateSupplier} returns the last known state, with the transaction's own catalog. */
+  public StatementKeyCheck(
+      LoadContext context, BatchRows batchRows, Supplier<ClusterState> stateSupplier) {
+    this.stateSupplier = stateSupplier;
     this.context = context;
     this.batchRows = batchRows;
     memory = new ScratchMemory(context.spoolDirectory());
+  }
+
+  /** Accepts insertions of stored keys, which the first attempt of the batch has stored. */
+  public void markResend() {
+    isResend = true;
   }
 
   /** Must be called for the rows of every statement other than ON CONFLICT DO NOTHING. */
@@ -78,7 +91,7 @@ public final class StatementKeyCheck implements AutoCloseable {
       return 0;
     }
     KeyFingerprintSet writtenKeys = getWrittenKeys(table);
-    ClusterState state = context.metadata().getLastKnownState();
+    ClusterState state = stateSupplier.get();
     KeyLocator locator = createLocator(table, state);
     LongAdder appendedCount = new LongAdder();
     try (ScratchMemory statementMemory = new ScratchMemory(context.spoolDirectory())) {
@@ -114,13 +127,16 @@ public final class StatementKeyCheck implements AutoCloseable {
    * deletes. The commit will not see those rows, so their key violations are reported here.
    *
    * @param areKeysRewritten whether the caller appends rows with all of {@code keys}
+   * @return the load version that lacks the keys of the superseded insertions, if there are any
    */
-  public void supersedeRows(Table table, Batch keys, boolean areKeysRewritten) {
+  public OptionalLong supersedeRows(Table table, Batch keys, boolean areKeysRewritten) {
     if (table.primaryKey().isEmpty()
         || batchRows.countRows(table.id()) == 0
         || !Booleans.contains(getWrittenKeys(table).markKeys(keys), true)) {
-      return;
+      return OptionalLong.empty();
     }
+    ClusterState state = stateSupplier.get();
+    boolean supersedesInsertion = false;
     List<RowPage> keptPages = new ArrayList<>();
     try (ScratchMemory statementMemory = new ScratchMemory(context.spoolDirectory())) {
       KeyFingerprintSet supersededKeys = new KeyFingerprintSet(statementMemory);
@@ -129,13 +145,14 @@ public final class StatementKeyCheck implements AutoCloseable {
       for (RowPage page : batchRows.readRows(table).toList()) {
         boolean[] isSuperseded = supersededKeys.markKeys(page.getKeys());
         if (Booleans.contains(isSuperseded, true)) {
-
+          supersedesInsertion |= page.onConflict() != ConflictAction.REPLACE;
           checkKeys(
               page.selectRows(
                   IntStream.range(0, isSuperseded.length)
                       .filter(index -> isSuperseded[index])
                       .toArray()),
-              seenKeys);
+              seenKeys,
+              state);
           keptPages.add(
               page.selectRows(
                   IntStream.range(0, isSuperseded.length)
@@ -151,9 +168,33 @@ public final class StatementKeyCheck implements AutoCloseable {
     if (!areKeysRewritten) {
       writtenKeysByTableId.remove(table.id());
     }
+    return supersedesInsertion ? OptionalLong.of(state.getLoadVersion()) : OptionalLong.empty();
   }
 
-  /** Must be called after a table was truncated. */
+  /** Returns a column of the committed row that has the key of the only row of {@code page}. */
+  public Optional<Object> findStoredValue(RowPage page, int columnIndex) {
+    ClusterState state = context.metadata().getLastKnownState();
+    Table table = state.catalog().findTable(page.table().name()).orElse(null);
+    if (table == null
+        || table.primaryKey().isEmpty()
+        || !table.primaryKey().equals(page.table().primaryKey())
+        || !table.getColumnTypes().equals(page.table().getColumnTypes())) {
+      return Optional.empty();
+    }
+    List<Object> values = new ArrayList<>();
+    int[] _ =
+        new KeyLocator(context, state, new DeletedKeys(state.catalog(), Set.of(), memory))
+            .locateKeys(
+                table,
+                page.getKeys(),
+                null,
+                List.of(columnIndex),
+                (_, stored, rowIndex) ->
+                    Optional.ofNullable(stored.getValue(rowIndex, 0)).ifPresent(values::add));
+    return values.stream().findFirst();
+  }
+
+  /** Must be called after a table was truncated or dropped. */
   public void resetIndexes() {
     writtenKeysByTableId.clear();
     deletedKeys = null;
@@ -164,17 +205,15 @@ public final class StatementKeyCheck implements AutoCloseable {
     memory.close();
   }
 
-  private void checkKeys(RowPage page, KeyFingerprintSet seenKeys) {
+  private void checkKeys(RowPage page, KeyFingerprintSet seenKeys, ClusterState state) {
     Batch keys = page.getKeys();
     int repeatedIndex =
         Arrays.mismatch(seenKeys.addKeys(keys), IntStream.range(0, keys.rowCount()).toArray());
     if (repeatedIndex >= 0) {
       throw page.createKeyConflict(repeatedIndex, "it occurs earlier in this batch");
     }
-    if (page.onConflict() != ConflictAction.REPLACE) {
-      int[] partitions =
-          createLocator(page.table(), context.metadata().getLastKnownState())
-              .locateKeys(page.table(), keys);
+    if (page.onConflict() != ConflictAction.REPLACE && !isResend) {
+      int[] partitions = createLocator(page.table(), state).locateKeys(page.table(), keys);
       for (int rowIndex = 0; rowIndex < partitions.length; rowIndex++) {
         if (partitions[rowIndex] != ABSENT) {
           throw page.createKeyConflict(rowIndex, "it already exists");

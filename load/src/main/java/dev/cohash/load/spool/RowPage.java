@@ -5,8 +5,11 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.load.copy.RowLocation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -21,6 +24,18 @@ public record RowPage(Table table, ConflictAction onConflict, Batch rows, long[]
 
   public RowPage fillDefaults(ColumnDefaults defaults) {
     return new RowPage(table, onConflict, defaults.fillRows(rows), lineNumbers);
+  }
+
+  /** Returns these rows with NULL in the columns that {@code widerTable} has gained. */
+  public RowPage extendRows(Table widerTable) {
+    List<DataType> types = widerTable.getColumnTypes();
+    List<DataType> addedTypes = types.subList(rows.columns().size(), types.size());
+    Batch nullRow =
+        Batch.fromRows(addedTypes, List.of(Arrays.asList(new Object[addedTypes.size()])));
+    List<Vector> columns = new ArrayList<>(rows.columns());
+    columns.addAll(nullRow.selectRows(new int[rows.rowCount()]).columns());
+    return new RowPage(
+        widerTable, onConflict, new Batch(types, columns, rows.rowCount()), lineNumbers);
   }
 
   public Batch getKeys() {

@@ -3,6 +3,7 @@ package dev.cohash.metadata.commit;
 import dev.cohash.common.vector.Batch;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     intact until it. See {@code Membership.Incarnation}.
  * @param splitRows the new {@code Manifest.splitRows} of each table for which the batch changes
  *     them
+ * @param transaction null for a discard, and in log entries of formats 1 and 2
  */
 public record BatchCommit(
     long stagingId,
@@ -25,4 +27,38 @@ public record BatchCommit(
     List<TableWrite> tableWrites,
     List<PartitionDelta> deltas,
     long stagedRevision,
-    Map<Integer, Batch> splitRows) {}
+    Map<Integer, Batch> splitRows,
+    @Nullable TransactionChanges transaction) {
+  public BatchCommit(
+      long stagingId,
+      @Nullable BatchIdentity identity,
+      long checkedVersion,
+      List<TableWrite> tableWrites,
+      List<PartitionDelta> deltas,
+      long stagedRevision,
+      Map<Integer, Batch> splitRows) {
+    this(stagingId, identity, checkedVersion, tableWrites, deltas, stagedRevision, splitRows, null);
+  }
+
+  /** Returns this commit with the statistics of only the tables {@code tableIds}. */
+  public BatchCommit retainStatistics(Set<Integer> tableIds) {
+    List<PartitionDelta> retainedDeltas =
+        deltas.stream()
+            .map(
+                delta ->
+                    new PartitionDelta(
+                        delta.partitionIndex(),
+                        delta.statistics().retainTables(tableIds),
+                        delta.holderNodeIds()))
+            .toList();
+    return new BatchCommit(
+        stagingId,
+        identity,
+        checkedVersion,
+        tableWrites,
+        retainedDeltas,
+        stagedRevision,
+        splitRows,
+        transaction);
+  }
+}

@@ -1,6 +1,7 @@
 package dev.cohash.metadata.commit;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import dev.cohash.common.catalog.Catalog;
 
 /**
  * What a batch writes to one table. Two concurrent batches conflict if their keys overlap in a
@@ -19,5 +20,23 @@ public record TableWrite(int tableId, KeyRanges keys, boolean removesRows, long 
 
   public TableWrite(int tableId, KeyRanges keys, boolean removesRows) {
     this(tableId, keys, removesRows, NO_READ_VERSION);
+  }
+
+  public boolean overlapsWith(TableWrite other) {
+    return tableId == other.tableId && keys.overlapsWith(other.keys);
+  }
+
+  /** Returns whether either write removes rows of a table that the other writes or references. */
+  public boolean involvesRemoval(TableWrite other, Catalog catalog) {
+    return isAffectedByRemoval(other, catalog) || other.isAffectedByRemoval(this, catalog);
+  }
+
+  private boolean isAffectedByRemoval(TableWrite other, Catalog catalog) {
+    return other.removesRows
+        && (tableId == other.tableId
+            || catalog.tables().stream()
+                .filter(table -> table.id() == tableId)
+                .flatMap(table -> table.foreignKeys().stream())
+                .anyMatch(key -> key.referencedTableId() == other.tableId));
   }
 }

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The placement and the pending deltas by node, so that an assignment costs only its own size. */
 final class AssignmentIndex {
@@ -102,7 +103,10 @@ final class AssignmentIndex {
         state.revision(),
         replicas,
         nodes,
-        state.catalog().tables().stream().map(Table::id).collect(Collectors.toSet()),
+        Stream.concat(
+                state.catalog().tables().stream().map(Table::id),
+                state.transactions().streamRetainedTableIds())
+            .collect(Collectors.toSet()),
         DistributionKeys.fromCatalog(state.catalog()),
         state.lastTableId(),
         state.staging().lastStagingId(),

@@ -1,5 +1,6 @@
 package dev.cohash.metadata.state;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
@@ -56,7 +57,10 @@ public final class CatalogEditor {
       case CatalogChange.ChangeRoles(RoleChange roleChange) ->
           roles = RoleEditor.applyChange(roles, roleChange);
       case CatalogChange.CreateTable(Table table, boolean ifNotExists) ->
+          lastTableId += createTable(table.withId(lastTableId + 1), ifNotExists) ? 1 : 0;
+      case CatalogChange.CreateReservedTable(Table table, boolean ifNotExists) ->
           createTable(table, ifNotExists);
+      case CatalogChange.CheckRelations expected -> checkRelations(expected);
       case CatalogChange.AddColumn(int tableId, Column column, boolean ifNotExists) ->
           addColumn(getTable(tableId), column, ifNotExists);
       case CatalogChange.RenameTable(int tableId, String name) ->
@@ -106,15 +110,40 @@ public final class CatalogEditor {
     return result;
   }
 
-  private void createTable(Table table, boolean ifNotExists) {
+  /** Returns false if the table is skipped. */
+  @CanIgnoreReturnValue
+  private boolean createTable(Table table, boolean ifNotExists) {
     if (findKind(table.name()).isPresent()) {
       skipOrFail(ifNotExists, SqlState.DUPLICATE_TABLE, describeDuplicate(table.name()));
-      return;
+      return false;
     }
     checkColumnCount(table.columns().size());
     table.foreignKeys().forEach(foreignKey -> getTable(foreignKey.referencedTableId()));
-    lastTableId++;
-    tables.add(copyTable(table, lastTableId, table.columns(), table.foreignKeys()));
+    tables.add(table);
+    return true;
+  }
+
+  private void checkRelations(CatalogChange.CheckRelations expected) {
+    for (Table table : expected.tables()) {
+      checkUnchanged(
+          table.name(),
+          tables.contains(table)
+              || (findKind(table.name()).isEmpty()
+                  && tables.stream().noneMatch(other -> other.id() == table.id())));
+    }
+    for (View view : expected.views()) {
+      checkUnchanged(view.name(), views.contains(view) || findKind(view.name()).isEmpty());
+    }
+  }
+
+  private static void checkUnchanged(String relationName, boolean isUnchanged) {
+    if (!isUnchanged) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: a concurrent transaction altered or replaced relation \"%s\""
+              .formatted(relationName),
+          "Nothing was stored. Repeat the transaction.");
+    }
   }
 
   private void addColumn(Table table, Column column, boolean ifNotExists) {

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.commit.PartitionDelta;
+import dev.cohash.metadata.commit.PriorityClaim;
+import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.FamilyBounds;
@@ -31,8 +33,20 @@ public sealed interface Command {
 
   record ChangeCatalog(long requestId, CatalogChange change) implements Command {}
 
+  /** Commits a transaction that has neither rows nor a batch id. */
+  record CommitSchemaChanges(long requestId, TransactionChanges changes) implements Command {}
+
+  /** Assigns the id of a table that a transaction creates. */
+  record ReserveTableId() implements Command {}
+
+  /** Ends reservations, unless their transaction has committed. */
+  record ReleaseTableIds(List<Integer> tableIds) implements Command {}
+
   /** Opens a batch. {@code randomBits} keep its id unique even among diverged copies of the log. */
   record BeginBatch(int randomBits) implements Command {}
+
+  /** Has no effect unless the batch of {@code claim} is open. */
+  record ClaimPriority(PriorityClaim claim) implements Command {}
 
   record AbortBatch(long stagingId) implements Command {}
 

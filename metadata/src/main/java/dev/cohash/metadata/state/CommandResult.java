@@ -14,6 +14,8 @@ public sealed interface CommandResult {
 
   record BatchOpened(long stagingId) implements CommandResult {}
 
+  record TableIdReserved(int tableId) implements CommandResult {}
+
   record CommitDecided(CommitResult result) implements CommandResult {}
 
   /** The command was invalid and changed nothing. */

@@ -9,6 +9,7 @@ import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.TableWrite;
+import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.state.Command.UploadChunk;
 import dev.cohash.metadata.state.StatisticsCodec.FlatStatistics;
 import java.util.ArrayList;
@@ -33,7 +34,8 @@ public final class CommitCodec {
       List<TableWrite> tableWrites,
       List<FlatDelta> deltas,
       @Nullable Long stagedRevision,
-      @Nullable Map<Integer, Batch> splitRows) {}
+      @Nullable Map<Integer, Batch> splitRows,
+      @Nullable TransactionChanges transaction) {}
 
   private CommitCodec() {}
 
@@ -52,7 +54,8 @@ public final class CommitCodec {
                 commit.tableWrites(),
                 deltas,
                 commit.stagedRevision(),
-                commit.splitRows()));
+                commit.splitRows(),
+                commit.transaction()));
     if (bytes.length > MAX_PAYLOAD_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -106,7 +109,8 @@ public final class CommitCodec {
         payload.tableWrites(),
         deltas,
         Objects.requireNonNullElse(payload.stagedRevision(), Long.MAX_VALUE),
-        Objects.requireNonNullElse(payload.splitRows(), Map.of()));
+        Objects.requireNonNullElse(payload.splitRows(), Map.of()),
+        payload.transaction());
   }
 
   private static long computeHash(byte[] bytes) {

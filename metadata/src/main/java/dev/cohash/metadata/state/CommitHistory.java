@@ -133,13 +133,9 @@ final class CommitHistory {
     for (Map.Entry<Long, List<TableWrite>> footprint :
         footprints.tailMap(firstVersion, true).entrySet()) {
       for (TableWrite committed : footprint.getValue()) {
-        boolean overlaps =
-            committed.tableId() == proposed.tableId()
-                && committed.keys().overlapsWith(proposed.keys());
-        boolean involvesRemoval =
-            isAffectedByRemoval(committed, proposed, catalog)
-                || isAffectedByRemoval(proposed, committed, catalog);
-        if (overlaps || (involvesRemoval && footprint.getKey() > checkedVersion)) {
+        if (committed.overlapsWith(proposed)
+            || (committed.involvesRemoval(proposed, catalog)
+                && footprint.getKey() > checkedVersion)) {
           return true;
         }
       }
@@ -181,15 +177,6 @@ final class CommitHistory {
 
   private static boolean isSamePayload(UploadChunk first, UploadChunk second) {
     return first.stagingId() == second.stagingId() && first.payloadHash() == second.payloadHash();
-  }
-
-  private static boolean isAffectedByRemoval(TableWrite write, TableWrite other, Catalog catalog) {
-    return other.removesRows()
-        && (write.tableId() == other.tableId()
-            || catalog.tables().stream()
-                .filter(table -> table.id() == write.tableId())
-                .flatMap(table -> table.foreignKeys().stream())
-                .anyMatch(key -> key.referencedTableId() == other.tableId()));
   }
 
   private long countFootprintBounds() {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision increases with every change
  * @param settings its cluster id is 0 until the cluster is created
  * @param lastTableId the highest table id ever assigned
+ * @param transactions null in a snapshot of format 1 or 2
  * @param losses by partition index, the latest; null in a snapshot from before they existed
  * @param visibleVersion the load version that queries read while later ones are withheld, or null
  * @param rollback the evidence that this log lacks acknowledged commands, or null
@@ -38,6 +39,7 @@ public record MetadataState(
     Placement placement,
     Membership membership,
     Staging staging,
+    TransactionState transactions,
     Map<Integer, PartitionLoss> losses,
     @Nullable Long visibleVersion,
     Command.@Nullable RecordRollback rollback,
@@ -45,6 +47,7 @@ public record MetadataState(
     StateHistory history) {
 
   public MetadataState {
+    transactions = Objects.requireNonNullElse(transactions, TransactionState.EMPTY);
     losses = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(losses, Map.of()));
     history = Objects.requireNonNullElse(history, StateHistory.EMPTY);
   }
@@ -60,6 +63,16 @@ public record MetadataState(
   /** Returns the load version that queries read. It includes every acknowledged batch. */
   public long getVisibleVersion() {
     return visibleVersion == null ? getLoadVersion() : visibleVersion;
+  }
+
+  /**
+   * Returns the latest catalog, without the changes of a withheld batch after {@code loadVersion}.
+   */
+  public Catalog getCatalog(long loadVersion) {
+    TransactionState.PreviousCatalog previous = transactions.previousCatalog();
+    return previous == null || loadVersion >= previous.nextLoadVersion()
+        ? catalog
+        : previous.catalog();
   }
 
   public MetadataVersion getVersion() {
@@ -158,6 +171,7 @@ public record MetadataState(
         placement,
         membership,
         staging,
+        transactions,
         losses,
         visibleVersion,
         rollback,

@@ -2,6 +2,7 @@ package dev.cohash.metadata.state;
 
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -12,7 +13,9 @@ import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.KeyRanges;
+import dev.cohash.metadata.commit.PriorityClaim;
 import dev.cohash.metadata.commit.TableWrite;
+import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.state.Command.UploadChunk;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.Placement;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,7 @@ public final class MetadataStore {
           Placement.UNASSIGNED,
           Membership.EMPTY,
           Staging.EMPTY,
+          TransactionState.EMPTY,
           Map.of(),
           null,
           null,
@@ -141,15 +146,30 @@ public final class MetadataStore {
       case Command.RefreshFamilies refresh -> editor.refreshFamilies(refresh);
       case Command.AcceptLosses accept -> editor.acceptLosses(accept);
       case Command.PublishVersion(long loadVersion) -> editor.publishVersion(loadVersion);
+      case Command.ClaimPriority(PriorityClaim claim) -> editor.claimPriority(claim);
       case Command.AbortBatch(long stagingId) -> closeBatch(stagingId, editor);
       case UploadChunk chunk -> {
         if (isOpen(chunk.stagingId())) {
           history.addChunk(chunk);
         }
       }
-      case Command.ChangeCatalog change -> {
-        return changeCatalog(change, editor);
+      case Command.ChangeCatalog(long requestId, CatalogChange change) -> {
+        return changeCatalog(requestId, () -> editor.changeCatalog(change));
       }
+      case Command.CommitSchemaChanges(long requestId, TransactionChanges changes) -> {
+        return changeCatalog(
+            requestId,
+            () -> {
+              Catalog _ = editor.checkTransaction(changes);
+              editor.applySchemaChanges(changes);
+              return List.of();
+            });
+      }
+      case Command.ReserveTableId() -> {
+        state.checkNoRollback();
+        return new CommandResult.TableIdReserved(editor.reserveTableId());
+      }
+      case Command.ReleaseTableIds(List<Integer> tableIds) -> editor.releaseTableIds(tableIds);
       case Command.BeginBatch(int randomBits) -> {
         state.checkNoRollback();
         return new CommandResult.BatchOpened(editor.openBatch(randomBits));
@@ -178,14 +198,15 @@ public final class MetadataStore {
     return CommandResult.APPLIED;
   }
 
-  private CommandResult changeCatalog(Command.ChangeCatalog command, StateEditor editor) {
-    Optional<List<String>> earlierNotices = history.findCatalogNotices(command.requestId());
+  /** Runs {@code change}, which returns its notices, once for each {@code requestId}. */
+  private CommandResult changeCatalog(long requestId, Supplier<List<String>> change) {
+    Optional<List<String>> earlierNotices = history.findCatalogNotices(requestId);
     if (earlierNotices.isPresent()) {
       return new CommandResult.Applied(earlierNotices.get());
     }
     state.checkNoRollback();
-    List<String> notices = editor.changeCatalog(command.change());
-    history.recordCatalogNotices(command.requestId(), notices);
+    List<String> notices = change.get();
+    history.recordCatalogNotices(requestId, notices);
     return new CommandResult.Applied(notices);
   }
 
@@ -193,19 +214,26 @@ public final class MetadataStore {
     state.checkNoRollback();
     BatchCommit commit = CommitCodec.decodeCommit(lastChunk, history.joinChunks(lastChunk));
     CommitResult result = findDuplicate(commit.identity()).orElse(null);
+    TransactionChanges changes = commit.transaction();
+    Catalog catalog =
+        result == null && changes != null ? editor.checkTransaction(changes) : state.catalog();
     if (result == null) {
-      commit.tableWrites().forEach(this::checkTableExists);
-      if (history.hasConflict(commit, state.catalog())) {
+      commit.tableWrites().forEach(write -> checkTableExists(write, catalog));
+      if (history.hasConflict(commit, catalog)) {
         return new CommitResult.Conflict(state.getLoadVersion());
       }
       if (editor.hasLostCopies(commit)) {
         return new CommitResult.CopiesLost();
       }
-      result = new CommitResult.Committed(editor.appendBatch(commit));
+      result =
+          new CommitResult.Committed(
+              changes == null
+                  ? editor.appendBatch(commit)
+                  : editor.appendTransaction(commit, changes));
       editor.withholdVersion(isWithheld);
     }
     closeBatch(commit.stagingId(), editor);
-    history.recordOutcome(commit, result, state.catalog());
+    history.recordOutcome(commit, result, catalog);
     return result;
   }
 
@@ -264,8 +292,8 @@ public final class MetadataStore {
   /**
    * The batch may never have named the table, if a deletion cascades to it, and so can be retried.
    */
-  private void checkTableExists(TableWrite write) {
-    if (state.catalog().tables().stream().noneMatch(table -> table.id() == write.tableId())) {
+  private static void checkTableExists(TableWrite write, Catalog catalog) {
+    if (catalog.tables().stream().noneMatch(table -> table.id() == write.tableId())) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "the table with id %d was dropped during the load".formatted(write.tableId()),

@@ -12,12 +12,13 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.PartitionDelta;
+import dev.cohash.metadata.commit.PriorityClaim;
+import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.placement.InitialPlacement;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
@@ -59,6 +60,7 @@ final class StateEditor {
   private Placement placement;
   private Membership membership;
   private Staging staging;
+  private TransactionState transactions;
   private Map<Integer, PartitionLoss> losses;
   private @Nullable Long visibleVersion;
   private Command.@Nullable RecordRollback rollback;
@@ -75,6 +77,7 @@ final class StateEditor {
     placement = state.placement();
     membership = state.membership();
     staging = state.staging();
+    transactions = state.transactions();
     losses = state.losses();
     visibleVersion = state.visibleVersion();
     rollback = state.rollback();
@@ -100,6 +103,7 @@ final class StateEditor {
         placement,
         membership,
         staging,
+        transactions,
         losses,
         visibleVersion,
         rollback,
@@ -192,13 +196,60 @@ final class StateEditor {
     }
   }
 
+  int reserveTableId() {
+    lastTableId++;
+    transactions = transactions.reserveTableId(lastTableId);
+    catalogVersion++;
+    return lastTableId;
+  }
+
+  void releaseTableIds(List<Integer> tableIds) {
+    if (!Collections.disjoint(tableIds, transactions.reservedTableIds())) {
+      transactions = transactions.releaseTableIds(tableIds);
+      catalogVersion++;
+    }
+  }
+
+  /** Returns the catalog after {@code changes}, without editing, or fails as they would. */
+  Catalog checkTransaction(TransactionChanges changes) {
+    return transactions.checkChanges(changes, catalog, manifest::hasRows);
+  }
+
+  /** Applies {@code changes}, which {@link #checkTransaction} has accepted. */
+  void applySchemaChanges(TransactionChanges changes) {
+    if (!changes.catalogChanges().isEmpty()) {
+      List<String> _ = changeCatalog(new CatalogChange.Sequence(changes.catalogChanges()));
+      transactions = transactions.releaseTableIds(changes.listCreatedTableIds());
+    }
+  }
+
+  /** Like {@link #appendBatch}, after {@link #applySchemaChanges}. */
+  long appendTransaction(BatchCommit commit, TransactionChanges changes) {
+    Catalog previousCatalog = catalog;
+    applySchemaChanges(changes);
+    Set<Integer> tableIds = getTableIds();
+    // A replica also measures the removed rows of a dropped table, until it deletes that table.
+    long loadVersion = appendBatch(commit.retainStatistics(tableIds));
+    transactions = transactions.recordWrites(commit.tableWrites(), loadVersion, tableIds);
+    if (!changes.catalogChanges().isEmpty()) {
+      transactions =
+          transactions.withPreviousCatalog(
+              new TransactionState.PreviousCatalog(previousCatalog, loadVersion));
+    }
+    return loadVersion;
+  }
+
   List<String> changeCatalog(CatalogChange change) {
-    CatalogEditor editor = new CatalogEditor(catalog, lastTableId, this::hasRows);
-    int previousTableCount = catalog.tables().size();
+    if (transactions.previousCatalog() != null) {
+      // Queries must see this change, and so every earlier one.
+      publishVersion(transactions.previousCatalog().nextLoadVersion());
+    }
+    CatalogEditor editor = new CatalogEditor(catalog, lastTableId, manifest::hasRows);
+    Catalog previousCatalog = catalog;
     catalog = editor.applyChange(change);
     catalogVersion++;
     lastTableId = editor.getLastTableId();
-    if (catalog.tables().size() < previousTableCount) {
+    if (!CatalogOverlay.listDroppedTables(previousCatalog, catalog).isEmpty()) {
       Set<Integer> tableIds = getTableIds();
       manifest =
           new Manifest(
@@ -228,6 +279,13 @@ final class StateEditor {
 
   void closeBatch(long stagingId) {
     staging = staging.closeBatch(stagingId);
+    transactions = transactions.replaceClaim(stagingId, null);
+  }
+
+  void claimPriority(PriorityClaim claim) {
+    if (staging.openStagingIds().contains(claim.stagingId())) {
+      transactions = transactions.replaceClaim(claim.stagingId(), claim);
+    }
   }
 
   /** Returns whether a delta had enough copies, but too few are on disks that are still intact. */
@@ -292,6 +350,12 @@ final class StateEditor {
     if (visibleVersion != null && loadVersion > visibleVersion) {
       visibleVersion = loadVersion < manifest.loadVersion() ? loadVersion : null;
     }
+    TransactionState.PreviousCatalog previous = transactions.previousCatalog();
+    if (previous != null
+        && (visibleVersion == null || visibleVersion >= previous.nextLoadVersion())) {
+      transactions = transactions.withPreviousCatalog(null);
+      catalogVersion++; // The nodes may now delete the tables that the batch dropped.
+    }
   }
 
   /**
@@ -302,7 +366,7 @@ final class StateEditor {
     List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
     Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
     Map<Integer, Long> measuredSizes = new TreeMap<>(familyRefresh.measuredSizes());
-    visibleVersion = null;
+    publishVersion(manifest.loadVersion());
     losses = new HashMap<>(losses);
     for (PartitionDelta delta : deltas) {
       int index = delta.partitionIndex();
@@ -477,15 +541,7 @@ final class StateEditor {
     return catalog.tables().stream().map(Table::id).collect(Collectors.toSet());
   }
 
-  private boolean hasRows(int tableId) {
-    return IntStream.range(PartitionEntry.REPLICATED_PARTITION_INDEX, catalog.partitionCount())
-        .anyMatch(index -> manifest.getEntry(index).statistics().getTable(tableId).rowCount() > 0);
-  }
-
   private static PartitionEntry retainTables(PartitionEntry entry, Set<Integer> tableIds) {
-    return new PartitionEntry(
-        entry.contentId(),
-        new PartitionStatistics(
-            ImmutableMap.copyOf(Maps.filterKeys(entry.statistics().tables(), tableIds::contains))));
+    return new PartitionEntry(entry.contentId(), entry.statistics().retainTables(tableIds));
   }
 }

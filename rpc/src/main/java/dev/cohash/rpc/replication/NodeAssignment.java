@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision increases with every change of the metadata
  * @param replicas in ascending order of partition index, so the replicated tables come first
  * @param nodes the addresses of all peers and holders
+ * @param tableIds the tables that are not dropped, including those of open transactions
  * @param lastTableId the highest table id ever assigned
  * @param lastStagingId the highest staging id ever assigned
  * @param retainedStagingIds batches that are open, or committed and possibly still needed

@@ -17,6 +17,7 @@ import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Subquery;
 import dev.cohash.common.plan.Variable;
@@ -31,12 +32,14 @@ import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.syntax.TableReference;
 import dev.cohash.sql.system.SystemCatalog;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE and DELETE to the queries that compute their rows, and TRUNCATE. */
 final class ModificationBinder {
@@ -64,7 +67,10 @@ final class ModificationBinder {
     if (onConflict != null) {
       checkConflictTarget(table, onConflict);
       action = onConflict.assignments().isEmpty() ? ConflictAction.IGNORE : ConflictAction.REPLACE;
-      if (action == ConflictAction.REPLACE && !replacesWholeRow(table, onConflict)) {
+      if (action == ConflictAction.REPLACE
+          && !replacesWholeRow(table, table.columns().size(), onConflict)) {
+        Statement.WholeRowUpsert earlierBinding =
+            bindEarlierUpsert(table, source, givenIndexes, onConflict);
         BoundQuery rows =
             mergeStoredRows(
                 table,
@@ -75,17 +81,41 @@ final class ModificationBinder {
             table,
             context.createQueryPlan(rows.plan(), rows.fields()),
             ColumnDefaults.NONE,
-            action);
+            action,
+            earlierBinding);
       }
     }
-    // The defaults stay out of the rows, whose digest must not depend on the time of a resend.
-    BoundQuery rows =
-        completeRows(table, source, givenIndexes, column -> Expressions.createNull(column.type()));
     return new Statement.Insert(
         table,
-        context.createQueryPlan(rows.plan(), rows.fields()),
+        planGivenColumns(table, source, givenIndexes),
         defaultBinder.evaluateOmittedColumns(table, givenIndexes),
         action);
+  }
+
+  /** The defaults stay out of the rows, whose digest must not depend on the time of a resend. */
+  private QueryPlan planGivenColumns(Table table, BoundQuery source, List<Integer> givenIndexes) {
+    BoundQuery rows =
+        completeRows(table, source, givenIndexes, column -> Expressions.createNull(column.type()));
+    return context.createQueryPlan(rows.plan(), rows.fields());
+  }
+
+  private Statement.@Nullable WholeRowUpsert bindEarlierUpsert(
+      Table table, BoundQuery source, List<Integer> givenIndexes, Command.OnConflict onConflict) {
+    List<Integer> namedIndexes = new ArrayList<>(givenIndexes);
+    namedIndexes.addAll(
+        SchemaNames.resolveColumns(table, List.copyOf(onConflict.assignments().keySet())));
+    int columnCount = Collections.max(namedIndexes) + 1;
+    if (!replacesWholeRow(table, columnCount, onConflict)) {
+      return null;
+    }
+    List<Integer> undefaultedIndexes =
+        table.listColumnIndexes().stream()
+            .filter(index -> index >= columnCount || givenIndexes.contains(index))
+            .toList();
+    return new Statement.WholeRowUpsert(
+        columnCount,
+        planGivenColumns(table, source, givenIndexes),
+        defaultBinder.evaluateOmittedColumns(table, undefaultedIndexes));
   }
 
   Statement bindUpdate(Command.Update update) {
@@ -294,10 +324,12 @@ final class ModificationBinder {
         });
   }
 
-  private static boolean replacesWholeRow(Table table, Command.OnConflict onConflict) {
+  /** Considers only the first {@code columnCount} columns of {@code table}. */
+  private static boolean replacesWholeRow(
+      Table table, int columnCount, Command.OnConflict onConflict) {
     return onConflict.where() == null
         && table.listColumnIndexes().stream()
-            .filter(index -> !table.primaryKey().contains(index))
+            .filter(index -> index < columnCount && !table.primaryKey().contains(index))
             .map(table.columns()::get)
             .allMatch(
                 column ->

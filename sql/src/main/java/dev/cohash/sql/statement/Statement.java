@@ -43,8 +43,24 @@ public sealed interface Statement {
    * Adds the rows of {@code source}, which outputs every column of {@code table} in its declared
    * type. The source must be answered exactly.
    */
-  record Insert(Table table, QueryPlan source, ColumnDefaults defaults, ConflictAction onConflict)
-      implements Statement {}
+  record Insert(
+      Table table,
+      QueryPlan source,
+      ColumnDefaults defaults,
+      ConflictAction onConflict,
+      @Nullable WholeRowUpsert earlierBinding)
+      implements Statement {
+    public Insert(
+        Table table, QueryPlan source, ColumnDefaults defaults, ConflictAction onConflict) {
+      this(table, source, defaults, onConflict, null);
+    }
+  }
+
+  /**
+   * The source and defaults that an upsert had while its table had only the first {@code
+   * columnCount} columns, all of which it assigns. They identify a resend after ADD COLUMN.
+   */
+  record WholeRowUpsert(int columnCount, QueryPlan source, ColumnDefaults defaults) {}
 
   /**
    * Replaces the rows that have the primary keys of {@code source}, which is as in {@link Insert}.

@@ -1,0 +1,77 @@
+package dev.cohash.load;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.metadata.commit.PriorityClaim;
+import dev.cohash.metadata.commit.TableWrite;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Lets a batch commit whose key checks take longer than the interval between conflicting batches.
+ * After repeated conflicts it claims priority, and the others wait while it checks once more.
+ */
+final class CommitPriority {
+  private static final long NO_CLAIM = Long.MAX_VALUE;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** A claim's timeout is this plus {@link #TIMEOUT_FACTOR} times the duration of an attempt. */
+  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final int TIMEOUT_FACTOR = 3;
+
+  private final LoadContext context;
+  private long claimId = NO_CLAIM;
+
+  CommitPriority(LoadContext context) {
+    this.context = context;
+  }
+
+  /** Claims priority for {@code tableWrites}, unless the batch has a claim that has not ended. */
+  void claimPriority(List<TableWrite> tableWrites, Duration attemptDuration) {
+    if (!isClaimOpen(claimId)) {
+      releaseClaim();
+      claimId = context.metadata().beginBatch();
+      Duration timeout = MIN_TIMEOUT.plus(attemptDuration.multipliedBy(TIMEOUT_FACTOR));
+      context.metadata().claimPriority(new PriorityClaim(claimId, tableWrites, timeout.toMillis()));
+    }
+  }
+
+  /**
+   * Waits for each earlier claim that conflicts with {@code tableWrites}, oldest first. One that
+   * times out is ended, since its coordinator may have failed.
+   */
+  void awaitEarlierClaims(List<TableWrite> tableWrites, Catalog catalog) {
+    for (PriorityClaim claim : context.metadata().listPriorityClaims()) {
+      if (claim.stagingId() < claimId && claim.conflictsWith(tableWrites, catalog)) {
+        awaitClaim(claim);
+      }
+    }
+  }
+
+  void releaseClaim() {
+    if (claimId != NO_CLAIM) {
+      context.metadata().abortBatch(claimId);
+      claimId = NO_CLAIM;
+    }
+  }
+
+  private void awaitClaim(PriorityClaim claim) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (isClaimOpen(claim.stagingId())) {
+      if (stopwatch.elapsed().toMillis() > claim.timeoutMillis()) {
+        context.metadata().endPriorityClaim(claim);
+        return;
+      }
+      context.checkCancellation();
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  private boolean isClaimOpen(long stagingId) {
+    return context.metadata().listPriorityClaims().stream()
+        .anyMatch(claim -> claim.stagingId() == stagingId);
+  }
+}

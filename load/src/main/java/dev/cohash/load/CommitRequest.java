@@ -1,0 +1,19 @@
+package dev.cohash.load;
+
+import dev.cohash.metadata.commit.TransactionChanges;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a transaction commits with the rows of its batch.
+ *
+ * @param requestDigest as in {@link dev.cohash.load.digest.BatchDigest}, like {@code startTime}
+ * @param isResend whether {@code batchId} is known to have committed; the batch may then lack
+ *     statements, so it is only compared, and never stored
+ */
+public record CommitRequest(
+    @Nullable String batchId,
+    String requestDigest,
+    Instant startTime,
+    boolean isResend,
+    TransactionChanges changes) {}

@@ -1,0 +1,35 @@
+package dev.cohash.load.digest;
+
+import com.google.common.base.Splitter;
+import dev.cohash.metadata.commit.CommittedBatch;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What is stored with a batch id. A batch is a resend if either digest is equal.
+ *
+ * @param rowDigest see {@link ContentDigest}
+ * @param requestDigest covers the statements as the client sent them, whatever the catalog; empty
+ *     if there are none
+ * @param startTime the transaction's {@code now()}, which the writes of a resend use too
+ */
+public record BatchDigest(String rowDigest, String requestDigest, Instant startTime) {
+  /** Empty if {@code batch} was committed in format 1 or 2, which stored only the row digest. */
+  public static Optional<BatchDigest> parseDigest(CommittedBatch batch) {
+    List<String> fields = Splitter.on('-').splitToList(batch.contentDigest());
+    return fields.size() == 1
+        ? Optional.empty()
+        : Optional.of(
+            new BatchDigest(
+                fields.get(0),
+                fields.get(1),
+                Instant.EPOCH.plus(Long.parseLong(fields.get(2), 16), ChronoUnit.MICROS)));
+  }
+
+  public String formatDigest() {
+    return "%s-%s-%x"
+        .formatted(rowDigest, requestDigest, ChronoUnit.MICROS.between(Instant.EPOCH, startTime));
+  }
+}

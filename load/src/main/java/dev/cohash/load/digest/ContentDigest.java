@@ -1,0 +1,179 @@
+package dev.cohash.load.digest;
+
+import static dev.cohash.load.digest.HashSum.hashText;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.ColumnDefaults;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Subquery;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.load.spool.RowPage;
+import dev.cohash.metadata.commit.CommittedBatch;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The digest of the multiset of a batch's rows and statements. For a resend it also has the values
+ * that the first attempt may have computed from another catalog. Thread-safe.
+ */
+public final class ContentDigest {
+  /** The storage formats, which differ in the hash of a row. */
+  public enum Format {
+    /** Includes trailing NULLs. */
+    VERSION_1,
+    /** Does not tell a NULL from an omitted column that has a default. */
+    VERSION_2,
+    CURRENT
+  }
+
+  /** Rows or a statement. */
+  public interface Term {
+    /** {@code tableKey} identifies the table that is written. */
+    Map<Format, HashSum> computeSums(String tableKey);
+  }
+
+  private final Function<Table, List<String>> tableKeyLister;
+  private final Map<Integer, List<String>> tableKeysById = new ConcurrentHashMap<>();
+  private final Map<Format, DigestTree> trees = new EnumMap<>(Format.class);
+
+  /** {@code tableKeyLister} returns the key of a table in this attempt, and then alternatives. */
+  public ContentDigest(Function<Table, List<String>> tableKeyLister) {
+    this.tableKeyLister = tableKeyLister;
+    for (Format format : Format.values()) {
+      trees.put(format, new DigestTree());
+    }
+  }
+
+  /** {@code page} lacks the values of {@code defaults}, which may depend on the time. */
+  public static Term describeRows(RowPage page, ColumnDefaults defaults) {
+    return tableKey -> {
+      String prefix = tableKey + " " + page.onConflict();
+      Map<Format, HashSum> sums = hashRows(page.rows(), hashText(prefix));
+      if (!defaults.values().isEmpty()) {
+        long seed = hashText(prefix + " " + new TreeSet<>(defaults.values().keySet()));
+        sums.put(Format.CURRENT, HashSum.hashTrimmedRows(page.rows(), seed));
+      }
+      return sums;
+    };
+  }
+
+  /**
+   * Describes a statement that writes the result of a query. Its plan changes with the catalog, so
+   * only the rows that it embeds count, which include those of temporary tables.
+   *
+   * @param plan null if the statement cannot be bound
+   */
+  public static Term describeStatement(String text, @Nullable PlanNode plan) {
+    List<Batch> embeddedRows = new ArrayList<>();
+    if (plan != null) {
+      collectEmbeddedRows(plan, embeddedRows);
+    }
+    return tableKey -> {
+      long seed = hashText(tableKey + " " + text);
+      Map<Format, HashSum> sums = createSums(new HashSum(seed, hashText(text)));
+      for (Batch rows : embeddedRows) {
+        hashRows(rows, seed).forEach((format, sum) -> sums.merge(format, sum, HashSum::addSum));
+      }
+      return sums;
+    };
+  }
+
+  public static Term describeTruncation() {
+    return tableKey ->
+        createSums(new HashSum(hashText(tableKey + " TRUNCATE"), hashText("TRUNCATE " + tableKey)));
+  }
+
+  public void addTerm(Table table, Term term) {
+    addAlternatives(table, "", List.of(term));
+  }
+
+  /**
+   * Adds the first of {@code terms}, of which the first attempt may have added another. All calls
+   * for one table and {@code choice} are assumed to have differed in the same way.
+   */
+  public void addAlternatives(Table table, String choice, List<Term> terms) {
+    for (String key : tableKeysById.computeIfAbsent(table.id(), _ -> tableKeyLister.apply(table))) {
+      for (int index = 0; index < terms.size(); index++) {
+        for (Map.Entry<Format, HashSum> sum : terms.get(index).computeSums(key).entrySet()) {
+          getTree(sum.getKey())
+              .getOption(table.id(), key)
+              .getOption(choice, index)
+              .addSum(sum.getValue());
+        }
+      }
+    }
+  }
+
+  /** Adds a statement whose table does not exist, so that no stored row digest is equal. */
+  public void addUnboundStatement(String text) {
+    trees.values().forEach(tree -> tree.addSum(new HashSum(hashText(text), 1)));
+  }
+
+  /** Returns whether nothing was added, as in a transaction that only changes the schema. */
+  public boolean isEmpty() {
+    return tableKeysById.isEmpty();
+  }
+
+  public String formatDigest() {
+    return getTree(Format.CURRENT).listTotals().getFirst().formatSum();
+  }
+
+  /** Returns whether {@code batch} had the same rows and statements. */
+  public boolean matchesBatch(CommittedBatch batch) {
+    return BatchDigest.parseDigest(batch)
+        .map(digest -> hasTotal(Format.CURRENT, digest.rowDigest()))
+        .orElseGet(
+            () ->
+                hasTotal(Format.VERSION_2, batch.contentDigest())
+                    || hasTotal(Format.VERSION_1, batch.contentDigest()));
+  }
+
+  private boolean hasTotal(Format format, String digest) {
+    return getTree(format).listTotals().stream().map(HashSum::formatSum).anyMatch(digest::equals);
+  }
+
+  private DigestTree getTree(Format format) {
+    return requireNonNull(trees.get(format));
+  }
+
+  private static Map<Format, HashSum> hashRows(Batch rows, long seed) {
+    Map<Format, HashSum> sums = createSums(HashSum.hashTrimmedRows(rows, seed));
+    if (!rows.columns().isEmpty() && rows.columns().getLast().nulls() != null) {
+      sums.put(Format.VERSION_1, HashSum.hashRows(rows, seed));
+    }
+    return sums;
+  }
+
+  private static Map<Format, HashSum> createSums(HashSum sum) {
+    Map<Format, HashSum> sums = new EnumMap<>(Format.class);
+    for (Format format : Format.values()) {
+      sums.put(format, sum);
+    }
+    return sums;
+  }
+
+  private static void collectEmbeddedRows(PlanNode node, List<Batch> rows) {
+    if (node instanceof PlanNode.Values values) {
+      rows.add(values.rows());
+    }
+    node.getInputs().forEach(input -> collectEmbeddedRows(input, rows));
+    Plans.getExpressions(node).forEach(expression -> collectEmbeddedRows(expression, rows));
+  }
+
+  private static void collectEmbeddedRows(Expression expression, List<Batch> rows) {
+    if (expression instanceof Subquery subquery) {
+      collectEmbeddedRows(subquery.plan(), rows);
+    }
+    Expressions.getOperands(expression).forEach(operand -> collectEmbeddedRows(operand, rows));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.cohash.metadata.commit;
+
+import dev.cohash.common.catalog.AccessLevel;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Role;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What a transaction commits besides rows, and the conditions that its log entry checks.
+ *
+ * @param roleId the session's role, which must still have {@code requiredLevel}
+ * @param catalogChanges applied in order, before the rows
+ * @param removalVersions by the id of each table that a DROP TABLE or TRUNCATE named, the load
+ *     version after which no other batch may have written it, or {@link
+ *     TableWrite#NO_READ_VERSION}. Any other table that {@code catalogChanges} drop must be empty.
+ */
+public record TransactionChanges(
+    long roleId,
+    AccessLevel requiredLevel,
+    List<CatalogChange> catalogChanges,
+    Map<Integer, Long> removalVersions) {
+  /** Those of a transaction of {@link Role#BOOTSTRAP} that only writes rows. */
+  public static final TransactionChanges NONE =
+      new TransactionChanges(Role.BOOTSTRAP.id(), AccessLevel.LOADER, List.of(), Map.of());
+
+  /** Fails with 42501 if the role has lost the access that the transaction's statements used. */
+  public void checkAccess(Catalog catalog) {
+    if (Stream.concat(Stream.of(Role.BOOTSTRAP), catalog.roles().stream())
+        .noneMatch(
+            role -> role.id() == roleId && role.accessLevel().includesLevel(requiredLevel))) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: COMMIT of this transaction requires %s access, and the session's role was demoted or dropped"
+              .formatted(requiredLevel.getSqlName()));
+    }
+  }
+
+  /** Returns the reserved ids of the tables that {@code catalogChanges} create. */
+  public List<Integer> listCreatedTableIds() {
+    return catalogChanges.stream()
+        .flatMap(
+            change ->
+                change instanceof CatalogChange.CreateReservedTable create
+                    ? Stream.of(create.table().id())
+                    : Stream.empty())
+        .toList();
+  }
+}

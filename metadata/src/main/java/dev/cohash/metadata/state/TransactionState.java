@@ -1,0 +1,121 @@
+package dev.cohash.metadata.state;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.commit.PriorityClaim;
+import dev.cohash.metadata.commit.TableWrite;
+import dev.cohash.metadata.commit.TransactionChanges;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the replicated state that lets rows and schema changes commit in one log entry.
+ *
+ * @param reservedTableIds the ids of the tables that open transactions create, in ascending order
+ * @param lastWriteVersions by table id, the load version of the last transaction that wrote it
+ * @param previousCatalog what queries see while a batch that changed the catalog is withheld
+ * @param priorityClaims those of open batches, in ascending order of staging id
+ */
+public record TransactionState(
+    List<Integer> reservedTableIds,
+    Map<Integer, Long> lastWriteVersions,
+    @Nullable PreviousCatalog previousCatalog,
+    List<PriorityClaim> priorityClaims) {
+  static final TransactionState EMPTY = new TransactionState(List.of(), Map.of(), null, List.of());
+
+  /** The oldest reservation expires beyond this count, since a crash leaves reservations behind. */
+  private static final int MAX_RESERVATION_COUNT = CatalogEditor.MAX_RELATION_COUNT;
+
+  /** The catalog of the load versions before {@code nextLoadVersion}. */
+  public record PreviousCatalog(Catalog catalog, long nextLoadVersion) {}
+
+  /** Returns the ids that a node must not treat as dropped, although the catalog may lack them. */
+  public Stream<Integer> streamRetainedTableIds() {
+    return Stream.concat(
+        reservedTableIds.stream(),
+        previousCatalog == null
+            ? Stream.empty()
+            : previousCatalog.catalog().tables().stream().map(Table::id));
+  }
+
+  TransactionState reserveTableId(int tableId) {
+    List<Integer> tableIds = new ArrayList<>(reservedTableIds);
+    tableIds.add(tableId);
+    if (tableIds.size() > MAX_RESERVATION_COUNT) {
+      tableIds.removeFirst();
+    }
+    return new TransactionState(
+        List.copyOf(tableIds), lastWriteVersions, previousCatalog, priorityClaims);
+  }
+
+  TransactionState releaseTableIds(Collection<Integer> tableIds) {
+    return new TransactionState(
+        reservedTableIds.stream().filter(id -> !tableIds.contains(id)).toList(),
+        lastWriteVersions,
+        previousCatalog,
+        priorityClaims);
+  }
+
+  TransactionState recordWrites(List<TableWrite> writes, long loadVersion, Set<Integer> tableIds) {
+    Map<Integer, Long> versions = new TreeMap<>(lastWriteVersions);
+    writes.forEach(write -> versions.put(write.tableId(), loadVersion));
+    return new TransactionState(
+        reservedTableIds,
+        ImmutableMap.copyOf(Maps.filterKeys(versions, tableIds::contains)),
+        previousCatalog,
+        priorityClaims);
+  }
+
+  TransactionState withPreviousCatalog(@Nullable PreviousCatalog catalog) {
+    return new TransactionState(reservedTableIds, lastWriteVersions, catalog, priorityClaims);
+  }
+
+  /** Replaces the claim of {@code stagingId}, or with a null {@code claim} removes it. */
+  TransactionState replaceClaim(long stagingId, @Nullable PriorityClaim claim) {
+    List<PriorityClaim> claims =
+        Stream.concat(
+                priorityClaims.stream().filter(other -> other.stagingId() != stagingId),
+                Stream.ofNullable(claim))
+            .sorted(Comparator.comparingLong(PriorityClaim::stagingId))
+            .toList();
+    return new TransactionState(reservedTableIds, lastWriteVersions, previousCatalog, claims);
+  }
+
+  /** Returns {@code catalog} after {@code changes}, or fails if one of their conditions does. */
+  Catalog checkChanges(TransactionChanges changes, Catalog catalog, IntPredicate tableHasRows) {
+    changes.checkAccess(catalog);
+    if (!reservedTableIds.containsAll(changes.listCreatedTableIds())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the id of a table that the transaction created is no longer reserved",
+          "Nothing was stored. Repeat the transaction.");
+    }
+    Catalog result = new CatalogOverlay(changes.catalogChanges()).applyChanges(catalog);
+    for (Table table : catalog.tables()) {
+      Long removalVersion = changes.removalVersions().get(table.id());
+      if (removalVersion != null
+          && lastWriteVersions.getOrDefault(table.id(), 0L) > removalVersion) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: a concurrent batch wrote table \"%s\" after this transaction had truncated or dropped it"
+                .formatted(table.name()),
+            "Nothing was stored. Repeat the transaction.");
+      }
+    }
+    CatalogOverlay.checkCascadedTablesEmpty(
+        catalog, result, id -> !changes.removalVersions().containsKey(id) && tableHasRows.test(id));
+    return result;
+  }
+}

@@ -1,0 +1,241 @@
+package dev.cohash.system.load;
+
+import static dev.cohash.system.Sql.assertSqlState;
+import static dev.cohash.system.Sql.execute;
+import static dev.cohash.system.Sql.queryColumn;
+import static dev.cohash.system.Sql.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.system.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A transaction's rows, schema changes and checks take effect together or not at all. */
+class AtomicCommitTest {
+  private static final String CREATE_ORDERS =
+      "CREATE TABLE orders (order_id integer PRIMARY KEY, id integer) COLOCATE WITH customers (id)";
+
+  private static TestCluster cluster;
+  private Connection connection;
+  private Connection other;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = TestCluster.start(directory, 2, 4);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    connection = cluster.openConnection();
+    other = cluster.openConnection();
+    for (Connection session : List.of(connection, other)) {
+      execute(session, "SET cohash.answer_mode = exact; SET cohash.deadline = '1min'");
+    }
+    execute(
+        other,
+        """
+        CREATE TABLE stage (id integer PRIMARY KEY, note text) DISTRIBUTED BY (id);
+        CREATE TABLE customers (id integer PRIMARY KEY) DISTRIBUTED BY (id); %s;
+        INSERT INTO stage VALUES (1, 'old'); INSERT INTO customers VALUES (1), (2)"""
+            .formatted(CREATE_ORDERS));
+  }
+
+  @AfterEach
+  void dropTables() throws SQLException {
+    connection.close();
+    execute(other, "DROP TABLE %s CASCADE".formatted(String.join(", ", listTables())));
+    other.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "2BP01 | DROP TABLE stage | CREATE VIEW staged AS TABLE stage",
+        "2BP01 | DROP TABLE orders; DROP TABLE stage CASCADE | CREATE TABLE notes AS SELECT 1 AS id COLOCATE WITH stage (id)",
+        "40001 | DROP TABLE stage | INSERT INTO stage VALUES (2, 'new')",
+        "40001 | TRUNCATE stage | UPDATE stage SET note = 'new'",
+        "40001 | DROP TABLE IF EXISTS stage | DROP TABLE stage; CREATE TABLE stage (id integer)",
+        "40001 | DROP TABLE stage | ALTER TABLE stage RENAME TO kept",
+        "40001 | CREATE VIEW notes AS SELECT note FROM stage | ALTER TABLE stage DROP note",
+        "40001 | ALTER TABLE stage ADD a integer; UPDATE stage SET a = 1 | ALTER TABLE stage ADD b text",
+        "40001 | CREATE TABLE IF NOT EXISTS t (a integer); INSERT INTO t VALUES (1) | CREATE TABLE t (b text)",
+        "42P07 | CREATE TABLE t (a integer) | CREATE TABLE t (b text)"
+      })
+  void storesNothingIfAConcurrentTransactionInvalidatesAChange(
+      String expectedState, String change, String concurrentChange) throws SQLException {
+    execute(
+        connection,
+        "BEGIN; CREATE TABLE archive AS TABLE customers; DELETE FROM customers; " + change);
+    execute(other, concurrentChange);
+    List<String> expectedTables = listTables();
+
+    assertSqlState(expectedState, () -> execute(connection, "COMMIT"));
+    assertThat(listTables()).isEqualTo(expectedTables).doesNotContain("archive");
+    assertThat(readRows(other, "customers")).containsExactly("1", "2");
+  }
+
+  @Test
+  void keepsATableThatAppearsAfterDropIfExistsSkippedItsName() throws SQLException {
+    execute(connection, "BEGIN; DROP TABLE IF EXISTS stage, late");
+    execute(other, "CREATE TABLE late (id integer)");
+    execute(connection, "COMMIT");
+
+    assertThat(listTables()).containsExactly("customers", "late", "orders");
+  }
+
+  @Test
+  void truncatesBesideWritesToOtherTables() throws SQLException {
+    execute(connection, "BEGIN; TRUNCATE stage");
+    execute(other, "INSERT INTO customers VALUES (3)");
+    execute(connection, "COMMIT");
+
+    assertThat(readRows(other, "stage")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "SET LOCAL cohash.check_only = on; COMMIT"})
+  void undoesNewTablesColumnsViewsAndRoles(String end) throws SQLException {
+    execute(
+        connection,
+        """
+        BEGIN; CREATE TABLE t (id integer); ALTER TABLE stage ADD extra integer;
+        CREATE VIEW staged AS TABLE stage; CREATE ROLE guest; ALTER ROLE guest ACCESS loader""");
+    assertThat(readRows(connection, "staged")).containsExactly("1 old null");
+    assertThat(listTables()).containsExactly("customers", "orders", "stage");
+    execute(connection, end);
+
+    assertThat(listTables()).containsExactly("customers", "orders", "stage");
+    assertThat(readRows(connection, "stage")).containsExactly("1 old");
+    assertSqlState("42P01", () -> readRows(connection, "staged"));
+    assertSqlState("42704", () -> execute(connection, "DROP ROLE guest"));
+  }
+
+  @Test
+  void rollsSchemaChangesBackToASavepoint() throws SQLException {
+    execute(connection, "BEGIN; CREATE TABLE kept (code integer NOT NULL); SAVEPOINT s");
+    assertSqlState(
+        "23502", () -> execute(connection, "DROP TABLE stage; INSERT INTO kept VALUES (NULL)"));
+    execute(connection, "ROLLBACK TO s; INSERT INTO kept VALUES (1); COMMIT");
+
+    assertThat(readRows(other, "kept, stage")).containsExactly("1 1 old");
+  }
+
+  @Test
+  void failsTheCommitAfterARefusedRollbackToASavepoint() throws SQLException {
+    execute(connection, "BEGIN; DELETE FROM stage; SAVEPOINT s; INSERT INTO customers VALUES (3)");
+    assertSqlState("0A000", () -> execute(connection, "ROLLBACK TO s"));
+    assertSqlState("25P02", () -> execute(connection, "COMMIT"));
+
+    execute(connection, "BEGIN;" + "SAVEPOINT s;".repeat(1_000) + "DELETE FROM stage");
+    assertSqlState("54000", () -> execute(connection, "SAVEPOINT s"));
+    assertSqlState("3B001", () -> execute(connection, "ROLLBACK TO s"));
+    assertSqlState("25P02", () -> execute(connection, "COMMIT"));
+    assertThat(readRows(connection, "stage")).containsExactly("1 old");
+  }
+
+  @Test
+  void writesRowsBeforeAndAfterItsOwnAddColumn() throws SQLException {
+    execute(
+        connection,
+        """
+        BEGIN; DELETE FROM stage WHERE id = 1; INSERT INTO stage VALUES (2, 'a'), (3, 'b');
+        ALTER TABLE stage DROP note; ALTER TABLE stage ADD note integer;
+        UPDATE stage SET note = 7 WHERE id = 3; INSERT INTO stage VALUES (4, 8); COMMIT""");
+
+    assertThat(readRows(other, "stage")).containsExactly("2 null", "3 7", "4 8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE customers", "DELETE FROM customers"})
+  void replacesAChildAndTheRowsOfItsParent(String removal) throws SQLException {
+    execute(other, "INSERT INTO orders VALUES (10, 1), (11, 2)");
+    execute(
+        connection,
+        """
+        BEGIN; DELETE FROM orders WHERE id = 1; INSERT INTO orders VALUES (12, 1); DROP TABLE orders; %s; %s;
+        INSERT INTO customers VALUES (3); INSERT INTO orders VALUES (30, 3); COMMIT"""
+            .formatted(removal, CREATE_ORDERS));
+
+    assertThat(readRows(other, "customers LEFT JOIN orders USING (id)")).containsExactly("3 30");
+    assertThat(queryColumn(other, "SELECT sum(row_count) FROM cohash.partitions"))
+        .containsExactly("3");
+  }
+
+  @Test
+  void refusesToCascadeToAChildWithUncommittedRows() {
+    assertSqlState(
+        "2BP01",
+        () ->
+            execute(connection, "INSERT INTO orders VALUES (10, 1); DROP TABLE customers CASCADE"));
+  }
+
+  @Test
+  void checksTheLevelThatTheSchemaChangesNeeded() throws SQLException {
+    execute(other, "CREATE ROLE contractor PASSWORD 'secret' ACCESS admin");
+    try (Connection session =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/cohash"
+                .formatted(URI.create(cluster.getSqlUrl()).getPort()),
+            "contractor",
+            "secret")) {
+      execute(session, "BEGIN; DELETE FROM customers; DROP TABLE stage");
+      execute(other, "ALTER ROLE contractor ACCESS loader");
+      assertSqlState("42501", () -> execute(session, "COMMIT"));
+    }
+
+    assertThat(readRows(other, "customers, stage")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1; SET transaction_read_only = off",
+        "SELECT 1; RESET transaction_read_only",
+        "SELECT set_config('transaction_read_only', 'off', true)",
+        "SELECT 1; BEGIN READ WRITE",
+        "SAVEPOINT s; SET TRANSACTION READ WRITE"
+      })
+  void keepsATransactionReadOnly(String sql) {
+    assertSqlState("25001", () -> execute(connection, "BEGIN READ ONLY; " + sql));
+  }
+
+  @Test
+  void failsASkippedInsertionWhoseRowWasThenDeleted() throws SQLException {
+    execute(connection, "BEGIN; INSERT INTO stage VALUES (1, 'new') ON CONFLICT DO NOTHING");
+    execute(other, "DELETE FROM stage");
+
+    assertSqlState("40001", () -> execute(connection, "COMMIT"));
+  }
+
+  private List<String> listTables() throws SQLException {
+    return queryColumn(other, "SELECT tablename FROM pg_tables ORDER BY 1");
+  }
+
+  private static List<String> readRows(Connection session, String tableName) throws SQLException {
+    return queryRows(session, "SELECT * FROM " + tableName).stream()
+        .map(row -> String.join(" ", row.values()))
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,184 @@
+package dev.cohash.system.load;
+
+import static dev.cohash.system.Sql.assertSqlState;
+import static dev.cohash.system.Sql.copyIn;
+import static dev.cohash.system.Sql.execute;
+import static dev.cohash.system.Sql.queryColumn;
+import static dev.cohash.system.Sql.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A batch that is resent under its id gets a NOTICE and changes nothing, whatever it contains. */
+class ResendTest {
+  private static TestCluster cluster;
+  private static int batchCount;
+  private Connection connection;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = TestCluster.start(directory, 2, 4);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    batchCount++;
+    connection = cluster.openConnection();
+    execute(
+        connection,
+        """
+        SET cohash.answer_mode = exact; SET cohash.deadline = '1min';
+        CREATE TABLE prices (id integer PRIMARY KEY, price integer, loaded timestamptz DEFAULT now());
+        CREATE TABLE stage (id integer PRIMARY KEY, price integer);
+        INSERT INTO prices VALUES (1, 1000000); INSERT INTO stage VALUES (2, 20)""");
+  }
+
+  @AfterEach
+  void dropTables() throws SQLException {
+    execute(
+        connection,
+        "ROLLBACK; DROP TABLE %s CASCADE".formatted(String.join(", ", readTables().keySet())));
+    connection.close();
+  }
+
+  /** Each transaction has the number 77 once, and is another one with 78. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE stage ALTER price SET DEFAULT 77; ALTER TABLE stage RENAME TO published",
+        "DROP TABLE stage; CREATE TABLE stage (id integer DEFAULT 77)",
+        "INSERT INTO prices SELECT id, 77 FROM stage; DROP TABLE stage",
+        "INSERT INTO stage VALUES (3, 77); ALTER TABLE stage RENAME TO published",
+        "CREATE TABLE archive AS SELECT id, 77 AS code FROM prices; DELETE FROM prices",
+        "ALTER TABLE stage ADD note text; UPDATE stage SET note = '77'",
+        "UPDATE stage SET price = price + 77; ALTER TABLE stage DROP price",
+        "UPDATE prices SET price = price * 77",
+        "CREATE TEMP TABLE moved AS SELECT id, 77 FROM stage; INSERT INTO prices TABLE moved; TRUNCATE stage; DROP TABLE moved",
+        "INSERT INTO stage VALUES (3, 30); DELETE FROM stage WHERE id < 77",
+        "CREATE ROLE guest; CREATE VIEW listed AS TABLE stage; INSERT INTO prices VALUES (77, 1, now())"
+      })
+  void recognizesTheSameStatements(String sql) throws SQLException {
+    assertThat(sendBatch(sql)).isFalse();
+    Map<String, String> expectedTables = readTables();
+
+    assertThat(sendBatch(sql)).isTrue();
+    assertSqlState("23505", () -> sendBatch(sql.replace("77", "78")));
+    assertThat(readTables()).isEqualTo(expectedTables);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO prices VALUES (%d, 1, DEFAULT), (%d, 1, DEFAULT)",
+        "INSERT INTO stage (id, price) VALUES (%d, 1), (%d, 1) ON CONFLICT (id) DO UPDATE SET price = excluded.price",
+        "DROP TABLE prices; CREATE TABLE prices (id integer); INSERT INTO prices VALUES (%d), (%d)",
+        "CREATE TABLE created (id integer PRIMARY KEY); INSERT INTO created VALUES (%d), (%d)",
+        "CREATE TABLE next (id integer); INSERT INTO next VALUES (%d), (%d); DROP TABLE prices; ALTER TABLE next RENAME TO prices"
+      })
+  void recognizesTheSameRowsInAnotherOrderAfterAddColumn(String sql) throws SQLException {
+    assertThat(sendBatch(sql.formatted(5, 6))).isFalse();
+    execute(connection, "ALTER TABLE stage ADD note text; ALTER TABLE prices ADD note text");
+    Map<String, String> expectedTables = readTables();
+
+    assertThat(sendBatch(sql.formatted(6, 5))).isTrue();
+    assertSqlState("23505", () -> sendBatch(sql.formatted(5, 7)));
+    assertThat(readTables()).isEqualTo(expectedTables);
+  }
+
+  @Test
+  void recognizesCopyDataAndParametersForATableThatItDropped() throws SQLException, IOException {
+    assertThat(publishRows("3\t30\n", 4)).isFalse();
+    assertThat(publishRows("3\t30\n", 4)).isTrue();
+    assertSqlState("23505", () -> publishRows("3\t31\n", 4));
+    assertSqlState("23505", () -> publishRows("3\t30\n", 5));
+  }
+
+  @Test
+  void recordsTheIdOfATransactionThatHadNoEffect() throws SQLException {
+    assertThat(sendBatch("DROP TABLE IF EXISTS late")).isFalse();
+    execute(connection, "CREATE TABLE late (id integer)");
+
+    assertThat(sendBatch("DROP TABLE IF EXISTS late")).isTrue();
+    assertThat(readTables()).containsKey("late");
+  }
+
+  @Test
+  void recognizesAnAttemptThatBeganBeforeTheFirstOneCommitted() throws SQLException {
+    String sql = "CREATE TABLE archive AS TABLE stage; DROP TABLE stage";
+    try (Connection other = cluster.openConnection()) {
+      beginBatch(other);
+      execute(other, sql);
+      assertThat(sendBatch(sql)).isFalse();
+      assertThat(commitBatch(other)).isTrue();
+    }
+  }
+
+  @Test
+  void neverStoresAResendUnderAnotherId() throws SQLException {
+    assertThat(sendBatch("DROP TABLE stage")).isFalse();
+
+    assertSqlState(
+        "25001",
+        () -> sendBatch("DROP TABLE stage; TRUNCATE prices; SET LOCAL cohash.batch_id = 'new'"));
+    assertThat(queryColumn(connection, "SELECT id FROM prices")).containsExactly("1");
+  }
+
+  private boolean publishRows(String data, int id) throws SQLException, IOException {
+    beginBatch(connection);
+    copyIn(connection, "COPY stage FROM STDIN", data);
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO stage VALUES (?)")) {
+      insert.setInt(1, id);
+      insert.execute();
+    }
+    execute(connection, "INSERT INTO prices TABLE stage; DROP TABLE stage");
+    return commitBatch(connection);
+  }
+
+  private boolean sendBatch(String sql) throws SQLException {
+    beginBatch(connection);
+    execute(connection, sql);
+    return commitBatch(connection);
+  }
+
+  private static void beginBatch(Connection session) throws SQLException {
+    execute(session, "BEGIN; SET LOCAL cohash.batch_id = 'batch-%d'".formatted(batchCount));
+  }
+
+  /** Returns whether the batch was recognized as a resend. */
+  private static boolean commitBatch(Connection session) throws SQLException {
+    try (Statement statement = session.createStatement()) {
+      statement.execute("COMMIT");
+      return String.valueOf(statement.getWarnings()).contains("already committed");
+    }
+  }
+
+  private Map<String, String> readTables() throws SQLException {
+    Map<String, String> rowsByTableName = new TreeMap<>();
+    for (String name : queryColumn(connection, "SELECT tablename FROM pg_tables")) {
+      rowsByTableName.put(
+          name, queryRows(connection, "SELECT * FROM %s ORDER BY 1".formatted(name)).toString());
+    }
+    return rowsByTableName;
+  }
+}
