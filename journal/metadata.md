@@ -95,7 +95,7 @@ first did. A node that is ahead puts a marker in the log, which stops writes and
 Comparing one revision number was the first plan; it fails because re-registrations advance the old log past the node's revision.
 Staging ids carry 24 random bits, so a diverged log cannot reproduce a content id either.
 
-Not covered: if all the nodes that saw the newest version are down as well, the old version is served as exact until one returns.
+That served the old version as exact if all the nodes that saw the newest were down as well, and counters repeat. [Epochs and a quorum of nodes](bugs/k4-restored-majority-is-exact.md) replaced both rules.
 
 ## Commits larger than a log entry
 

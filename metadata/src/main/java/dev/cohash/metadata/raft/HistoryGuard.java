@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Separates coordinators whose logs have diverged, because a majority lost committed entries. Ratis
- * assumes that this never happens: it takes entries with equal terms and indexes to be equal, and
- * replaces a follower's log by any snapshot beyond its commit index. Thread-safe.
+ * Separates coordinators whose logs have diverged, because a majority lost committed entries, or
+ * because a disk belongs to another cluster. Ratis assumes that this never happens: it takes
+ * entries with equal terms and indexes to be equal, and replaces a follower's log by any snapshot
+ * beyond its commit index. Thread-safe.
  */
 final class HistoryGuard {
   /** Format versions 1 and 2 stored client ids that are UUIDs of version 4. */
@@ -31,9 +32,10 @@ final class HistoryGuard {
   /**
    * Describes the sender of a Raft message.
    *
+   * @param clusterId 0 if its log has not created a cluster
    * @param hasRollback whether its log is known to lack acknowledged commands
    */
-  record Sender(LogHistory history, boolean hasRollback) {}
+  record Sender(long clusterId, LogHistory history, boolean hasRollback) {}
 
   private final MetadataStore store;
   private final RateLimiter errorLimiter = RateLimiter.create(ERRORS_PER_SECOND);
@@ -75,7 +77,33 @@ final class HistoryGuard {
   }
 
   Sender describeSender(RaftServer.Division division) throws IOException {
-    return new Sender(readHistory(division), store.getState().rollback() != null);
+    return new Sender(
+        readClusterId(division), readHistory(division), store.getState().rollback() != null);
+  }
+
+  /** Returns 0 if the log has not created a cluster. Fails while that is still unknown. */
+  long readClusterId(RaftServer.Division division) throws IOException {
+    boolean isReplayed =
+        findAppliedIndex(division) >= division.getRaftLog().getLastCommittedIndex();
+    long clusterId = store.getState().getClusterId();
+    if (clusterId == 0 && !isReplayed) {
+      throw new IOException("this coordinator is replaying its log");
+    }
+    return clusterId;
+  }
+
+  /** Precedes every other check, so that another cluster's term reaches no election. */
+  void checkCluster(RaftServer.Division division, Sender sender) throws IOException {
+    long clusterId = readClusterId(division);
+    if (!isSameCluster(clusterId, sender.clusterId())) {
+      throw reportRefusal(
+          "its sender belongs to cluster %016x, and this coordinator to cluster %016x. Check the coordinators' addresses and data directories"
+              .formatted(sender.clusterId(), clusterId));
+    }
+  }
+
+  static boolean isSameCluster(long clusterId, long otherClusterId) {
+    return clusterId == otherClusterId || clusterId == 0 || otherClusterId == 0;
   }
 
   /** Returns the history of the whole log, including its uncommitted entries. */
@@ -155,13 +183,15 @@ final class HistoryGuard {
   }
 
   private IOException reportDivergence(String evidence) {
-    String message = "the coordinators' logs have diverged: " + evidence;
+    return reportRefusal(
+        "the logs have diverged: %s. If this repeats, see \"After a majority was restored from backups\" in docs/operations.md"
+            .formatted(evidence));
+  }
+
+  private IOException reportRefusal(String reason) {
+    String message = "a Raft message was refused, because " + reason;
     if (errorLimiter.tryAcquire()) {
-      LoggerFactory.getLogger(HistoryGuard.class)
-          .error(
-              "Refusing a Raft message, because {}. If this repeats, see \"After a majority was"
-                  + " restored from backups\" in docs/operations.md",
-              message);
+      LoggerFactory.getLogger(HistoryGuard.class).error(message);
     }
     return new IOException(message);
   }

@@ -1,7 +1,5 @@
 package dev.cohash.metadata.raft;
 
-import dev.cohash.rpc.Request;
-
 /**
  * What one coordinator's log contains.
  *
@@ -15,7 +13,4 @@ record LogStatus(
     LogPosition lastCommittedEntry,
     long readIndex,
     boolean participating,
-    boolean wiped) {
-
-  record ReadStatus() implements Request<LogStatus> {}
-}
+    boolean wiped) {}

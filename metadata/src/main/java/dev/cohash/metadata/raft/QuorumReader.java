@@ -32,11 +32,15 @@ final class QuorumReader {
   /**
    * The end of one coordinator's log.
    *
+   * @param clusterId 0 if the log has not created a cluster
    * @param lastCommand null if it has none with an id
    * @param isVerified whether the process has ruled out that its disk is an outdated backup
    */
   record Position(
-      LogStatus status, LogHistory.@Nullable CommandId lastCommand, boolean isVerified) {}
+      long clusterId,
+      LogStatus status,
+      LogHistory.@Nullable CommandId lastCommand,
+      boolean isVerified) {}
 
   private final Transport transport;
   private final MetadataStore store;
@@ -114,7 +118,8 @@ final class QuorumReader {
     }
 
     private boolean isApplied(Position position) {
-      return position.status().readIndex() <= appliedIndex
+      return HistoryGuard.isSameCluster(store.getState().getClusterId(), position.clusterId())
+          && position.status().readIndex() <= appliedIndex
           && store.getState().history().log().includesCommand(position.lastCommand());
     }
 

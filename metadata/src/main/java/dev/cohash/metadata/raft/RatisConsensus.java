@@ -16,8 +16,9 @@ import dev.cohash.rpc.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
@@ -60,8 +61,9 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
           "If it is corrupt and the other coordinators are running, empty the directory.",
           exception);
     }
-    transport.registerBlockingHandler(LogStatus.ReadStatus.class, _ -> log.readStatus());
-    transport.registerBlockingHandler(QuorumReader.ReadPosition.class, _ -> readPosition());
+
+    transport.registerBlockingHandler(
+        QuorumReader.ReadPosition.class, _ -> log.readPosition(isVerified.getAsBoolean()));
     transport.registerBlockingHandler(
         AppendEntry.class, request -> log.appendEntry(request.entry()));
     eventLoop.execute(() -> probeCoordinators(1));
@@ -119,12 +121,6 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         .thenApply(_ -> store.getState());
   }
 
-  private QuorumReader.Position readPosition() {
-    // This is read first, because the verification may have waited for further entries.
-    boolean wasVerified = isVerified.getAsBoolean();
-    return new QuorumReader.Position(log.readStatus(), log.findLastCommand(), wasVerified);
-  }
-
   @Override
   public MetadataState getLocalState() {
     return store.getState();
@@ -141,22 +137,47 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   private void probeCoordinators(int attemptCount) {
-    List<Address> others = new ArrayList<>(config.coordinatorAddresses());
-    others.remove(config.coordinatorIndex());
+    List<Address> addresses = config.coordinatorAddresses();
     Futures.collectSuccesses(
-            others,
-            other -> transport.sendRequest(other, new LogStatus.ReadStatus(), PROBE_TIMEOUT))
+            addresses,
+            address ->
+                transport.sendRequest(address, new QuorumReader.ReadPosition(), PROBE_TIMEOUT))
         .thenAccept(
-            statuses -> {
-              if (isClosed || log.getGuard().acceptStatuses(statuses.values())) {
+            positions -> {
+              if (isClosed || acceptPositions(positions)) {
                 return;
               }
               if (attemptCount % 200 == 0) {
                 LoggerFactory.getLogger(RatisConsensus.class)
-                    .warn("The disk is empty, and only {} of {} answer", statuses.keySet(), others);
+                    .warn(
+                        "The disk is empty, and only {} of {} answer, or they belong to different clusters",
+                        positions.keySet(),
+                        addresses);
               }
               eventLoop.scheduleTask(RETRY_INTERVAL, () -> probeCoordinators(attemptCount + 1));
             });
+  }
+
+  /** Ignores coordinators of another cluster. An empty disk cannot tell which those are. */
+  private boolean acceptPositions(Map<Address, QuorumReader.Position> positions) {
+    Map<Address, QuorumReader.Position> others = new HashMap<>(positions);
+    QuorumReader.Position own =
+        others.remove(config.coordinatorAddresses().get(config.coordinatorIndex()));
+    if (own == null) {
+      return false;
+    }
+    others
+        .values()
+        .removeIf(other -> !HistoryGuard.isSameCluster(own.clusterId(), other.clusterId()));
+    long clusterCount =
+        others.values().stream()
+            .map(QuorumReader.Position::clusterId)
+            .filter(id -> id != 0)
+            .distinct()
+            .count();
+    return clusterCount <= 1
+        && log.getGuard()
+            .acceptStatuses(others.values().stream().map(QuorumReader.Position::status).toList());
   }
 
   @Override

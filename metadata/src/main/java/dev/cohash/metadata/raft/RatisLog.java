@@ -4,7 +4,6 @@ import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.CommandResult;
-import dev.cohash.metadata.state.LogHistory;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +30,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** This coordinator's Ratis server. Methods other than {@link #findLeaderIndex} may block. */
@@ -40,7 +38,7 @@ final class RatisLog implements AutoCloseable {
       RaftGroupId.valueOf(UUID.fromString("636f6861-7368-4d65-7461-646174610000"));
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
 
-  private final ClientId clientId = ClientId.randomId();
+  private final ClientId clientId = HistoryGuard.createClientId();
   private final AtomicBoolean isTakingSnapshot = new AtomicBoolean();
   private final RatisStateMachine stateMachine;
   private final RecoveryGuard guard;
@@ -129,7 +127,7 @@ final class RatisLog implements AutoCloseable {
     }
   }
 
-  LogStatus readStatus() {
+  private LogStatus readStatus() {
     try {
       RaftLog log = division.getRaftLog();
       long currentTerm = division.getInfo().getCurrentTerm();
@@ -147,10 +145,14 @@ final class RatisLog implements AutoCloseable {
     }
   }
 
-  /** Returns the log's last command, committed or not. */
-  LogHistory.@Nullable CommandId findLastCommand() {
+  /** {@code isVerified} was read earlier, because verification may wait for further entries. */
+  QuorumReader.Position readPosition(boolean isVerified) {
     try {
-      return historyGuard.readHistory(division).findLastCommand();
+      return new QuorumReader.Position(
+          historyGuard.readClusterId(division),
+          readStatus(),
+          historyGuard.readHistory(division).findLastCommand(),
+          isVerified);
     } catch (IOException | IllegalStateException exception) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
     }

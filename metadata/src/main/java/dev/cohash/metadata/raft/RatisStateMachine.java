@@ -108,7 +108,7 @@ final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto proto = transaction.getLogEntry();
     byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
     LogEntry entry = LogEntry.decodeEntry(bytes);
-    CommandResult result = store.applyCommand(entry.command());
+    CommandResult result = store.applyCommand(entry.command(), HistoryGuard.identifyCommand(proto));
     bytesSinceSnapshot.addAndGet(bytes.length);
     notifyTermIndexUpdated(proto.getTerm(), proto.getIndex());
     return CompletableFuture.completedFuture(

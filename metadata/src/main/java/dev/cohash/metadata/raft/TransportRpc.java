@@ -112,6 +112,7 @@ record TransportRpc(
   }
 
   private MessageLite executeCall(RaftCall call) throws IOException {
+    historyGuard.checkCluster(getDivision(), call.sender());
     return switch (call.operation()) {
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.protobuf());

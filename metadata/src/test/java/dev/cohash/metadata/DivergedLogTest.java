@@ -1,0 +1,196 @@
+package dev.cohash.metadata;
+
+import static dev.cohash.metadata.Fixtures.assertSqlState;
+import static dev.cohash.metadata.InProcessCluster.TIMEOUT;
+import static dev.cohash.metadata.InProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.raft.RatisSettings;
+import dev.cohash.rpc.cluster.Placement;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Coordinators are restored from backups while the evidence of later commits is elsewhere. */
+class DivergedLogTest {
+  /** Covers several heartbeats, and an election. A slow machine can only hide a failure. */
+  private static final Duration OBSERVATION_TIMEOUT = Duration.ofSeconds(3);
+
+  @TempDir Path directory;
+  private InProcessCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 4, 4);
+    cluster.loadBatch(0, "old");
+    cluster.awaitFullReplication(0);
+    Placement placement = cluster.getCoordinator(0).getLastKnownState().placement();
+    List<Integer> staleIds =
+        placement.partitions().stream()
+            .map(partition -> partition.nodeIds().getFirst())
+            .sorted()
+            .distinct()
+            .limit(2)
+            .toList();
+    List<Integer> currentIds =
+        placement.getNodeIds().stream().filter(id -> !staleIds.contains(id)).toList();
+    cluster.stopCoordinator(0);
+    cluster.backUpCoordinator(0);
+    cluster.startCoordinator(0);
+    cluster.awaitReady();
+    staleIds.forEach(cluster::stopNode);
+    cluster.loadBatch(0, "acknowledged");
+    currentIds.forEach(cluster::stopNode);
+    cluster.stopCoordinator(0);
+    cluster.restoreCoordinator(0);
+    cluster.startCoordinator(0);
+    staleIds.forEach(cluster::startNode);
+
+    assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
+
+    // The operator gives up one of the absent nodes, and the log reaches the same counters again.
+    cluster.getCoordinator(0).decommissionNode(currentIds.getFirst());
+    cluster.awaitReady();
+    cluster.loadBatch(0, "diverged");
+    int returnedId = currentIds.getLast();
+    var contentIds = cluster.getDisk(returnedId).getContentIds();
+    cluster.startNode(returnedId);
+
+    waitUntil(() -> !cluster.getCoordinator(0).readState(TIMEOUT).linearizable());
+    assertRollback(0);
+    assertThat(cluster.getDisk(returnedId).getContentIds()).isEqualTo(contentIds);
+  }
+
+  @Test
+  void snapshotOfARestoredMajorityDoesNotReplaceTheIntactLog() throws IOException {
+    cluster = new InProcessCluster(directory, 3, 2, 2);
+    IntStream.range(0, 3).forEach(cluster::stopCoordinator);
+    cluster.backUpCoordinator(0);
+    cluster.backUpCoordinator(1);
+    IntStream.range(0, 3).forEach(cluster::startCoordinator);
+    // No node acts on an open batch, so the restored pair is trusted and accepts writes.
+    cluster.getCoordinator(2).beginBatch();
+    cluster.awaitReady();
+    IntStream.range(0, 3).forEach(cluster::stopCoordinator);
+    for (int index = 0; index < 2; index++) {
+      cluster.restoreCoordinator(index);
+      cluster.startCoordinator(index);
+    }
+    for (int index = 0; index < 2; index++) {
+      cluster.getCoordinator(0).changeCatalog(Fixtures.createRootTable("diverged_" + index));
+      fillLogSegment();
+      cluster.awaitReady();
+      IntStream.range(0, 2).forEach(other -> cluster.getCoordinator(other).takeSnapshot());
+    }
+
+    cluster.startCoordinator(2);
+
+    waitUntil(() -> cluster.getCoordinator(2).getLastKnownState().placement().isAssigned());
+    var read = cluster.getCoordinator(2).readState(OBSERVATION_TIMEOUT);
+    assertThat(read.linearizable()).isFalse();
+    assertThat(read.state().catalog().tables()).hasSize(1);
+    cluster.stopCoordinator(2);
+    cluster.wipeCoordinator(2);
+    cluster.startCoordinator(2);
+    cluster.awaitReady();
+    assertThat(cluster.getCoordinator(2).getLastKnownState().catalog().tables()).hasSize(3);
+  }
+
+  @Test
+  void restoredCoordinatorFormsNoExactMajorityWithOneThatLags() throws IOException {
+    cluster = new InProcessCluster(directory, 3, 2, 2);
+    cluster.stopCoordinator(1);
+    cluster.backUpCoordinator(1);
+    cluster.startCoordinator(1);
+    cluster.awaitReady();
+    cluster.isolateCoordinators(0);
+    cluster.loadBatch(2, "only on 1 and 2");
+    cluster.awaitFullReplication(2);
+    IntStream.range(0, 2).forEach(cluster::stopNode);
+    cluster.stopCoordinator(1);
+    cluster.stopCoordinator(2);
+    cluster.restoreCoordinator(1);
+    cluster.isolateCoordinators();
+    cluster.startCoordinator(1);
+
+    // Coordinator 0 has run all the time, and trusts its own log.
+    assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
+
+    IntStream.range(0, 2).forEach(cluster::startNode);
+    assertRollback(0);
+    for (int index = 0; index < 2; index++) {
+      cluster.stopCoordinator(index);
+      cluster.wipeCoordinator(index);
+    }
+    IntStream.range(0, 3).forEach(cluster::startCoordinator);
+    cluster.awaitReady();
+    cluster.assertReplicas(0, "only on 1 and 2");
+  }
+
+  @Test
+  void coordinatorsRestartedInTurnStayTrustedWithoutTheNodes() {
+    cluster = new InProcessCluster(directory, 3, 2, 2);
+    IntStream.range(0, 2).forEach(cluster::stopNode);
+
+    for (int index = 0; index < 3; index++) {
+      cluster.stopCoordinator(index);
+      cluster.startCoordinator(index);
+      cluster.awaitReady();
+    }
+
+    assertThat(cluster.getCoordinator(0).readState(TIMEOUT).linearizable()).isTrue();
+  }
+
+  @Test
+  void diskOfAnotherClusterChangesNothing() throws IOException {
+    cluster = new InProcessCluster(directory.resolve("other"), 3, 2, 2);
+    cluster.getCoordinator(0).changeCatalog(Fixtures.createRootTable("foreign"));
+    // Its term and its log exceed those of the next cluster.
+    IntStream.range(0, 3).forEach(cluster::stopCoordinator);
+    IntStream.range(0, 3).forEach(cluster::startCoordinator);
+    cluster.loadBatch(2, "foreign");
+    Path foreignDirectory = cluster.getDirectory(2);
+    cluster.close();
+    cluster = new InProcessCluster(directory.resolve("own"), 3, 2, 2);
+    cluster.stopCoordinator(2);
+    cluster.wipeCoordinator(2);
+    InProcessCluster.copyDirectory(foreignDirectory, cluster.getDirectory(2));
+
+    cluster.startCoordinator(2);
+
+    waitUntil(() -> cluster.getCoordinator(2).getLastKnownState().placement().isAssigned());
+    assertThat(cluster.getCoordinator(2).readState(OBSERVATION_TIMEOUT).linearizable()).isFalse();
+    cluster.stopCoordinator(1);
+    cluster.startCoordinator(1);
+    cluster.loadBatch(1, "own");
+    cluster.assertReplicas(0, "own");
+    assertThat(cluster.getCoordinator(0).getLastKnownState().catalog().tables()).hasSize(1);
+  }
+
+  /** Lets a snapshot purge the earlier entries. */
+  private void fillLogSegment() {
+    for (int index = 0; index < RatisSettings.PRESERVED_ENTRY_COUNT; index++) {
+      cluster.getCoordinator(0).beginBatch();
+    }
+    // A restart closes the open segment.
+    IntStream.range(0, 2).forEach(cluster::stopCoordinator);
+    IntStream.range(0, 2).forEach(cluster::startCoordinator);
+  }
+
+  private void assertRollback(int coordinatorIndex) {
+    assertSqlState(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        cluster.getCoordinator(coordinatorIndex)::beginBatch);
+  }
+}
