@@ -236,6 +236,14 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   }
 
   @Override
+  public void releaseTableIdsAfter(int lastTableId) {}
+
+  @Override
+  public Writer<byte[]> beginRestore(int partitionIndex, IntPredicate isTableDropped) {
+    return beginImport(partitionIndex);
+  }
+
+  @Override
   public Writer<byte[]> beginImport(int partitionIndex) {
     return new BufferingWriter<>(
         parts -> {

@@ -271,6 +271,17 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
+   * Forgets that tables with an id above {@code lastTableId} are dropped, so that such an id can be
+   * assigned. A restore by storage format 2 adopted them from the cluster that wrote the backup. No
+   * stored version has rows of them.
+   */
+  public void releaseTableIdsAfter(int lastTableId) {
+    if (replicas.releaseTableIdsAfter(lastTableId)) {
+      replicas.saveManifest();
+    }
+  }
+
+  /**
    * Runs {@code reader}, which reads snapshots of this store. Nothing that it derives from them may
    * leave the node before this returns: it fails with {@code IO_ERROR} if a data file was damaged
    * or could not be read. It costs one {@code stat} per data file.

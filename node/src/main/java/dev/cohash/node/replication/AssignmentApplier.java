@@ -83,6 +83,7 @@ record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
 
   /** Deletes dropped tables, and the given replicas. */
   void dropUnassignedData(Set<Integer> retiredPartitionIndexes) {
+    storage.releaseTableIdsAfter(assignment.lastTableId());
     Set<Integer> droppedTableIds =
         storage.getTableIds().stream()
             .filter(assignment::isTableDropped)

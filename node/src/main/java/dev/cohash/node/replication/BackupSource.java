@@ -10,16 +10,14 @@ import dev.cohash.rpc.backup.CheckBackup;
 import dev.cohash.rpc.backup.PartitionBackup;
 import dev.cohash.storage.file.Disk;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 
 /** Reads the partitions of a backup that is being restored. Thread-safe; methods block. */
 final class BackupSource {
-  private static final int PIECE_BYTES = 1 << 20;
-
   /** One index at most. */
   private final Cache<String, BackupIndex> indexes =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(1).softValues().build();
@@ -46,12 +44,15 @@ final class BackupSource {
   }
 
   /** Replaces the replica in {@code storage}, which verifies every checksum. */
-  void restorePartition(String indexFile, PartitionBackup partition, ReplicaStorage storage) {
+  void restorePartition(
+      String indexFile,
+      PartitionBackup partition,
+      ReplicaStorage storage,
+      IntPredicate isTableDropped) {
     Path directory = Path.of(indexFile).resolveSibling(BackupIndex.DATA_DIRECTORY_NAME);
-    try (ReplicaStorage.Writer<byte[]> writer = storage.beginImport(partition.partitionIndex())) {
-      partition
-          .pieces()
-          .forEach(piece -> copyPiece(directory.resolve(piece.fileName()), piece, writer));
+    try (ReplicaStorage.Writer<byte[]> writer =
+        storage.beginRestore(partition.partitionIndex(), isTableDropped)) {
+      partition.pieces().forEach(piece -> copyPiece(directory, piece, writer));
       writer.finishWrite();
       failures.remove(partition.partitionIndex());
     } catch (RuntimeException exception) {
@@ -61,16 +62,11 @@ final class BackupSource {
   }
 
   private static void copyPiece(
-      Path path, PartitionBackup.Piece piece, ReplicaStorage.Writer<byte[]> writer) {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      file.seek(piece.offset());
-      for (long offset = 0; offset < piece.length(); offset += PIECE_BYTES) {
-        byte[] bytes = new byte[(int) Math.min(PIECE_BYTES, piece.length() - offset)];
-        file.readFully(bytes);
-        writer.appendPart(bytes);
-      }
+      Path directory, PartitionBackup.Piece piece, ReplicaStorage.Writer<byte[]> writer) {
+    try {
+      BackupPieces.readPiece(directory, piece, writer::appendPart);
     } catch (IOException exception) {
-      throw Disk.translateException(path, exception);
+      throw Disk.translateException(directory.resolve(piece.fileName()), exception);
     }
   }
 

@@ -139,6 +139,18 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   }
 
   @Override
+  public Writer<byte[]> beginRestore(int partitionIndex, IntPredicate isTableDropped) {
+    PartitionImport writer = store.beginImport(partitionIndex);
+    return new DelegatingWriter<>(
+        writer::appendBytes, () -> writer.finishRestore(isTableDropped), writer::close);
+  }
+
+  @Override
+  public void releaseTableIdsAfter(int lastTableId) {
+    store.releaseTableIdsAfter(lastTableId);
+  }
+
+  @Override
   public Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId) {
     return store.measureStatistics(partitionIndex, contentId);
   }

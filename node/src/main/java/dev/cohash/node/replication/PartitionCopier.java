@@ -104,10 +104,13 @@ final class PartitionCopier {
         .thenCompose(
             partition -> {
               checkContent(partitionIndex, partition.contentId());
+              NodeAssignment assignment = latestAssignment.get();
               return context
                   .disk()
                   .runWrite(
-                      () -> backupSource.restorePartition(indexFile, partition, context.storage()));
+                      () ->
+                          backupSource.restorePartition(
+                              indexFile, partition, context.storage(), assignment::isTableDropped));
             })
         .thenApply(_ -> true);
   }

@@ -75,6 +75,9 @@ public interface ReplicaStorage {
   /** Replaces a replica with the bytes of an {@link Export}. */
   Writer<byte[]> beginImport(int partitionIndex);
 
+  /** Like {@link #beginImport}, for a backup. Its dropped tables are those of another cluster. */
+  Writer<byte[]> beginRestore(int partitionIndex, IntPredicate isTableDropped);
+
   /** Scans one version of a replica for its statistics; empty if the node lacks it. */
   Optional<PartitionStatistics> measureStatistics(int partitionIndex, long contentId);
 
@@ -91,4 +94,7 @@ public interface ReplicaStorage {
   Set<Integer> getTableIds();
 
   void dropTables(Set<Integer> tableIds);
+
+  /** Forgets that tables with an id above {@code lastTableId} are dropped. */
+  void releaseTableIdsAfter(int lastTableId);
 }

@@ -144,6 +144,14 @@ public final class PartitionSnapshot {
     return context.droppedTableIds().contains(tableId);
   }
 
+  /** Returns whether compaction removed rows of a table that the exporting store had dropped. */
+  public boolean lacksRows(int tableId) {
+    TableSnapshot table = tables.getOrDefault(tableId, TableSnapshot.EMPTY);
+    int deletedCount =
+        table.hasDeletedRows() ? table.getDeletedRows().countBits(0, table.getOrdinalCount()) : 0;
+    return table.getOrdinalCount() - deletedCount != getStatistics().getTable(tableId).rowCount();
+  }
+
   /** Returns the tables that have rows and are not dropped, by id. */
   public Map<Integer, TableSnapshot> getTables() {
     Map<Integer, TableSnapshot> result = new TreeMap<>(tables);

@@ -2,6 +2,9 @@ package dev.cohash.storage.replica;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.FileFormat;
@@ -9,6 +12,9 @@ import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.partition.PartitionVersion;
 import dev.cohash.storage.partition.ReplicaState;
 import java.lang.foreign.MemorySegment;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 
 /** Receives the bytes of one {@link PartitionExport}, in order. Not thread-safe. */
 public final class PartitionImport implements AutoCloseable {
@@ -28,6 +34,31 @@ public final class PartitionImport implements AutoCloseable {
 
   /** Verifies every checksum, then durably replaces the replica. */
   public ReplicaState finishImport() {
+    return publishVersion((_, droppedTableIds) -> droppedTableIds);
+  }
+
+  /**
+   * Like {@link #finishImport}, for an export of another cluster. That cluster may have dropped
+   * tables after the backup's version, whose ids this one uses or will assign, so only {@code
+   * isTableDropped} decides.
+   */
+  public ReplicaState finishRestore(IntPredicate isTableDropped) {
+    return publishVersion(
+        (snapshot, droppedTableIds) -> {
+          for (int tableId : droppedTableIds) {
+            if (!isTableDropped.test(tableId) && snapshot.lacksRows(tableId)) {
+              throw new SqlException(
+                  SqlState.DATA_CORRUPTED,
+                  "the backup lacks rows of the table with id %d; restore another backup, or drop that table"
+                      .formatted(tableId));
+            }
+          }
+          return Sets.filter(droppedTableIds, isTableDropped::test);
+        });
+  }
+
+  private ReplicaState publishVersion(
+      BiFunction<PartitionSnapshot, Set<Integer>, Set<Integer>> droppedTableSelector) {
     writer.syncFile();
     DataFile file = writer.finishFile();
     StoreManifest manifest =
@@ -41,7 +72,7 @@ public final class PartitionImport implements AutoCloseable {
         version.partitionIndex());
     PartitionSnapshot snapshot = new PartitionSnapshot(version, replicas.getContext(), null);
     snapshot.verifyChecksums();
-    replicas.dropTables(manifest.droppedTableIds());
+    replicas.dropTables(droppedTableSelector.apply(snapshot, manifest.droppedTableIds()));
 
     replicas.publishImport(writer, file, snapshot);
     replicas.saveManifest();

@@ -228,6 +228,17 @@ public final class ReplicaSet {
     }
   }
 
+  /** Returns whether an id above {@code lastTableId} was marked as dropped. */
+  public boolean releaseTableIdsAfter(int lastTableId) {
+    synchronized (updateLock) {
+      boolean isChanged = context.droppedTableIds().removeIf(tableId -> tableId > lastTableId);
+      if (isChanged) {
+        hasUnsavedChanges.set(true);
+      }
+      return isChanged;
+    }
+  }
+
   /** Returns when every change published before the call is durable. */
   public void saveManifest() {
     synchronized (saveLock) {
