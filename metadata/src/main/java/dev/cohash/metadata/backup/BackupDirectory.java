@@ -7,21 +7,20 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.backup.BackupIndex;
 import dev.cohash.rpc.backup.PartitionBackup;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /**
  * The files of any number of backups. None is ever changed.
@@ -34,8 +33,6 @@ import java.util.stream.Stream;
  */
 record BackupDirectory(Path path) {
   private static final String INDEX_SUFFIX = ".index";
-  private static final DateTimeFormatter TIME_FORMAT =
-      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final RecordFile<Metadata> METADATA_FORMAT =
       new RecordFile<>(0x4348424d, 3, Metadata.class);
 
@@ -65,11 +62,27 @@ record BackupDirectory(Path path) {
   }
 
   Optional<Path> findLatestIndexFile() throws IOException {
-    try (Stream<Path> files = Files.list(path)) {
-      return files
-          .filter(file -> file.toString().endsWith(INDEX_SUFFIX))
-          .max(Comparator.naturalOrder());
+    return Optional.ofNullable(listIndexFiles().lastEntry()).map(Map.Entry::getValue);
+  }
+
+  Optional<BackupName> findLatestName() throws IOException {
+    return Optional.ofNullable(listIndexFiles().lastEntry()).map(Map.Entry::getKey);
+  }
+
+  private NavigableMap<BackupName, Path> listIndexFiles() throws IOException {
+    NavigableMap<BackupName, Path> filesByName = new TreeMap<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*" + INDEX_SUFFIX)) {
+      for (Path file : files) {
+        Optional<BackupName> name = BackupName.parseName(MoreFiles.getNameWithoutExtension(file));
+        // A backup that an operator has renamed still has its version.
+        filesByName.put(
+            name.isPresent()
+                ? name.get()
+                : new BackupName(BackupIndex.FORMAT.readRecord(file).loadVersion(), Instant.EPOCH),
+            file);
+      }
     }
+    return filesByName;
   }
 
   /** Returns the partitions of which a piece's file is absent or too short. */
@@ -90,11 +103,13 @@ record BackupDirectory(Path path) {
   }
 
   /** Makes a backup exist, and returns its index file. */
-  Path writeBackup(BackupIndex index, Metadata metadata) throws IOException {
-    Path indexFile =
-        path.resolve(
-            "%s-version-%d%s"
-                .formatted(TIME_FORMAT.format(Instant.now()), index.loadVersion(), INDEX_SUFFIX));
+  Path writeBackup(BackupName name, BackupIndex index, Metadata metadata) throws IOException {
+    Path indexFile = path.resolve(name.formatName() + INDEX_SUFFIX);
+    try {
+      Files.createFile(getMetadataFile(indexFile));
+    } catch (FileAlreadyExistsException _) {
+      return writeBackup(name.getSuccessor(), index, metadata); // A concurrent backup has the name.
+    }
     Path temporaryFile = path.resolve(UUID.randomUUID() + ".tmp");
     METADATA_FORMAT.writeRecord(getMetadataFile(indexFile), temporaryFile, metadata);
     BackupIndex.FORMAT.writeRecord(indexFile, temporaryFile, index);

@@ -3,6 +3,7 @@ package dev.cohash.metadata.backup;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -19,10 +20,10 @@ import dev.cohash.rpc.backup.WriteBackup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has the nodes write one load version to a shared directory. If a version is no longer to be had,
@@ -47,7 +49,13 @@ public final class BackupRunner {
   private final MaintenanceContext context;
   private final BackupDirectory directory;
   private final Map<Integer, PartitionBackup> storedPartitions = new HashMap<>();
-  private final Set<String> earlierFileNames = new HashSet<>();
+
+  /**
+   * Of the directory's latest backup. An equal content id does not make one reusable, since it may
+   * be damaged, or lack a table that was dropped in another history. The nodes compare the bytes.
+   */
+  private final Map<Integer, PartitionBackup> earlierPartitions = new HashMap<>();
+
   private SqlException lastFailure =
       new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -64,13 +72,16 @@ public final class BackupRunner {
       directory.createDirectories();
       readLatestBackup();
       for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
+        // Listed before the state is read, so a backup of this history has no later version.
+        Optional<BackupName> latest = directory.findLatestName();
         ReplicaInventory inventory = awaitAvailability();
         MetadataStore.EncodedSnapshot snapshot = context.store().encodeSnapshot();
+        BackupName name = chooseName(snapshot.state().getLoadVersion(), latest);
         Map<Integer, Long> contentIds = listContentIds(snapshot.state());
         if (writePartitions(snapshot.state(), contentIds, inventory)
             && hasAllTables(snapshot.state())) {
           return publishBackup(
-              snapshot, Maps.filterKeys(storedPartitions, contentIds::containsKey));
+              name, snapshot, Maps.filterKeys(storedPartitions, contentIds::containsKey));
         }
       }
       throw lastFailure;
@@ -79,20 +90,24 @@ public final class BackupRunner {
     }
   }
 
-  /** Another cluster's pieces may lack a table that it has dropped, under the same content id. */
   private void readLatestBackup() throws IOException {
     Optional<Path> indexFile = directory.findLatestIndexFile();
     if (indexFile.isPresent()) {
-      BackupIndex index = BackupIndex.FORMAT.readRecord(indexFile.get());
-      if (index.clusterId() == context.store().getState().getClusterId()) {
-        storedPartitions.putAll(index.partitions());
-        directory
-            .findIncompletePartitions(index.partitions().values())
-            .forEach(partition -> storedPartitions.remove(partition.partitionIndex()));
-        streamPieces(storedPartitions.values())
-            .forEach(piece -> earlierFileNames.add(piece.fileName()));
-      }
+      earlierPartitions.putAll(BackupIndex.FORMAT.readRecord(indexFile.get()).partitions());
     }
+  }
+
+  /** Returns a name after {@code latest}, whatever the clock of that backup's coordinator was. */
+  private BackupName chooseName(long loadVersion, Optional<BackupName> latest) {
+    BackupName name = new BackupName(loadVersion, Instant.now());
+    if (latest.isPresent() && latest.get().loadVersion() > loadVersion) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s has a backup of load version %d, but this cluster is at version %d"
+              .formatted(directory.path(), latest.get().loadVersion(), loadVersion),
+          "No backup was made, because a restore from that directory would take the higher version. Use a new directory.");
+    }
+    return latest.map(other -> Comparators.max(name, other.getSuccessor())).orElse(name);
   }
 
   private ReplicaInventory awaitAvailability() {
@@ -136,6 +151,7 @@ public final class BackupRunner {
         if (stored != null && stored.contentId() == entry.getValue()) {
           continue;
         }
+        PartitionBackup previous = findPreviousPartition(partitionIndex);
         Optional<Integer> nodeId =
             state.placement().getReplicaNodeIds(partitionIndex).stream()
                 .filter(
@@ -144,7 +160,8 @@ public final class BackupRunner {
                             && !failures.containsKey(id)
                             && !askedNodeIds.containsEntry(partitionIndex, id))
                 .min(
-                    Comparator.comparing((Integer id) -> stored == null || stored.nodeId() != id)
+                    Comparator.comparing(
+                            (Integer id) -> previous == null || previous.nodeId() != id)
                         .thenComparingInt(
                             id -> contentIdsByNode.getOrDefault(id, Map.of()).size()));
         if (nodeId.isEmpty()) {
@@ -173,6 +190,10 @@ public final class BackupRunner {
     }
   }
 
+  private @Nullable PartitionBackup findPreviousPartition(int partitionIndex) {
+    return storedPartitions.getOrDefault(partitionIndex, earlierPartitions.get(partitionIndex));
+  }
+
   private WriteBackup createRequest(MetadataState state, Map<Integer, Long> contentIds) {
     return new WriteBackup(
         ThreadLocalRandom.current().nextLong(),
@@ -181,7 +202,7 @@ public final class BackupRunner {
         contentIds,
         streamPieces(
                 contentIds.keySet().stream()
-                    .map(storedPartitions::get)
+                    .map(this::findPreviousPartition)
                     .filter(Objects::nonNull)
                     .toList())
             .toList());
@@ -198,7 +219,9 @@ public final class BackupRunner {
   }
 
   private String publishBackup(
-      MetadataStore.EncodedSnapshot snapshot, Map<Integer, PartitionBackup> partitions)
+      BackupName name,
+      MetadataStore.EncodedSnapshot snapshot,
+      Map<Integer, PartitionBackup> partitions)
       throws IOException {
     List<PartitionBackup> incomplete = directory.findIncompletePartitions(partitions.values());
     if (!incomplete.isEmpty()) {
@@ -208,8 +231,13 @@ public final class BackupRunner {
     MetadataState state = snapshot.state();
     Path indexFile =
         directory.writeBackup(
+            name,
             new BackupIndex(state.getClusterId(), state.getLoadVersion(), partitions),
             new BackupDirectory.Metadata(state.catalog().partitionCount(), snapshot.bytes()));
+    Set<String> earlierFileNames =
+        streamPieces(earlierPartitions.values())
+            .map(PartitionBackup.Piece::fileName)
+            .collect(Collectors.toSet());
     return "backed up load version %d as %s: %d bytes, of which %d are new"
         .formatted(
             state.getLoadVersion(),

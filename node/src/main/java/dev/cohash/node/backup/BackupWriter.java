@@ -6,6 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.cohash.node.replication.BackupPieces;
 import dev.cohash.rpc.backup.BackupIndex;
 import dev.cohash.rpc.backup.PartitionBackup;
 import dev.cohash.rpc.backup.WriteBackup;
@@ -21,22 +22,28 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes the pieces of some partitions that a backup directory lacks, to one new file. Blocks. */
 final class BackupWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupWriter.class);
   private static final int BUFFER_SIZE = 256 << 10;
 
   private final ReplicaStore store;
   private final int nodeId;
   private final WriteBackup request;
+  private final Path directory;
   private final String fileName;
   private final ListMultimap<Long, PartitionBackup.Piece> storedPiecesByLength =
       ArrayListMultimap.create();
+  private final Map<PartitionBackup.Piece, Boolean> intactnessByPiece = new HashMap<>();
   private final byte[] buffer = new byte[BUFFER_SIZE];
   private long byteCount;
 
@@ -44,6 +51,7 @@ final class BackupWriter {
     this.store = store;
     this.nodeId = nodeId;
     this.request = request;
+    directory = Path.of(request.directory(), BackupIndex.DATA_DIRECTORY_NAME);
     // Not the job id: a node that restarts must not overwrite what it has already reported.
     fileName = "node-%d-%s.pieces".formatted(nodeId, UUID.randomUUID());
     request.storedPieces().forEach(piece -> storedPiecesByLength.put(piece.length(), piece));
@@ -60,7 +68,6 @@ final class BackupWriter {
                 store
                     .exportPartition(index, contentId)
                     .ifPresent(export -> exports.put(index, export)));
-    Path directory = Path.of(request.directory(), BackupIndex.DATA_DIRECTORY_NAME);
     Path path = directory.resolve(fileName);
     List<PartitionBackup> partitions = new ArrayList<>();
     Disk disk = new Disk();
@@ -102,7 +109,23 @@ final class BackupWriter {
       return Optional.empty();
     }
     String hash = copyAndHash(part, OutputStream.nullOutputStream());
-    return candidates.stream().filter(piece -> piece.sha256().equals(hash)).findFirst();
+    return candidates.stream()
+        .filter(piece -> piece.sha256().equals(hash))
+        .filter(piece -> intactnessByPiece.computeIfAbsent(piece, this::isIntact))
+        .findFirst();
+  }
+
+  private boolean isIntact(PartitionBackup.Piece piece) {
+    try {
+      BackupPieces.readPiece(directory, piece, _ -> {});
+      return true;
+    } catch (IOException exception) {
+      LOGGER.warn(
+          "Writing a piece again, because {} of an earlier backup is damaged: {}",
+          directory.resolve(piece.fileName()),
+          exception.toString());
+      return false;
+    }
   }
 
   private PartitionBackup.Piece writePiece(MemorySegment part, OutputStream output) {
