@@ -1,5 +1,7 @@
 package dev.cohash.cli.load;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
@@ -11,7 +13,6 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,18 +39,19 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
     TargetCatalog catalog = new TargetCatalog(new TreeMap<>(), new HashMap<>());
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET cohash.deadline = '1min'");
+      Map<String, Integer> oids = new HashMap<>();
+      ListMultimap<String, Column> columns = ArrayListMultimap.create();
       for (ResultSet row = statement.executeQuery(COLUMNS_QUERY); row.next(); ) {
-        int oid = row.getInt(1);
-        catalog
-            .tables
-            .computeIfAbsent(row.getString(2), name -> createTable(oid, name, new ArrayList<>()))
-            .columns()
-            .add(
-                new Column(
-                    row.getString(3),
-                    PgType.decodeType(row.getInt(4), row.getInt(5)),
-                    !row.getBoolean(6)));
+        oids.put(row.getString(2), row.getInt(1));
+        columns.put(
+            row.getString(2),
+            new Column(
+                row.getString(3),
+                PgType.decodeType(row.getInt(4), row.getInt(5)),
+                !row.getBoolean(6)));
       }
+      oids.forEach(
+          (name, oid) -> catalog.tables.put(name, createTable(oid, name, columns.get(name))));
       for (ResultSet row = statement.executeQuery(BATCHES_QUERY); row.next(); ) {
         catalog.committedVersions.put(row.getString(1), row.getLong(2));
       }
