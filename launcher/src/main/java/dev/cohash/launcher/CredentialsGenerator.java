@@ -1,5 +1,6 @@
 package dev.cohash.launcher;
 
+import java.util.UUID;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -84,7 +85,8 @@ public final class CredentialsGenerator {
                 "-alias",
                 name,
                 "-dname",
-                "CN=Cohash " + name,
+                // OpenSSL tries only one trusted certificate of a subject.
+                "CN=Cohash %s %s".formatted(name, UUID.randomUUID()),
                 "-keyalg",
                 "EC",
                 "-groupname",

@@ -39,7 +39,7 @@ final class ProcessPlanner {
               ports.choosePort(old.map(ProcessEntry::rpcPort).orElse(null)),
               "postgresql://admin:%s@%s:%d/cohash"
                   .formatted(
-                      password,
+                      SqlUrl.encodePercents(password),
                       LocalCluster.HOST,
                       ports.choosePort(
                           old.map(ProcessEntry::sqlUrl).map(SqlUrl::getPort).orElse(null))),

@@ -1,5 +1,6 @@
 package dev.cohash.launcher;
 
+import java.net.URLEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -54,8 +55,13 @@ public final class SqlUrl {
         "jdbc:postgresql://" + matcher.group("location"), properties);
   }
 
+  /** Skips the password, which earlier releases stored without percent-encoding. */
   static int getPort(String url) {
-    return URI.create(url).getPort();
+    return URI.create(url.replaceFirst("(?s)//.*@", "//")).getPort();
+  }
+
+  static String encodePercents(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace("*", "%2A");
   }
 
   private static String decodePercents(String text) {
