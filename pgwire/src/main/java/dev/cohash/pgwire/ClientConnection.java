@@ -1,5 +1,6 @@
 package dev.cohash.pgwire;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.error.SqlException;
 import java.io.BufferedInputStream;
 import java.io.FilterOutputStream;
@@ -31,6 +32,9 @@ final class ClientConnection implements StatementWatcher {
 
   private static final Duration MIN_WATCHED_TIME = Duration.ofMillis(100);
 
+  private static final Supplier<SendQueues> SEND_QUEUES =
+      Suppliers.memoizeWithExpiration(SendQueues::readQueues, Duration.ofSeconds(2));
+
   private record RunningStatement(long startNanos, Runnable canceller) {}
 
   /** The TCP socket, whose closing never waits for a blocked TLS write. */
@@ -42,6 +46,11 @@ final class ClientConnection implements StatementWatcher {
   private volatile @Nullable Long writeStartNanos;
   private volatile @Nullable RunningStatement runningStatement;
   private volatile @Nullable SqlException terminationReason;
+
+  /** When the send queue last changed, and its size. Confined to {@link #checkProgress}. */
+  private long progressNanos = System.nanoTime();
+
+  private @Nullable Long queuedBytes;
 
   ClientConnection(Socket socket, Duration writeTimeout) {
     this.socket = socket;
@@ -107,11 +116,11 @@ final class ClientConnection implements StatementWatcher {
     }
   }
 
-  /** Does not block. */
+  /** Does not wait for the client. */
   void checkProgress() {
     Long startNanos = writeStartNanos;
     Duration timeout = terminationReason == null ? writeTimeout : TERMINATION_TIMEOUT;
-    if (startNanos != null && System.nanoTime() - startNanos > timeout.toNanos()) {
+    if (startNanos != null && measureStallNanos(startNanos) > timeout.toNanos()) {
       LOG.info(
           "Closing the connection from {}, which read nothing for {}",
           socket.getRemoteSocketAddress(),
@@ -124,6 +133,24 @@ final class ClientConnection implements StatementWatcher {
         && isProbing.compareAndSet(false, true)) {
       Thread.startVirtualThread(this::cancelIfDisconnected);
     }
+  }
+
+  /** Returns the time for which the write that began at {@code startNanos} has made no progress. */
+  private long measureStallNanos(long startNanos) {
+    long nowNanos = System.nanoTime();
+    if (terminationReason != null || nowNanos - startNanos < writeTimeout.toNanos() / 10) {
+      return nowNanos - startNanos;
+    }
+    if (startNanos - progressNanos > 0) {
+      progressNanos = startNanos;
+      queuedBytes = null;
+    }
+    Long byteCount = SEND_QUEUES.get().findByteCount(socket);
+    if (byteCount != null) {
+      progressNanos = queuedBytes == null || byteCount.equals(queuedBytes) ? progressNanos : nowNanos;
+      queuedBytes = byteCount;
+    }
+    return nowNanos - progressNanos;
   }
 
   void closeSocket() {
