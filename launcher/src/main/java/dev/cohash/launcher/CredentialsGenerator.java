@@ -1,6 +1,5 @@
 package dev.cohash.launcher;
 
-import java.util.UUID;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 
 /** Creates the secrets of a cluster. It never replaces one that exists. */
 public final class CredentialsGenerator {

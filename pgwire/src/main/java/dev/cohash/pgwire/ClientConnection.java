@@ -147,7 +147,8 @@ final class ClientConnection implements StatementWatcher {
     }
     Long byteCount = SEND_QUEUES.get().findByteCount(socket);
     if (byteCount != null) {
-      progressNanos = queuedBytes == null || byteCount.equals(queuedBytes) ? progressNanos : nowNanos;
+      progressNanos =
+          queuedBytes == null || byteCount.equals(queuedBytes) ? progressNanos : nowNanos;
       queuedBytes = byteCount;
     }
     return nowNanos - progressNanos;

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * #cancelStatement} may be called from another thread.
  */
 public interface ClientSession extends AutoCloseable {
+  /**
+   * The application name of {@code cohash sql}. Its driver always sends the machine's time zone,
+   * which the session ignores so that the role's default applies.
+   */
+  String SHELL_APPLICATION_NAME = "cohash sql";
+
   enum TransactionStatus {
     IDLE,
     IN_TRANSACTION,

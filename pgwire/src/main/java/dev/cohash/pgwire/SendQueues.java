@@ -1,8 +1,8 @@
 package dev.cohash.pgwire;
 
-import com.google.common.collect.Iterables;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -70,6 +70,7 @@ final class SendQueues {
     for (int start = 0; start < host.length(); start += 8) {
       bytes.putInt(HexFormat.fromHexDigits(host, start, start + 8));
     }
-    return new InetSocketAddress(InetAddress.getByAddress(bytes.array()), Integer.parseInt(port, 16));
+    return new InetSocketAddress(
+        InetAddress.getByAddress(bytes.array()), Integer.parseInt(port, 16));
   }
 }

@@ -19,7 +19,8 @@ class SendQueuesTest {
   @Test
   void findsTheBytesThatAClientHasNotTaken() throws IOException {
     try (ServerSocketChannel listener =
-            ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            ServerSocketChannel.open()
+                .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         SocketChannel _ = SocketChannel.open(listener.getLocalAddress());
         SocketChannel server = listener.accept()) {
       server.configureBlocking(false);

@@ -43,6 +43,7 @@ public final class ConnectionOptions {
     properties.setProperty("loginTimeout", LOGIN_TIMEOUT_SECONDS);
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("preferQueryMode", "simple");
+    properties.setProperty("socketFactory", WatchedSocketFactory.class.getName());
     properties.putAll(driverProperties);
     for (int offset = 0; ; offset++) {
       try {
@@ -58,6 +59,13 @@ public final class ConnectionOptions {
 
   public static boolean isConnectionFailure(SQLException error) {
     return String.valueOf(error.getSQLState()).startsWith("080");
+  }
+
+  /** Returns the message of {@code error}, with the cause that the driver omits. */
+  public static String describeError(SQLException error) {
+    return error.getCause() instanceof IOException cause && cause.getMessage() != null
+        ? "%s (%s)".formatted(error.getMessage(), cause.getMessage())
+        : String.valueOf(error.getMessage());
   }
 
   private List<String> listUrls() throws IOException {

@@ -50,7 +50,8 @@ final class Coordinators {
         if (!hasConnected || attemptIndex >= retryCount || !isTransient(e)) {
           throw e;
         }
-        progress.printWarning("%s: retrying after: %s".formatted(workName, e.getMessage()));
+        progress.printWarning(
+            "%s: retrying after: %s".formatted(workName, ConnectionOptions.describeError(e)));
         Uninterruptibles.sleepUninterruptibly(
             Duration.ofSeconds((long) Math.min(MAX_BACKOFF_SECONDS, Math.pow(2, attemptIndex))));
       }

@@ -83,7 +83,8 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description = "How long to wait for a commit before retrying.")
+      description =
+          "How long to wait for a commit, or for the coordinator to take rows, before retrying.")
   private int timeoutSeconds = 1800;
 
   @Mixin private FileOptions fileOptions;

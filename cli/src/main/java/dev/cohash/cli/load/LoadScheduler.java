@@ -1,6 +1,7 @@
 package dev.cohash.cli.load;
 
 import com.google.common.base.Throwables;
+import dev.cohash.cli.client.ConnectionOptions;
 import dev.cohash.cli.client.TerminalText;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -84,7 +85,7 @@ final class LoadScheduler {
     } catch (SQLException e) {
       return reportFailure(
           batch,
-          e.getMessage()
+          ConnectionOptions.describeError(e)
               + (Coordinators.isTransient(e) && !batch.identifiedByContent()
                   ? "\nThe batch may have committed. To load it exactly once, repeat the command with --batch-id "
                       + batch.name()

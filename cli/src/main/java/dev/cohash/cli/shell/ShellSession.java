@@ -5,6 +5,7 @@ import dev.cohash.cli.client.ConnectionOptions;
 import dev.cohash.cli.client.ServerNotices;
 import dev.cohash.console.render.Label;
 import dev.cohash.console.render.TextResult;
+import dev.cohash.pgwire.ClientSession;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -63,7 +64,9 @@ final class ShellSession implements AutoCloseable {
 
   ShellSession(ConnectionOptions options, ResultPrinter printer) throws IOException, SQLException {
     Properties properties = new Properties();
-    properties.setProperty("ApplicationName", "cohash sql");
+    properties.setProperty("ApplicationName", ClientSession.SHELL_APPLICATION_NAME);
+    // Otherwise the driver sends the name only after the session has started.
+    properties.setProperty("assumeMinServerVersion", "9.4");
     connection = options.openConnection(0, properties);
     this.printer = printer;
   }
@@ -102,7 +105,8 @@ final class ShellSession implements AutoCloseable {
         printer.printMessage(
             "ERROR %s: %s"
                 .formatted(
-                    e.getSQLState(), String.valueOf(e.getMessage()).replaceFirst("^ERROR: ", "")));
+                    e.getSQLState(),
+                    ConnectionOptions.describeError(e).replaceFirst("^ERROR: ", "")));
         return false;
       } finally {
         running = false;

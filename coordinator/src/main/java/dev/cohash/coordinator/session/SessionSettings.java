@@ -6,6 +6,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.TimeZones;
 import dev.cohash.estimation.AnswerMode;
+import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.Notice;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -75,9 +76,11 @@ final class SessionSettings {
           Splitter.on('=').limit(2).splitToList(assignment.replace("\\ ", " "));
       setStartupValue(nameAndValue.getFirst().replace('-', '_'), nameAndValue.getLast());
     }
+    boolean isShell =
+        ClientSession.SHELL_APPLICATION_NAME.equals(startupParameters.get("application_name"));
     startupParameters.forEach(
         (name, value) -> {
-          if (!CONNECTION_PARAMETERS.contains(name)) {
+          if (!CONNECTION_PARAMETERS.contains(name) && !(isShell && name.equals("TimeZone"))) {
             setStartupValue(name, value);
           }
         });

@@ -113,6 +113,21 @@ class SqlShellTest {
   }
 
   @Test
+  void usesTheTimeZoneOfTheRole() {
+    runSql(
+        "-c", "CREATE ROLE maria PASSWORD 'secret'; ALTER ROLE maria SET TimeZone = 'Asia/Dili'");
+    String url = cluster.getSqlUrl().replaceFirst("admin:[^@]*", "maria:secret");
+
+    assertThat(CommandResult.runCommand("sql", url, "-c", "RESET TimeZone; SHOW TimeZone").output())
+        .contains("Asia/Dili");
+    assertThat(
+            CommandResult.runCommand(
+                    "sql", url + "?options=-c%20TimeZone=Asia/Baku", "-c", "SHOW TimeZone")
+                .output())
+        .contains("Asia/Baku");
+  }
+
+  @Test
   void escapesControlCharactersInValues() {
     assertThat(runSql("-c", "SELECT chr(27) || '[2J' || chr(10)").output())
         .contains("\\u001B[2J\\n");
