@@ -5,19 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.delta.DeltaEncoder;
+import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Disk;
+import dev.cohash.storage.file.FrameKind;
 import dev.cohash.storage.partition.BucketPolicy;
 import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.partition.StatisticsCodec;
 import dev.cohash.storage.replica.PartitionImport;
+import dev.cohash.storage.segment.RunWriter;
+import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.ColumnSources;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,6 +89,60 @@ class ConversionTest {
       assertThat(loader.getSnapshot(store, 0).isBucketed()).isTrue();
     }
     assertThat(recoveredOrders).containsExactlyInAnyOrder(false, true);
+  }
+
+  @Test
+  void infersTheSplitKeysThatADeltaOfVersion1Copies() throws IOException {
+    String splitKey =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "split " + index)
+            .filter(
+                key -> PartitionHash.computePartition(List.of(DataType.TEXT), List.of(key), 2) != 0)
+            .findFirst()
+            .orElseThrow();
+    Batch row =
+        Batch.fromRows(
+            TestSchema.CATALOG.getTable(TestSchema.CUSTOMERS).getColumnTypes(),
+            List.of(List.of(splitKey, "name", true)));
+    try (ReplicaStore store = openStore(directory, new TestDisk())) {
+      importFixture(store);
+      store.setDistributionKeys(KEYS);
+
+      loader.loadBatch(store, Map.of(0, List.of(encodeVersion1Delta(row))));
+
+      assertThat(
+              loader
+                  .getSnapshot(store, 0)
+                  .getVersion()
+                  .rootKeys()
+                  .getSplitHashes(TestSchema.CUSTOMERS))
+          .contains(PartitionHash.hashKeys(row.selectColumns(List.of(0)))[0]);
+    }
+  }
+
+  private static Delta encodeVersion1Delta(Batch customers) {
+    PartitionStatistics statistics =
+        new DeltaEncoder(TestSchema.CATALOG)
+            .encodeDelta(Map.of(TestSchema.CUSTOMERS, customers))
+            .statistics();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    ByteOutput output = new ByteOutput(bytes, "a delta");
+    output.beginChecksum();
+    output.writeBytes("CHDE".getBytes(StandardCharsets.US_ASCII), 0, 4);
+    output.writeInt(1).finishFrame(FrameKind.HEADER);
+    RunWriter run = new RunWriter(output);
+    run.writeSegment(
+        SegmentKind.INSERTED,
+        TableLayout.chooseLayout(
+            TestSchema.CATALOG, TestSchema.CATALOG.getTable(TestSchema.CUSTOMERS)),
+        customers.rowCount(),
+        index -> ColumnSources.wrapVector(customers.columns().get(index)));
+    run.finishRun();
+    output.beginChecksum();
+    StatisticsCodec.writeStatistics(output, statistics);
+    output.finishFrame(FrameKind.ATTRIBUTE);
+    output.flushBuffer();
+    return new Delta(bytes.toByteArray(), statistics);
   }
 
   private void loadBatch(ReplicaStore store) {

@@ -48,7 +48,7 @@ public final class DeltaApplier {
   }
 
   public PartitionVersion writeVersion(ReplicaState state, DataFileWriter file) {
-    RootKeyUpdate keyUpdate = new RootKeyUpdate(base, deltas.getRootKeys());
+    RootKeyUpdate keyUpdate = new RootKeyUpdate(base, deltas.findRootKeys(base));
     RowRemoval removal =
         new RowRemoval(base, deltas, keyUpdate.findNewlySplitRows(scratch), scratch);
     RootKeys rootKeys = keyUpdate.computeKeys(removal);

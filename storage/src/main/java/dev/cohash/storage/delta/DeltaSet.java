@@ -1,5 +1,6 @@
 package dev.cohash.storage.delta;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.storage.bucket.RootKeys;
 import dev.cohash.storage.file.Bitmap;
@@ -7,6 +8,7 @@ import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.FileFormat;
 import dev.cohash.storage.file.FrameKind;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.partition.StatisticsCodec;
 import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.Segment;
@@ -27,6 +29,7 @@ public final class DeltaSet {
   private final Map<Integer, List<Segment>> segmentsByTableId = new TreeMap<>();
   private PartitionStatistics statistics = PartitionStatistics.EMPTY;
   private RootKeys rootKeys = RootKeys.EMPTY;
+  private boolean lacksRootKeys;
 
   public DeltaSet(SharedDictionaries dictionaries) {
     this.dictionaries = dictionaries;
@@ -46,6 +49,7 @@ public final class DeltaSet {
         body.asSlice(0, body.byteSize() - attributes.byteSize() - ByteOutput.FRAME_TRAILER_SIZE),
         source);
     ByteBuffer input = Bytes.wrapMemory(attributes);
+    lacksRootKeys |= formatVersion == 1;
     rootKeys = rootKeys.merge(RootKeys.readKeys(input, formatVersion));
     statistics =
         statistics.merge(StatisticsCodec.readStatistics(attributes.asSlice(input.position())));
@@ -64,8 +68,16 @@ public final class DeltaSet {
     return statistics;
   }
 
-  RootKeys getRootKeys() {
-    return rootKeys;
+  /** For deltas of format version 1, infers the keys as the conversion of stored rows does. */
+  RootKeys findRootKeys(PartitionSnapshot base) {
+    return lacksRootKeys
+        ? base.getBucketPolicy()
+            .inferRootKeys(
+                base.getPartitionIndex(),
+                Maps.asMap(
+                    getTableIds(),
+                    tableId -> selectRows(tableId, SegmentKind.INSERTED, SegmentKind.UPSERTED)))
+        : rootKeys;
   }
 
   public Set<Integer> getTableIds() {

@@ -2,6 +2,7 @@ package dev.cohash.storage.partition;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.storage.bucket.RootKeys;
@@ -9,6 +10,7 @@ import dev.cohash.storage.bucket.RootKeys.RootKey;
 import dev.cohash.storage.key.KeyHashReader;
 import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.TableSnapshot;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -93,28 +95,33 @@ public final class BucketPolicy {
    */
   public RootKeys completeRootKeys(PartitionSnapshot snapshot) {
     RootKeys stored = snapshot.getVersion().rootKeys();
+    return stored.merge(
+        inferRootKeys(
+            snapshot.getPartitionIndex(),
+            Maps.filterKeys(snapshot.getTables(), id -> !stored.keysByTableId().containsKey(id))));
+  }
+
+  /** Returns the keys of the root tables among rows that format version 1 wrote. */
+  public RootKeys inferRootKeys(int partitionIndex, Map<Integer, TableSnapshot> rowsByTableId) {
     DistributionKeys keys = getDistributionKeys();
-    Map<Integer, RootKey> added = new HashMap<>();
-    snapshot
-        .getTables()
-        .forEach(
-            (tableId, table) -> {
-              List<Integer> columnIndexes = keys.columnIndexesByTableId().get(tableId);
-              if (columnIndexes != null && !stored.keysByTableId().containsKey(tableId)) {
-                Set<Long> splitHashes = new HashSet<>();
-                KeyHashReader.scanLiveRows(
-                    table,
-                    columnIndexes,
-                    (_, hash) -> {
-                      if (PartitionHash.getPartition(hash, keys.partitionCount())
-                          != snapshot.getPartitionIndex()) {
-                        splitHashes.add(hash);
-                      }
-                    });
-                added.put(tableId, new RootKey(columnIndexes, splitHashes));
-              }
-            });
-    return stored.merge(new RootKeys(added));
+    Map<Integer, RootKey> inferred = new HashMap<>();
+    rowsByTableId.forEach(
+        (tableId, table) -> {
+          List<Integer> columnIndexes = keys.columnIndexesByTableId().get(tableId);
+          if (columnIndexes != null) {
+            Set<Long> splitHashes = new HashSet<>();
+            KeyHashReader.scanLiveRows(
+                table,
+                columnIndexes,
+                (_, hash) -> {
+                  if (PartitionHash.getPartition(hash, keys.partitionCount()) != partitionIndex) {
+                    splitHashes.add(hash);
+                  }
+                });
+            inferred.put(tableId, new RootKey(columnIndexes, splitHashes));
+          }
+        });
+    return new RootKeys(inferred);
   }
 
   public DistributionKeys getDistributionKeys() {
