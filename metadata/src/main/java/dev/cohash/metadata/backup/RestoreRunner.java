@@ -6,6 +6,7 @@ import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommitCodec;
+import dev.cohash.metadata.state.StateLimits;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.backup.BackupIndex;
@@ -60,6 +61,7 @@ public record RestoreRunner(MaintenanceContext context) {
   }
 
   private void commitMetadata(byte[] snapshot, Path indexFile) {
+    StateLimits.LOCAL.checkBackup(snapshot.length);
     long stagingId =
         Futures.awaitResult(
             context

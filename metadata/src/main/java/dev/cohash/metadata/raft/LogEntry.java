@@ -4,9 +4,16 @@ import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.StateLimits;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The content of an entry of the Raft log, which is stored in CBOR. */
-record LogEntry(int formatVersion, Command command) {
+/**
+ * The content of an entry of the Raft log, which is stored in CBOR.
+ *
+ * @param limits those of the coordinator that submitted it; null before format version 3
+ */
+record LogEntry(int formatVersion, Command command, @Nullable StateLimits limits) {
   static final int FORMAT_VERSION = 3;
 
   /**
@@ -14,9 +21,13 @@ record LogEntry(int formatVersion, Command command) {
    * at each start.
    */
   static byte[] encodeCommand(Command command) {
-    byte[] bytes = Cbor.encodeValue(new LogEntry(FORMAT_VERSION, command));
+    byte[] bytes = Cbor.encodeValue(new LogEntry(FORMAT_VERSION, command, StateLimits.LOCAL));
     decodeEntry(bytes);
     return bytes;
+  }
+
+  StateLimits getLimits() {
+    return Objects.requireNonNullElse(limits, StateLimits.NONE);
   }
 
   /** Fails with 55000 if the entry has a later version. */

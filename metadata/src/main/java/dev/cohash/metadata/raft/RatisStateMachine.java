@@ -7,6 +7,7 @@ import dev.cohash.metadata.state.MetadataStore;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -15,6 +16,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -108,11 +110,31 @@ final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto proto = transaction.getLogEntry();
     byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
     LogEntry entry = LogEntry.decodeEntry(bytes);
-    CommandResult result = store.applyCommand(entry.command(), HistoryGuard.identifyCommand(proto));
+    CommandResult result =
+        wasRefused(entry, proto.getIndex())
+            ? CommandResult.APPLIED
+            : store.applyCommand(
+                entry.command(), HistoryGuard.identifyCommand(proto), entry.getLimits());
     bytesSinceSnapshot.addAndGet(bytes.length);
     notifyTermIndexUpdated(proto.getTerm(), proto.getIndex());
     return CompletableFuture.completedFuture(
         Message.valueOf(ByteString.copyFrom(Cbor.encodeValue(result))));
+  }
+
+  /** Such an entry is only ever replayed, so no client awaits its result. */
+  private boolean wasRefused(LogEntry entry, long logIndex) {
+    if (!(entry.command() instanceof Command.RestoreBackup restore)
+        || entry.formatVersion() > RefusedRestores.LAST_AFFECTED_FORMAT_VERSION) {
+      return false;
+    }
+    try {
+      RaftLog log = getServer().join().getDivision(getGroupId()).getRaftLog();
+      OptionalLong laterVersion = RefusedRestores.findLaterLoadVersion(log, logIndex, restore);
+      return laterVersion.isPresent()
+          && laterVersion.getAsLong() < store.readBackupVersion(restore);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Override

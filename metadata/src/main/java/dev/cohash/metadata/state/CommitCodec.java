@@ -1,6 +1,8 @@
 package dev.cohash.metadata.state;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -18,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a commit into log entries. Only the last one changes what queries see. */
@@ -67,19 +71,33 @@ public final class CommitCodec {
         commit.stagingId(), bytes, chunk -> new Command.CommitBatch(chunk, isWithheld));
   }
 
-  /** Returns the chunks of {@code bytes}, the last of them inside the command that uses them. */
+  /**
+   * Returns the chunks of {@code bytes}, the last of them inside the command that uses them. Each
+   * is copied when it is read.
+   */
   public static List<Command> splitPayload(
       long stagingId, byte[] bytes, Function<UploadChunk, Command> lastCommand) {
     long payloadHash = computeHash(bytes);
-    List<Command> commands = new ArrayList<>();
-    for (int offset = 0; offset < bytes.length; offset += CHUNK_BYTES) {
-      int end = Math.min(bytes.length, offset + CHUNK_BYTES);
-      UploadChunk chunk =
-          new UploadChunk(
-              stagingId, payloadHash, commands.size(), Arrays.copyOfRange(bytes, offset, end));
-      commands.add(end == bytes.length ? lastCommand.apply(chunk) : chunk);
-    }
-    return commands;
+    int chunkCount = Math.ceilDiv(bytes.length, CHUNK_BYTES);
+    return Lists.transform(
+        IntStream.range(0, chunkCount).boxed().toList(),
+        index -> {
+          int offset = index * CHUNK_BYTES;
+          int end = offset + Math.min(bytes.length - offset, CHUNK_BYTES);
+          UploadChunk chunk =
+              new UploadChunk(
+                  stagingId, payloadHash, index, Arrays.copyOfRange(bytes, offset, end));
+          return index == chunkCount - 1 ? lastCommand.apply(chunk) : chunk;
+        });
+  }
+
+  /** Returns the checked version of a commit, whose other chunks are among {@code chunks}. */
+  public static long readCheckedVersion(List<UploadChunk> chunks, UploadChunk lastChunk) {
+    byte[][] parts = new byte[lastChunk.chunkIndex() + 1][];
+    Stream.concat(chunks.stream(), Stream.of(lastChunk))
+        .filter(chunk -> chunk.payloadHash() == lastChunk.payloadHash())
+        .forEach(chunk -> parts[chunk.chunkIndex()] = chunk.bytes());
+    return decodeCommit(lastChunk, Bytes.concat(parts)).checkedVersion();
   }
 
   static void checkPayload(UploadChunk lastChunk, byte[] bytes) {

@@ -55,6 +55,7 @@ final class CommitHistory {
   private final List<UploadChunk> chunks;
 
   private final Map<Integer, KeyRanges> writtenKeys;
+  private long batchByteCount;
 
   CommitHistory(Contents contents, Catalog catalog) {
     writtenKeys = new TreeMap<>(Objects.requireNonNullElse(contents.writtenKeys(), Map.of()));
@@ -62,6 +63,7 @@ final class CommitHistory {
       catalog.tables().forEach(table -> writtenKeys.put(table.id(), KeyRanges.ALL));
     }
     batches = new LinkedHashMap<>(contents.batches());
+    batchByteCount = batches.keySet().stream().mapToLong(StateLimits::estimateBatchBytes).sum();
     outcomes = new TreeMap<>(contents.outcomes());
     footprints = new TreeMap<>(contents.footprints());
     catalogNotices = new LinkedHashMap<>(contents.catalogNotices());
@@ -87,6 +89,19 @@ final class CommitHistory {
         .collect(ImmutableMap.toImmutableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
+  /** Fails with 54000 unless there is room to record the new id {@code batchId}. */
+  void checkBatchId(String batchId, StateLimits limits) {
+    limits.checkBatchIds(batchByteCount, estimateBytesAfter(batchId));
+  }
+
+  private long estimateBytesAfter(String batchId) {
+    long evictedByteCount =
+        batches.size() < MAX_BATCH_ID_COUNT
+            ? 0
+            : StateLimits.estimateBatchBytes(batches.firstEntry().getKey());
+    return batchByteCount + StateLimits.estimateBatchBytes(batchId) - evictedByteCount;
+  }
+
   Optional<CommitResult> findOutcome(long stagingId) {
     return Optional.ofNullable(outcomes.get(stagingId));
   }
@@ -104,6 +119,7 @@ final class CommitHistory {
     }
     BatchIdentity identity = commit.identity();
     if (identity != null) {
+      batchByteCount = estimateBytesAfter(identity.batchId());
       batches.put(identity.batchId(), new CommittedBatch(loadVersion, identity.contentDigest()));
       evictOldest(batches, MAX_BATCH_ID_COUNT);
     }

@@ -90,17 +90,17 @@ public final class MetadataStore {
 
   /** Applies {@code command}. An invalid one is rejected, and leaves the state as it was. */
   public CommandResult applyCommand(Command command) {
-    return applyCommand(command, null);
+    return applyCommand(command, null, StateLimits.LOCAL);
   }
 
   /** Also records {@code commandId}, if any, in the history, even if the command is rejected. */
   public synchronized CommandResult applyCommand(
-      Command command, LogHistory.@Nullable CommandId commandId) {
+      Command command, LogHistory.@Nullable CommandId commandId, StateLimits limits) {
     MetadataState nextState = state;
     CommandResult result;
     try {
       StateEditor editor = new StateEditor(state);
-      result = executeCommand(command, editor);
+      result = executeCommand(command, editor, limits);
       nextState = editor.buildState();
     } catch (RuntimeException exception) {
       result = new CommandResult.Rejected(RemoteError.fromThrowable(exception));
@@ -121,6 +121,13 @@ public final class MetadataStore {
         state, Cbor.encodeValue(MetadataSnapshot.createSnapshot(state, history.getContents())));
   }
 
+  /** Returns the load version of the backup that {@code restore} would restore, or else 0. */
+  public synchronized long readBackupVersion(Command.RestoreBackup restore) {
+    return isOpen(restore.lastChunk().stagingId())
+        ? decodeBackup(restore.lastChunk()).state().getLoadVersion()
+        : 0;
+  }
+
   public synchronized void loadSnapshot(Path file) throws IOException {
     MetadataSnapshot snapshot = MetadataSnapshot.readFile(file);
     history = new CommitHistory(snapshot.history(), snapshot.state().catalog());
@@ -132,7 +139,7 @@ public final class MetadataStore {
     state = nextState;
   }
 
-  private CommandResult executeCommand(Command command, StateEditor editor) {
+  private CommandResult executeCommand(Command command, StateEditor editor, StateLimits limits) {
     switch (command) {
       case Command.CreateCluster create -> editor.createCluster(create);
       case Command.RecordRollback rollback -> editor.recordRollback(rollback);
@@ -154,11 +161,13 @@ public final class MetadataStore {
         }
       }
       case Command.ChangeCatalog(long requestId, CatalogChange change) -> {
-        return changeCatalog(requestId, () -> editor.changeCatalog(change));
+        return changeCatalog(requestId, editor, limits, () -> editor.changeCatalog(change));
       }
       case Command.CommitSchemaChanges(long requestId, TransactionChanges changes) -> {
         return changeCatalog(
             requestId,
+            editor,
+            limits,
             () -> {
               Catalog _ = editor.checkTransaction(changes);
               editor.applySchemaChanges(changes);
@@ -190,7 +199,7 @@ public final class MetadataStore {
       case Command.CommitBatch(UploadChunk lastChunk, Boolean isWithheld) -> {
         CommitResult result =
             isOpen(lastChunk.stagingId())
-                ? decideCommit(lastChunk, Boolean.TRUE.equals(isWithheld), editor)
+                ? decideCommit(lastChunk, Boolean.TRUE.equals(isWithheld), editor, limits)
                 : getOutcome(lastChunk.stagingId());
         return new CommandResult.CommitDecided(result);
       }
@@ -199,18 +208,21 @@ public final class MetadataStore {
   }
 
   /** Runs {@code change}, which returns its notices, once for each {@code requestId}. */
-  private CommandResult changeCatalog(long requestId, Supplier<List<String>> change) {
+  private CommandResult changeCatalog(
+      long requestId, StateEditor editor, StateLimits limits, Supplier<List<String>> change) {
     Optional<List<String>> earlierNotices = history.findCatalogNotices(requestId);
     if (earlierNotices.isPresent()) {
       return new CommandResult.Applied(earlierNotices.get());
     }
     state.checkNoRollback();
     List<String> notices = change.get();
+    limits.checkGrowth(state, editor.buildState());
     history.recordCatalogNotices(requestId, notices);
     return new CommandResult.Applied(notices);
   }
 
-  private CommitResult decideCommit(UploadChunk lastChunk, boolean isWithheld, StateEditor editor) {
+  private CommitResult decideCommit(
+      UploadChunk lastChunk, boolean isWithheld, StateEditor editor, StateLimits limits) {
     state.checkNoRollback();
     BatchCommit commit = CommitCodec.decodeCommit(lastChunk, history.joinChunks(lastChunk));
     CommitResult result = findDuplicate(commit.identity()).orElse(null);
@@ -231,6 +243,11 @@ public final class MetadataStore {
                   ? editor.appendBatch(commit)
                   : editor.appendTransaction(commit, changes));
       editor.withholdVersion(isWithheld);
+      limits.checkGrowth(state, editor.buildState());
+      BatchIdentity identity = commit.identity();
+      if (identity != null) {
+        history.checkBatchId(identity.batchId(), limits);
+      }
     }
     closeBatch(commit.stagingId(), editor);
     history.recordOutcome(commit, result, catalog);
@@ -239,9 +256,7 @@ public final class MetadataStore {
 
   private CommitResult restoreBackup(UploadChunk lastChunk, String indexFile, StateEditor editor) {
     state.checkNoRollback();
-    byte[] bytes = history.joinChunks(lastChunk);
-    CommitCodec.checkPayload(lastChunk, bytes);
-    MetadataSnapshot backup = Cbor.decodeValue(bytes, MetadataSnapshot.class);
+    MetadataSnapshot backup = decodeBackup(lastChunk);
     editor.restoreBackup(backup.restoreState(), indexFile);
     editor.closeBatch(lastChunk.stagingId());
     CommitResult result = new CommitResult.Committed(backup.state().getLoadVersion());
@@ -256,6 +271,12 @@ public final class MetadataStore {
                 backup.history().writtenKeys()),
             backup.state().catalog());
     return result;
+  }
+
+  private MetadataSnapshot decodeBackup(UploadChunk lastChunk) {
+    byte[] bytes = history.joinChunks(lastChunk);
+    CommitCodec.checkPayload(lastChunk, bytes);
+    return Cbor.decodeValue(bytes, MetadataSnapshot.class);
   }
 
   /** Conflicts like a deletion from every partitioned table, so concurrent batches check again. */

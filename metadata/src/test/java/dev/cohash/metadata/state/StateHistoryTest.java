@@ -51,7 +51,9 @@ class StateHistoryTest {
     MetadataStore store = createStore();
     MetadataVersion version = createTable(store, new CommandId(7, 1));
 
-    assertThat(store.applyCommand(new Command.DecommissionNode(9), new CommandId(8, 3)))
+    assertThat(
+            store.applyCommand(
+                new Command.DecommissionNode(9), new CommandId(8, 3), StateLimits.LOCAL))
         .isInstanceOf(CommandResult.Rejected.class);
 
     assertThat(store.getState().getVersion()).isEqualTo(version);
@@ -103,7 +105,8 @@ class StateHistoryTest {
     tableCount++;
     store.applyCommand(
         new Command.ChangeCatalog(tableCount, Fixtures.createRootTable("table_" + tableCount)),
-        commandId);
+        commandId,
+        StateLimits.LOCAL);
     return store.getState().getVersion();
   }
 }

@@ -40,7 +40,7 @@ class FormatCompatibilityTest {
   @ParameterizedTest
   @ValueSource(strings = {"version-1.zip", "version-2.zip"})
   void readsAndExtendsAReleasedCluster(String archiveName) throws IOException, SQLException {
-    extractArchive(archiveName);
+    extractArchive(archiveName, "", directory);
     Path clusterDirectory = directory.resolve("cluster");
     try (ProcessCluster cluster =
         ProcessCluster.start(
@@ -71,7 +71,7 @@ class FormatCompatibilityTest {
   @Test
   void convertsVersion1ToBucketOrderAcrossCrashes()
       throws IOException, SQLException, InterruptedException {
-    extractArchive("version-1.zip");
+    extractArchive("version-1.zip", "", directory);
     Path clusterDirectory = directory.resolve("cluster");
     String[] nodeIds = {"node-0", "node-1", "node-2"};
     try (BucketOrder _ = BucketOrder.forceIf(true);
@@ -115,10 +115,14 @@ class FormatCompatibilityTest {
     }
   }
 
-  private void extractArchive(String archiveName) throws IOException {
+  /** Extracts the entries whose names start with {@code prefix} into {@code directory}. */
+  static void extractArchive(String archiveName, String prefix, Path directory) throws IOException {
     try (ZipInputStream archive =
         new ZipInputStream(Resources.getResource("format-fixture/" + archiveName).openStream())) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        if (!entry.getName().startsWith(prefix)) {
+          continue;
+        }
         if (entry.isDirectory()) {
           Files.createDirectories(directory.resolve(entry.getName()));
         } else {
