@@ -36,22 +36,43 @@
               <reportNameSuffix>scalar</reportNameSuffix>
             </configuration>
           </execution>
-          <!-- A block of this test's values is larger than the heap. -->
-          <execution>
-            <id>small-heap</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <argLine>-Xmx96m</argLine>
-              <includes>
-                <include>**/LongTextTest.java</include>
-              </includes>
-              <reportNameSuffix>small-heap</reportNameSuffix>
-            </configuration>
-          </execution>
         </executions>
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- A run with -Dtest would give the selected tests this heap too. -->
+    <profile>
+      <id>small-heap</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <!-- A block of this test's values is larger than the heap. -->
+              <execution>
+                <id>small-heap</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <argLine>-Xmx96m</argLine>
+                  <includes>
+                    <include>**/LongTextTest.java</include>
+                  </includes>
+                  <reportNameSuffix>small-heap</reportNameSuffix>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

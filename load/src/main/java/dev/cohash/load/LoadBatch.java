@@ -23,6 +23,7 @@ import dev.cohash.load.copy.CopyParser;
 import dev.cohash.load.digest.ContentDigest;
 import dev.cohash.load.digest.FirstAttempt;
 import dev.cohash.load.routing.StatementKeyCheck;
+import dev.cohash.load.spool.PageSizes;
 import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.spool.SpooledPage;
@@ -39,7 +40,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -316,9 +316,8 @@ public final class LoadBatch implements AutoCloseable {
     int rowCount = page.rows().rowCount();
     if (skipsConflicts(page.table(), page.onConflict())) {
       List<SpooledPage> pages = new ArrayList<>();
-      for (int start = 0; start < rowCount; start += BatchRows.PAGE_ROW_COUNT) {
-        int end = Math.min(rowCount, start + BatchRows.PAGE_ROW_COUNT);
-        pages.add(new SpooledPage(page.selectRows(IntStream.range(start, end).toArray()), spool));
+      for (PageSizes.Range range : PageSizes.divideRows(page.rows(), BatchRows.PAGE_ROW_COUNT)) {
+        pages.add(new SpooledPage(page.selectRows(range.listRowIndexes()), spool));
       }
       return keyCheck.appendNewRows(page.table(), pages);
     }

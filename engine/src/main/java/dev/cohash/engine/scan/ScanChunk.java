@@ -12,6 +12,7 @@ import dev.cohash.engine.column.GatherBuffer;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
 import dev.cohash.storage.kernel.BitUnpacker;
+import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.OffsetReader;
 import dev.cohash.storage.table.TableSnapshot;
 import dev.cohash.storage.table.ValueBounds;
@@ -34,6 +35,10 @@ final class ScanChunk {
   /** The same for a column that is selected while it is unpacked. */
   private static final int OFFSET_DECODING_ADVANTAGE = 64;
 
+  /** A range is shortened until its text has at most this many bytes. */
+  private static final long MAX_TEXT_BYTE_COUNT =
+      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+
   private final Column[] columns;
   private final List<ColumnRange> ranges;
   private final RowSelection rows = new RowSelection();
@@ -54,6 +59,41 @@ final class ScanChunk {
     Arrays.setAll(
         columns,
         index -> new Column(scan.columnIndexes().get(index), scan.outputs().get(index).type()));
+  }
+
+  /** Returns how many of {@code count} rows from {@code start} to load at once, at least one. */
+  int limitRowCount(TableSnapshot table, int start, int count) {
+    long maxRowByteCount = 0;
+    for (Column column : columns) {
+      if (column.reader instanceof ScanColumn.Stored(ColumnReader reader)) {
+        maxRowByteCount += reader.getMaxValueByteCount(table, start, start + count - 1);
+      }
+    }
+    if (maxRowByteCount * count <= MAX_TEXT_BYTE_COUNT) {
+      return count;
+    }
+    // Few values may be long, so the range doubles for as long as its measured size fits.
+    int rowCount = Math.clamp(MAX_TEXT_BYTE_COUNT / maxRowByteCount, 1, count);
+    long byteCount = measureBytes(table, start, rowCount);
+    while (rowCount < count) {
+      int addedCount = Math.min(rowCount, count - rowCount);
+      byteCount += measureBytes(table, start + rowCount, addedCount);
+      if (byteCount > MAX_TEXT_BYTE_COUNT) {
+        break;
+      }
+      rowCount += addedCount;
+    }
+    return rowCount;
+  }
+
+  private long measureBytes(TableSnapshot table, int start, int count) {
+    long byteCount = 0;
+    for (Column column : columns) {
+      if (column.reader instanceof ScanColumn.Stored(ColumnReader reader)) {
+        byteCount += reader.measureBytes(table, index -> start + index, count);
+      }
+    }
+    return byteCount;
   }
 
   /** Moves to a range of rows; returns how many are live and lie in the filter's ranges. */

@@ -63,7 +63,7 @@ public final class SequentialScan extends TableScan {
       nextOrdinal = findChunkEnd(start);
       if (!pruner.excludesRows(start, nextOrdinal - start)) {
         limits.checkCancellation();
-
+        nextOrdinal = start + chunk.limitRowCount(table, start, nextOrdinal - start);
         int rowCount = chunk.loadRange(table, start, nextOrdinal - start);
         if (rowCount > 0) {
           return rowCount;

@@ -8,6 +8,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.BatchBuilder;
+import dev.cohash.load.spool.PageSizes;
 import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.spool.SpooledPage;
@@ -18,8 +19,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The rows and deleted keys that the statements of a batch have added so far. Not thread-safe. */
@@ -31,7 +32,8 @@ public final class BatchRows {
       Table table,
       ConflictAction onConflict,
       BatchBuilder rows,
-      ImmutableLongArray.Builder lineNumbers) {
+      ImmutableLongArray.Builder lineNumbers,
+      AtomicLong byteCount) {
     RowPage buildPage() {
       return new RowPage(table, onConflict, rows.build(), lineNumbers.build().toArray());
     }
@@ -56,33 +58,35 @@ public final class BatchRows {
 
   public void appendRows(RowPage page) {
     Table table = page.table();
-    int rowCount = page.rows().rowCount();
-    for (int start = 0; start < rowCount; start += PAGE_ROW_COUNT) {
+    for (PageSizes.Range range : PageSizes.divideRows(page.rows(), PAGE_ROW_COUNT)) {
       Buffer buffer = buffersByTableId.get(table.id());
       if (buffer == null
           || !buffer.table().equals(table)
           || buffer.onConflict() != page.onConflict()
-          || buffer.rows().getRowCount() >= PAGE_ROW_COUNT) {
+          || buffer.rows().getRowCount() >= PAGE_ROW_COUNT
+          || buffer.byteCount().get() + range.byteCount() > PageSizes.MAX_BYTE_COUNT) {
         flushBuffer(table.id());
         buffer =
             new Buffer(
                 table,
                 page.onConflict(),
                 new BatchBuilder(table.getColumnTypes()),
-                ImmutableLongArray.builder());
+                ImmutableLongArray.builder(),
+                new AtomicLong());
         buffersByTableId.put(table.id(), buffer);
       }
-      int end = Math.min(rowCount, start + PAGE_ROW_COUNT);
-      buffer.rows().appendRows(page.rows(), start, end);
-      buffer.lineNumbers().addAll(Arrays.copyOfRange(page.lineNumbers(), start, end));
+      buffer.rows().appendRows(page.rows(), range.start(), range.end());
+      buffer
+          .lineNumbers()
+          .addAll(Arrays.copyOfRange(page.lineNumbers(), range.start(), range.end()));
+      buffer.byteCount().addAndGet(range.byteCount());
     }
   }
 
   public void addDeletedKeys(Table table, Batch keys) {
-    for (int start = 0; start < keys.rowCount(); start += PAGE_ROW_COUNT) {
-      int[] rowIndexes =
-          IntStream.range(start, Math.min(keys.rowCount(), start + PAGE_ROW_COUNT)).toArray();
-      deletions.add(DeletedKeys.Page.spoolKeys(table, keys.selectRows(rowIndexes), spool));
+    for (PageSizes.Range range : PageSizes.divideRows(keys, PAGE_ROW_COUNT)) {
+      deletions.add(
+          DeletedKeys.Page.spoolKeys(table, keys.selectRows(range.listRowIndexes()), spool));
     }
   }
 

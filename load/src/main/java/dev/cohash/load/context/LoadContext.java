@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
@@ -76,6 +77,15 @@ public record LoadContext(
                 other.id() == table.id() && other.columns().size() == table.columns().size())) {
       throw createRetryableError(
           "table \"%s\" was altered or dropped during the load".formatted(table.name()));
+    }
+  }
+
+  /** Throws the failure of {@code request} if it is 54000, which any retry would repeat. */
+  public static void checkWithinLimits(CompletableFuture<?> request) {
+    if (request.state() == Future.State.FAILED
+        && request.exceptionNow() instanceof SqlException failure
+        && failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+      throw failure;
     }
   }
 

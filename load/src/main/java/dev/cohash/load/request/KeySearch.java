@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.rpc.Request;
@@ -18,10 +20,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** One search for the stored rows that have certain keys, at one load version. */
+/**
+ * One search for the stored rows that have certain keys, at one load version. A response has a
+ * bounded byte count, so a partition whose rows do not fit is asked again, for fewer keys if need
+ * be.
+ */
 public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys.PartitionResult> {
   /** The most rows that a node returns for a key that is not unique, over all its partitions. */
   static final int MAX_MATCH_COUNT = 1 << 16;
+
+  private static final long MAX_RESPONSE_BYTES = 16 << 20;
+
+  /** The rows of one key and partition cannot be divided, so they may nearly fill a message. */
+  private static final long MAX_KEY_BYTES = 60 << 20;
 
   /**
    * What to search for.
@@ -31,11 +42,14 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
   public record Query(
       Table table, List<Integer> keyColumns, Batch keys, List<FindKeys.Output> outputs) {}
 
+  private final LoadContext context;
   private final ClusterState state;
   private final Query query;
   private final Predicate<FindKeys.PartitionResult> resultConsumer;
   private final Map<Integer, int[]> keyIndexesByPartition = new TreeMap<>();
   private final IdentityHashMap<int[], Batch> keyBatches = new IdentityHashMap<>();
+  private final Map<Integer, int[]> oversizedPartitions = new TreeMap<>();
+  private boolean isStopped;
 
   /**
    * @param resultConsumer receives results whose key indexes refer to {@code query.keys()}, and
@@ -47,6 +61,7 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
       Query query,
       Predicate<FindKeys.PartitionResult> resultConsumer) {
     super(context);
+    this.context = context;
     this.state = state;
     this.query = query;
     this.resultConsumer = resultConsumer;
@@ -61,6 +76,44 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
     askPartitions(
         keyIndexesByPartition.keySet(),
         "the keys of table \"%s\" cannot be checked".formatted(query.table().name()));
+    if (oversizedPartitions.isEmpty()) {
+      return;
+    }
+    if (oversizedPartitions.size() < keyIndexesByPartition.size()) {
+      searchAgain(oversizedPartitions);
+    } else {
+      oversizedPartitions.forEach(this::searchFewerKeys);
+    }
+  }
+
+  private void searchFewerKeys(int partitionIndex, int[] keyIndexes) {
+    if (hasOneKey()) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the rows of table \"%s\" in partition %d that have one key exceed %d bytes, too many to move them or to check their keys"
+              .formatted(query.table().name(), partitionIndex, MAX_KEY_BYTES),
+          "Delete or change the rows of that table in an earlier transaction.");
+    }
+    int middle = Math.ceilDiv(keyIndexes.length, 2);
+    searchAgain(Map.of(partitionIndex, Arrays.copyOf(keyIndexes, middle)));
+    if (middle < keyIndexes.length) {
+      searchAgain(
+          Map.of(partitionIndex, Arrays.copyOfRange(keyIndexes, middle, keyIndexes.length)));
+    }
+  }
+
+  private void searchAgain(Map<Integer, int[]> partitions) {
+    if (!isStopped) {
+      KeySearch search = new KeySearch(context, state, query, resultConsumer);
+      partitions.forEach(search::addPartition);
+      search.searchPartitions();
+      isStopped = search.isStopped;
+    }
+  }
+
+  private boolean hasOneKey() {
+    return keyIndexesByPartition.size() == 1
+        && keyIndexesByPartition.values().stream().allMatch(keyIndexes -> keyIndexes.length == 1);
   }
 
   @Override
@@ -88,7 +141,8 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
         query.keyColumns(),
         query.outputs(),
         state.getLoadVersion(),
-        List.copyOf(probes.values()));
+        List.copyOf(probes.values()),
+        hasOneKey() ? MAX_KEY_BYTES : MAX_RESPONSE_BYTES);
   }
 
   @Override
@@ -109,10 +163,21 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
   @Override
   boolean acceptAnswer(int partitionIndex, FindKeys.PartitionResult result) {
     int[] probedIndexes = requireNonNull(keyIndexesByPartition.get(partitionIndex));
+    // The outputs of a truncated result are not used.
+    if (result.oversized() && !result.truncated()) {
+      oversizedPartitions.put(partitionIndex, probedIndexes);
+      return true;
+    }
     int[] keyIndexes =
         Arrays.stream(result.keyIndexes()).map(probeIndex -> probedIndexes[probeIndex]).toArray();
-    return resultConsumer.test(
-        new FindKeys.PartitionResult(
-            partitionIndex, keyIndexes, result.outputs(), result.truncated()));
+    isStopped =
+        !resultConsumer.test(
+            new FindKeys.PartitionResult(
+                partitionIndex,
+                keyIndexes,
+                result.outputs(),
+                result.truncated(),
+                result.oversized()));
+    return !isStopped;
   }
 }

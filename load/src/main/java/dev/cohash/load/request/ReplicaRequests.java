@@ -210,6 +210,7 @@ abstract class ReplicaRequests<R, A> {
 
   private void consumeResponse(SentRequest sent) {
     long nowNanos = System.nanoTime();
+    LoadContext.checkWithinLimits(sent.response);
     if (!sent.response.isCompletedExceptionally()) {
       stragglers.recordResponse(nowNanos - sent.startNanos);
       getAnswers(sent.response.join())

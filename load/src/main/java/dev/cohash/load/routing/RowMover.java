@@ -12,6 +12,7 @@ import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.KeyFingerprintSet;
 import dev.cohash.load.request.ReferenceSearch;
+import dev.cohash.load.spool.PageSizes;
 import dev.cohash.load.spool.RowGroups;
 import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.SpoolFile;
@@ -98,16 +99,20 @@ final class RowMover implements AutoCloseable {
           .forEach(index -> keyIndexesByPartition.computeIfAbsent(index, groups::getGroup));
       List<FindKeys.PartitionResult> results = new ArrayList<>();
       int[] rowCount = {0};
+      long[] byteCount = {0};
       search.findRows(
           parents.keys().readKeys(),
           keyIndexesByPartition,
           result -> {
             results.add(result);
             rowCount[0] += result.keyIndexes().length;
-            if (rowCount[0] >= BatchRows.PAGE_ROW_COUNT) {
+            byteCount[0] += PageSizes.measureRows(result.outputs().getFirst());
+            if (rowCount[0] >= BatchRows.PAGE_ROW_COUNT
+                || byteCount[0] >= PageSizes.MAX_BYTE_COUNT) {
               carried.addAll(carryRows(table, results, replacedKeys));
               results.clear();
               rowCount[0] = 0;
+              byteCount[0] = 0;
             }
           });
       carried.addAll(carryRows(table, results, replacedKeys));

@@ -13,8 +13,10 @@ import dev.cohash.load.context.TaskWindow;
 import dev.cohash.load.routing.BatchRouter;
 import dev.cohash.load.routing.RowRole;
 import dev.cohash.load.spool.ColumnPacker;
+import dev.cohash.load.spool.PageSizes;
 import dev.cohash.load.spool.RowGroups;
 import dev.cohash.load.spool.SpoolFile;
+import dev.cohash.metadata.state.StateLimits;
 import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.delta.DeltaEncoder;
 import java.nio.ByteBuffer;
@@ -69,6 +71,7 @@ public final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
   private final int partitionsPerBucket;
   private final List<List<Slice>> buckets = new ArrayList<>();
   private final Map<Integer, Batch> splitRowsByTableId = new HashMap<>();
+  private long statisticsByteCount;
 
   public DeltaBuilder(LoadContext context, Catalog catalog, long batchBytes) {
     this.context = context;
@@ -86,6 +89,21 @@ public final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
   /** Adds the rows whose entry in {@code partitions} is not ABSENT. Thread-safe. */
   @Override
   public void addRows(int tableId, RowRole role, Batch source, int[] partitions) {
+    List<PageSizes.Range> pages = PageSizes.divideRows(source, Integer.MAX_VALUE);
+    if (pages.size() <= 1) {
+      addPage(tableId, role, source, partitions);
+      return;
+    }
+    for (PageSizes.Range page : pages) {
+      addPage(
+          tableId,
+          role,
+          source.selectRows(page.listRowIndexes()),
+          Arrays.copyOfRange(partitions, page.start(), page.end()));
+    }
+  }
+
+  private void addPage(int tableId, RowRole role, Batch source, int[] partitions) {
     int[] bucketIndexes = new int[partitions.length];
     long[] offsets = new long[partitions.length];
     for (int rowIndex = 0; rowIndex < partitions.length; rowIndex++) {
@@ -144,8 +162,7 @@ public final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
             context.getWindowSize(),
             encoded ->
                 encoded.forEach(
-                    (partitionIndex, added) ->
-                        deltas.merge(partitionIndex, added, PartitionDeltas::merge)))) {
+                    (partitionIndex, added) -> addDeltas(deltas, partitionIndex, added)))) {
       for (int bucketIndex = 0; bucketIndex < buckets.size(); bucketIndex++) {
         int firstPartition = bucketIndex * partitionsPerBucket + REPLICATED_PARTITION_INDEX;
         for (List<Slice> slices : splitBucket(buckets.get(bucketIndex))) {
@@ -161,6 +178,17 @@ public final class DeltaBuilder implements BatchRouter.RowSink, AutoCloseable {
   @Override
   public void close() {
     sliceSpool.close();
+  }
+
+  private void addDeltas(
+      Map<Integer, PartitionDeltas> deltas, int partitionIndex, PartitionDeltas added) {
+    PartitionDeltas previous = deltas.get(partitionIndex);
+    PartitionDeltas merged = previous == null ? added : previous.merge(added);
+    deltas.put(partitionIndex, merged);
+    statisticsByteCount +=
+        StateLimits.estimateBytes(merged.statistics())
+            - (previous == null ? 0 : StateLimits.estimateBytes(previous.statistics()));
+    StateLimits.LOCAL.checkBatchStatistics(statisticsByteCount);
   }
 
   private static List<List<Slice>> splitBucket(List<Slice> slices) {

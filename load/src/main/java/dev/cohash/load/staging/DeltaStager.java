@@ -275,6 +275,7 @@ public final class DeltaStager {
     if (!transfers.remove(transfer)) {
       return; // An earlier call abandoned it, before stagedRevision.
     }
+    LoadContext.checkWithinLimits(transfer.getCompletion());
     if (transfer.getCompletion().isCompletedExceptionally()) {
       lastFailure =
           "node %d: %s"

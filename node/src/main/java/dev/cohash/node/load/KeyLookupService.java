@@ -1,7 +1,6 @@
 package dev.cohash.node.load;
 
 import dev.cohash.common.vector.Batch;
-import dev.cohash.common.vector.Vector;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.FindKeys;
 import dev.cohash.rpc.load.MeasureRemovals;
@@ -18,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Answers a loader's questions about stored rows, from replicas at the requested content ids. */
 public final class KeyLookupService {
@@ -42,43 +43,77 @@ public final class KeyLookupService {
 
   private static FindKeys.Response findKeys(ReplicaStore store, FindKeys request) {
     List<FindKeys.PartitionResult> results = new ArrayList<>();
+    long remainingByteCount = request.maxOutputByteCount();
     for (FindKeys.Probe probe : request.probes()) {
       KeyLookup lookup = new KeyLookup(probe.keys());
       for (PartitionContent partition : probe.partitions()) {
-        store
-            .findSnapshot(partition.partitionIndex(), partition.contentId())
-            .ifPresent(
-                snapshot ->
-                    results.add(searchPartition(snapshot, lookup, probe.maxMatchCount(), request)));
+        PartitionSnapshot snapshot =
+            store.findSnapshot(partition.partitionIndex(), partition.contentId()).orElse(null);
+        if (snapshot == null) {
+          continue;
+        }
+        KeyLookup.Matches matches =
+            lookup.findRows(
+                snapshot.getTable(request.tableId()), request.keyColumns(), probe.maxMatchCount());
+        List<OutputRows> outputs = locateOutputs(snapshot, matches.ordinals(), request);
+        long byteCount = outputs.stream().mapToLong(OutputRows::measureBytes).sum();
+        boolean isOversized = byteCount > remainingByteCount;
+        remainingByteCount -= isOversized ? 0 : byteCount;
+        results.add(
+            new FindKeys.PartitionResult(
+                partition.partitionIndex(),
+                matches.keyRowIndexes(),
+                isOversized ? List.of() : outputs.stream().map(OutputRows::readRows).toList(),
+                matches.truncated(),
+                isOversized));
       }
     }
     return new FindKeys.Response(results);
   }
 
-  private static FindKeys.PartitionResult searchPartition(
-      PartitionSnapshot snapshot, KeyLookup lookup, int maxMatchCount, FindKeys request) {
-    KeyLookup.Matches matches =
-        lookup.findRows(snapshot.getTable(request.tableId()), request.keyColumns(), maxMatchCount);
-    int count = matches.ordinals().length;
-    int[] ordinals = matches.ordinals();
-    List<Batch> outputs = new ArrayList<>();
+  private static List<OutputRows> locateOutputs(
+      PartitionSnapshot snapshot, int[] matchedOrdinals, FindKeys request) {
+    int count = matchedOrdinals.length;
+    int[] ordinals = matchedOrdinals;
+    List<OutputRows> outputs = new ArrayList<>();
     int tableId = request.tableId();
     for (FindKeys.Output output : request.outputs()) {
       if (output.tableId() != tableId) {
         ordinals = new ParentReader().gatherRows(snapshot.getTable(tableId), ordinals, count);
         tableId = output.tableId();
       }
-      TableSnapshot table = snapshot.getTable(tableId);
-      List<Vector> columns = new ArrayList<>();
-      for (int index = 0; index < output.types().size(); index++) {
-        columns.add(
-            new ColumnReader(output.columnIndexes().get(index), output.types().get(index))
-                .gatherRows(table, ordinals, count));
-      }
-      outputs.add(new Batch(output.types(), columns, count));
+      outputs.add(new OutputRows(output, snapshot.getTable(tableId), ordinals, count));
     }
-    return new FindKeys.PartitionResult(
-        snapshot.getPartitionIndex(), matches.keyRowIndexes(), outputs, matches.truncated());
+    return outputs;
+  }
+
+  /**
+   * The rows of one output, which are the first {@code count} {@code ordinals} of {@code table}.
+   */
+  private record OutputRows(
+      FindKeys.Output output, TableSnapshot table, int[] ordinals, int count) {
+    long measureBytes() {
+      return openReaders()
+          .mapToLong(
+              reader ->
+                  (long) Long.BYTES * count
+                      + reader.measureBytes(table, index -> ordinals[index], count))
+          .sum();
+    }
+
+    Batch readRows() {
+      return new Batch(
+          output.types(),
+          openReaders().map(reader -> reader.gatherRows(table, ordinals, count)).toList(),
+          count);
+    }
+
+    private Stream<ColumnReader> openReaders() {
+      return IntStream.range(0, output.types().size())
+          .mapToObj(
+              index ->
+                  new ColumnReader(output.columnIndexes().get(index), output.types().get(index)));
+    }
   }
 
   private static MeasureRemovals.Response measureRemovals(

@@ -114,7 +114,9 @@ class KeyLookupServiceTest {
     FindKeys.Output output = new FindKeys.Output(TABLE_ID, List.of(0), List.of(DataType.BIGINT));
     return fixture
         .sendRequest(
-            node, new FindKeys(TABLE_ID, List.of(0), List.of(output), loadVersion, List.of(probe)))
+            node,
+            new FindKeys(
+                TABLE_ID, List.of(0), List.of(output), loadVersion, List.of(probe), Long.MAX_VALUE))
         .results();
   }
 }

@@ -12,13 +12,15 @@ import java.util.List;
  * @param keyColumns the primary key, or else a foreign key, whose matches are limited in number
  * @param outputs the columns to return of each matching row; each change of table moves to the
  *     parent
+ * @param maxOutputByteCount bounds the outputs of all results together
  */
 public record FindKeys(
     int tableId,
     List<Integer> keyColumns,
     List<Output> outputs,
     long loadVersion,
-    List<Probe> probes)
+    List<Probe> probes,
+    long maxOutputByteCount)
     implements Request<FindKeys.Response>, Bulk {
   /** Searches each of {@code partitions} for all {@code keys}. */
   public record Probe(Batch keys, List<PartitionContent> partitions, int maxMatchCount) {}
@@ -34,7 +36,12 @@ public record FindKeys(
    * @param keyIndexes for each matching row, the row of the partition's probe that it matches
    * @param outputs the requested columns of the matching rows; NULL where an ancestor is absent
    * @param truncated whether more than {@code maxMatchCount} rows match
+   * @param oversized whether {@code outputs} is empty because it would exceed the request's bound
    */
   public record PartitionResult(
-      int partitionIndex, int[] keyIndexes, List<Batch> outputs, boolean truncated) {}
+      int partitionIndex,
+      int[] keyIndexes,
+      List<Batch> outputs,
+      boolean truncated,
+      boolean oversized) {}
 }

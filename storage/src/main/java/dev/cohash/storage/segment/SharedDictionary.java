@@ -47,6 +47,9 @@ public final class SharedDictionary {
     int[] codes = new int[Math.max(1, entries.entryCount())];
     TextEntries.EntryBuffer buffer = new TextEntries.EntryBuffer();
     for (int entryIndex = 0; entryIndex < entries.entryCount(); entryIndex++) {
+      if (entries.readLength(entries.findEntry(entryIndex)) > MAX_BYTE_COUNT) {
+        return null;
+      }
       entries.readEntry(entryIndex, buffer);
       int code = interner.resolveId(buffer.getBytes(), 0, buffer.getLength(), false);
       if (code < 0) {

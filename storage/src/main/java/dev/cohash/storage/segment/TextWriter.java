@@ -27,6 +27,9 @@ final class TextWriter {
   private static final int MAX_INTERNED_ENTRY_COUNT = 1 << 16;
   private static final int MAX_INTERNED_BYTE_COUNT = 2 << 20;
 
+  /** A longer value is not deduplicated, which would copy it. */
+  private static final int MAX_INTERNED_LENGTH = 4 << 20;
+
   private final ByteOutput output;
   private final long runStart;
   private final int rowCount;
@@ -91,11 +94,15 @@ final class TextWriter {
     if (internedCode >= 0) {
       return entryCount - interner.getEntryCount() + internedCode;
     }
-    if (interner.getEntryCount() == MAX_INTERNED_ENTRY_COUNT
+    boolean isInterned = end - start <= MAX_INTERNED_LENGTH;
+    if (!isInterned
+        || interner.getEntryCount() == MAX_INTERNED_ENTRY_COUNT
         || interner.getByteCount() >= MAX_INTERNED_BYTE_COUNT) {
       interner = new TextInterner(ArrayAllocator.UNACCOUNTED);
     }
-    interner.resolveId(bytes, start, end, true);
+    if (isInterned) {
+      interner.resolveId(bytes, start, end, true);
+    }
     pendingOffsets[entryCount % BLOCK_ROW_COUNT] = output.getPosition() - runStart;
     output.writeByte(Math.min(end - start, LONG_ENTRY_MARKER));
     if (end - start >= LONG_ENTRY_MARKER) {

@@ -17,6 +17,7 @@ import dev.cohash.storage.segment.TextEntries;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,24 @@ public final class ColumnReader {
     }
     RowPicker.Span span = RowPicker.findSpan(ordinals, count);
     return getMaxValueByteCount(table, span.min(), span.max());
+  }
+
+  /**
+   * Returns the bytes of text or digits in the rows at {@code ordinals(0)} to {@code ordinals(count
+   * - 1)}, without copying them; -1 has none.
+   */
+  public long measureBytes(TableSnapshot table, IntUnaryOperator ordinals, int count) {
+    if (!hasVariableSize()) {
+      return 0;
+    }
+    ParentKeyReader parentKey = findParentKeyReader(table);
+    if (parentKey != null) {
+      int[] parents =
+          new ParentReader()
+              .gatherRows(table, IntStream.range(0, count).map(ordinals).toArray(), count);
+      return parentKey.values.measureBytes(table.getParent(), index -> parents[index], count);
+    }
+    return textCopier.measureBytes(table, ordinals, count);
   }
 
   /** Returns whether the values in the segment of {@code ordinal} are copied one by one. */

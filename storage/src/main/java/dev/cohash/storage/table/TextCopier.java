@@ -2,6 +2,8 @@ package dev.cohash.storage.table;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.storage.kernel.BitUnpacker;
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * cache misses of many rows overlap. Not thread-safe.
  */
 final class TextCopier {
+  /** A larger array could end the process, which has no other account of it. */
+  private static final long MAX_BYTE_COUNT =
+      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);
+
   private final int columnIndex;
 
   /** By row: the entries of its segment, or null for a NULL row. */
@@ -74,6 +80,17 @@ final class TextCopier {
     return copyEntries(null, count);
   }
 
+  /** Returns the bytes that {@link #copyRows} would copy. */
+  long measureBytes(TableSnapshot table, IntUnaryOperator ordinals, int count) {
+    var _ = readCodes(table, ordinals, count);
+    long byteCount = 0;
+    for (int row = 0; row < count; row++) {
+      TextEntries source = entries[row];
+      byteCount += source == null ? 0 : source.readLength(source.findEntry((int) positions[row]));
+    }
+    return byteCount;
+  }
+
   private void reserveRows(int count) {
     if (entries.length < count) {
       entries = new TextEntries[count];
@@ -84,10 +101,18 @@ final class TextCopier {
 
   private TextVector copyEntries(boolean @Nullable [] nulls, int count) {
     int[] offsets = new int[count + 1];
+    long byteCount = 0;
     for (int row = 0; row < count; row++) {
       TextEntries source = entries[row];
-      int length = source == null ? 0 : source.readLength(positions[row]);
-      offsets[row + 1] = Math.addExact(offsets[row], length);
+      byteCount += source == null ? 0 : source.readLength(positions[row]);
+      offsets[row + 1] = (int) byteCount;
+    }
+    if (byteCount > MAX_BYTE_COUNT && count > 1) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "%d values of a text column have %d bytes; a node reads at most %d bytes at a time"
+              .formatted(count, byteCount, MAX_BYTE_COUNT),
+          "Join fewer rows of the column, or give the nodes a larger heap.");
     }
     byte[] bytes = new byte[offsets[count]];
     int[] codes = new int[count];
